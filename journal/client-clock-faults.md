@@ -9,6 +9,8 @@ Found by independent models, on real processes whose clocks a preloaded library 
 2. **Both clocks stop, as in a paused virtual machine.** The agent held a `stale_base` receipt that was stamped 5 s after
    `deadline_ms`, and reissued the grant over the revocation.
 3. **The monotonic clock jumps forward.** A killed agent's grant followed `revoke-all` by seconds, and made a document public.
+4. **Another cell's clock.** A paused source member gave a receipt after a move had ended and its cell's clocks had stepped forward.
+   The send time from it followed the redirect to the new cell, and the grant survived `revoke-all`.
 
 ## Cause
 
@@ -24,6 +26,8 @@ Each rule takes the clock that errs on its safe side (`clock_reading.rs`, `api/w
    rejection's timestamp then shortens or ends the call. A plain timeout is exempt, or a command on a host with a slow clock could
    never reissue.
 3. A receipt's age is the smaller of its two ages. Both waits continue until the wall clock agrees, for at most 650 ms more.
+4. While its time counts, an attempt follows its shard to another cell only under the manifest of the handover, when both cells still
+   compare their clocks. Otherwise its outcome is unknown. A receipt from an attempt that crossed a move is no sample for either cell.
 
 `revoke-all` also counts its wait from its first fence and not from its start, which an import's expiries need.
 

@@ -19,7 +19,11 @@ class InvalidInputError(LedgerError):
     """The agent refused the request, which had no effect."""
 
 
-ERROR_TYPES: dict[int, type[LedgerError]] = {400: InvalidInputError, 409: RejectedError}
+# A status cannot tell these from `partial_failure` and `inherited_access`, which have an effect.
+ERROR_TYPES: dict[str, type[LedgerError]] = {
+    "bad_input": InvalidInputError,
+    "rejected": RejectedError,
+}
 
 
 class Ledger:
@@ -48,6 +52,7 @@ class Ledger:
         except (OSError, http.client.HTTPException) as error:
             raise LedgerError(f"no response from {self._socket_path}: {error}") from error
         if response.status != 200:
-            error_type = ERROR_TYPES.get(response.status, LedgerError)
+            is_json = response.headers.get_content_type() == "application/json"
+            error_type = ERROR_TYPES.get(json.loads(body)["error"] if is_json else "", LedgerError)
             raise error_type(f"{path} returned status {response.status}: {body.decode()}")
         return body

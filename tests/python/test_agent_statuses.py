@@ -18,7 +18,7 @@ def issue_credential(cluster, name, role):
 
 def test_change_stream_of_a_checker_is_unauthorized(cluster, agent, document):
     agent.post("/v1/trash", document=document)
-    with start_agent(issue_credential(cluster, document, "checker")[1]) as checker:
+    with start_agent(issue_credential(cluster, f"c{document}", "checker")[1]) as checker:
         assert checker.post("/v1/changes", 403)["error"] == "unauthorized"
         wait_until(lambda: checker.get("/ready").status == 200)
 
@@ -40,9 +40,9 @@ def test_listings_outlast_a_reader_that_pauses_beyond_the_timeout(agent, config_
 
 def test_refused_check_makes_the_agent_unready_without_an_earlier_poll(cluster, document):
     check = {"document": document, "principal": "anyone"}
-    with start_agent(issue_credential(cluster, document, "reader")[1]) as agent:
+    with start_agent(issue_credential(cluster, f"c{document}", "reader")[1]) as agent:
         wait_until(lambda: agent.get("/ready").status == 200)
-        run_program("credential", "revoke", document, "--dir", cluster.directory)
+        run_program("credential", "revoke", f"c{document}", "--dir", cluster.directory)
         wait_until(lambda: agent.send_request("POST", "/v1/check", check).status == 403)
         assert agent.get("/ready").status == 503
 

@@ -50,16 +50,23 @@ impl CallContext<'_> {
         self.run_job(request.shard, |reply| Work::Certify(request, reply)).await
     }
 
-    /// Like [`Self::certify_request`], but sends or retries `request` only if `send_check` passes.
+    /// Returns the result of each of `requests`, in order. One is sent or retried only if
+    /// `send_check` passes.
     pub(crate) async fn certify_writes(
         self,
-        request: ShardRequest,
+        requests: impl IntoIterator<Item = ShardRequest>,
         send_check: Box<SendCheck>,
-    ) -> Result<ShardResults, Error> {
-        let mut call = Call::new(self);
+    ) -> Vec<Result<ShardResults, Error>> {
+        let (mut call, mut results) = (Call::new(self), Vec::new());
         call.inbox.lock().send_check = Some(send_check);
-        call.add_job(request.shard, (), |reply| Work::Certify(request, reply));
-        call.receive_result().await.expect("one job was submitted").1
+        for (index, request) in requests.into_iter().enumerate() {
+            call.add_job(request.shard, index, |reply| Work::Certify(request, reply));
+        }
+        while let Some(result) = call.receive_result().await {
+            results.push(result);
+        }
+        results.sort_unstable_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).collect()
     }
 
     /// Returns `shard`, a caller's input, if the cluster has it.

@@ -315,16 +315,12 @@ impl Client {
         self.has_exact_ids
     }
 
-    pub(crate) fn get_caller_check(&self) -> Option<&Arc<CallerCheck>> {
-        self.caller_check.as_ref()
+    pub(crate) fn get_caller_check(&self) -> Option<&CallerCheck> {
+        self.caller_check.as_deref()
     }
 
     pub(crate) fn get_wall_deadline(&self) -> Option<SystemTime> {
         self.wall_deadline
-    }
-
-    pub(crate) fn clone_runtime(&self) -> Arc<dyn Runtime> {
-        Arc::clone(&self.runtime)
     }
 
     pub(crate) fn begin_call(&self) -> CallContext<'_> {

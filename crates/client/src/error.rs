@@ -105,6 +105,9 @@ pub enum Unavailable {
     /// The deadline passed between two attempts of a write, or before the first.
     #[error("the deadline passed, and the write was not applied")]
     DeadlinePassed,
+    /// The write states a time by the clock of the shard's former cell, which its new one cannot trust.
+    #[error("shard {0} has moved to another cell during the write")]
+    MovedShard(ShardId),
     /// A proof would allow by the signers' clocks what has expired by the client's.
     #[error(
         "the grant has expired by this host's clock but not by the nodes', so no proof is saved"

@@ -7,10 +7,9 @@ use std::time::Instant;
 use freshledger_proof::Hash;
 use freshledger_protocol::schedule::{Class, HEAD_COST};
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{Nonce, Read, ShardId};
+use freshledger_protocol::{FormatVersion, Nonce, Read, ShardId, Write};
 use freshledger_verifier::{
-    CallEnded, CertifiedHead, CertifiedState, HeadPair, PendingRequest, ProvenLeaf, ProvenRead,
-    WriteReceipt,
+    CertifiedHead, CertifiedState, HeadPair, PendingRequest, ProvenLeaf, ProvenRead, WriteReceipt,
 };
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
@@ -18,7 +17,25 @@ use tokio::sync::mpsc::UnboundedSender;
 use crate::{CallTrace, Error};
 
 /// Returns why a write must not be sent any more.
-pub(crate) type SendCheck = dyn Fn() -> Result<(), CallEnded> + Send;
+pub(crate) type SendCheck = dyn Fn() -> Result<(), Error> + Send;
+
+/// The properties of a write for which a node may refuse its whole request.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct WriteKind {
+    /// A nearly full disk refuses it.
+    may_widen: bool,
+    /// A cell below format version 3 refuses it.
+    needs_version_3: bool,
+}
+
+impl WriteKind {
+    pub(crate) fn for_writes(writes: &[Write]) -> Self {
+        Self {
+            may_widen: writes.iter().any(|write| !write.body.is_only_narrowing()),
+            needs_version_3: writes.iter().any(|it| it.required_version() >= FormatVersion::V3),
+        }
+    }
+}
 
 /// What a job asks for, and where its verified result goes.
 pub(crate) enum Work {
@@ -70,6 +87,8 @@ pub(crate) struct Job {
     pub(crate) deadline: Instant,
     pub(crate) cost: usize,
     pub(crate) failure_count: u32,
+    /// Whether a refusal may have been for another job, so that it joins only those of its kind.
+    pub(crate) is_isolated: bool,
     pub(crate) work: Work,
     pub(crate) hint_sender: Option<HintSender>,
     pub(crate) trace: Option<CallTrace>,
@@ -89,6 +108,7 @@ impl Job {
             deadline,
             cost,
             failure_count: 0,
+            is_isolated: false,
             work,
             hint_sender: None,
             trace: None,
@@ -104,6 +124,11 @@ impl Job {
             Work::FetchLogRoot(.., reply) => reply,
             Work::Connect(reply) => reply,
         }
+    }
+
+    pub(crate) fn compute_write_kind(&self) -> WriteKind {
+        let Work::Certify(request, _) = &self.work else { return WriteKind::default() };
+        WriteKind::for_writes(&request.writes)
     }
 
     pub(crate) fn is_awaited(&self, now: Instant) -> bool {
@@ -210,7 +235,7 @@ impl<T> Caller for Reply<T> {
     fn record_send(&self, has_write: bool) -> bool {
         let mut inbox = self.inbox.lock();
         if let Some(Err(cause)) = inbox.send_check.as_ref().map(|check_send| check_send()) {
-            let waker = inbox.finish_job(self.index, Err(cause.into()));
+            let waker = inbox.finish_job(self.index, Err(cause));
             drop(inbox);
             waker.into_iter().for_each(Waker::wake);
             return false;

@@ -17,6 +17,7 @@ use freshledger_verifier::{BrokenVariant, PendingWrite, ProvenRead};
 use futures_util::future::{BoxFuture, join_all, try_join, try_join_all};
 use serde::Serialize;
 
+use super::unwrap_single;
 use super::write_pipeline::{IndexedResult, WritePipeline};
 use crate::job::ShardResults;
 use crate::{Client, Error, Receipt, Unavailable};
@@ -125,7 +126,8 @@ impl<'a> WritePipeline<'a> {
                     return Ok(None);
                 }
                 self.obtain_permits(&accounts).await?;
-                self.context.certify_writes(request, self.build_send_check()).await.map(Some)
+                let results = self.context.certify_writes([request], self.build_send_check(None));
+                unwrap_single(results.await).map(Some)
             };
             retry.await.map_err(|error| Error::OutcomeUnknown(Box::new(extract_cause(error))))
         }))

@@ -19,6 +19,18 @@ pub type AncestorHeaders = BTreeMap<Identifier, Result<ProvenRead, Error>>;
 /// The parent of each document, or the error of its read.
 type Parents = BTreeMap<Identifier, Result<Option<Identifier>, Error>>;
 
+/// The parents that a document keeps if some of its moves in a batch fail.
+type FormerParents = BTreeMap<Identifier, Vec<Identifier>>;
+
+/// The result of [`CallContext::validate_moves`].
+#[derive(Default)]
+pub(super) struct MoveValidation {
+    /// The index and the error of each request that must not be sent.
+    pub(super) errors: Vec<(usize, Error)>,
+    /// The requests to validate again once the others have ended. The first move is never one.
+    pub(super) deferred_indexes: BTreeSet<usize>,
+}
+
 impl CallContext<'_> {
     async fn read_chains(
         self,
@@ -40,8 +52,8 @@ impl CallContext<'_> {
     }
 
     /// Validates each move among `requests` as if the earlier ones were applied, and gives it its
-    /// hints. Returns the index and the error of each that must not be sent.
-    pub(super) async fn validate_moves(self, requests: &mut [WriteRequest]) -> Vec<(usize, Error)> {
+    /// hints. One that would form a cycle if an earlier one failed is deferred.
+    pub(super) async fn validate_moves(self, requests: &mut [WriteRequest]) -> MoveValidation {
         let new_parents = requests.iter().filter_map(|request| find_move(request.body())?.1);
         let position = EntryPosition::HEADER;
         let build_read = |object| Read::Access { object, position };
@@ -50,12 +62,31 @@ impl CallContext<'_> {
             Parents::from_iter(folders.iter().map(|(id, read)| {
                 (id.clone(), read.as_ref().map(clone_parent).map_err(Error::clone))
             }));
-        let mut errors = Vec::new();
+        let (mut validation, mut deferred_documents) = (MoveValidation::default(), BTreeSet::new());
+        let mut former_parents = FormerParents::new();
         for (index, request) in requests.iter().enumerate() {
-            let Some((document, parent)) = find_move(request.body()) else { continue };
-            match parent.map_or(Ok(()), |parent| validate_move(&parents, document, parent)) {
-                Ok(()) => _ = parents.insert(document.clone(), Ok(parent.cloned())),
-                Err(error) => errors.push((index, error)),
+            let WriteBody::Document { document, .. } = request.body() else { continue };
+            let new_parent = find_move(request.body()).map(|(_, parent)| parent);
+            let chain = new_parent.flatten().into_iter().flat_map(|it| list_chain(&parents, it));
+            let mut is_deferred = chain
+                .take(ANCESTORS_MAX)
+                .chain([document])
+                .any(|id| deferred_documents.contains(id));
+            if let Some(Some(parent)) = new_parent.filter(|_| !is_deferred) {
+                if let Err(error) = validate_move(&parents, document, parent) {
+                    validation.errors.push((index, error));
+                    continue;
+                }
+                is_deferred = may_be_below(&parents, &former_parents, parent, document);
+            }
+            if is_deferred {
+                deferred_documents.insert(document);
+                validation.deferred_indexes.insert(index);
+            } else if let Some(parent) = new_parent
+                && let Some(Ok(Some(former))) =
+                    parents.insert(document.clone(), Ok(parent.cloned()))
+            {
+                former_parents.entry(document.clone()).or_default().push(former);
             }
         }
         for parent in requests.iter_mut().filter_map(WriteRequest::find_new_parent_mut) {
@@ -64,7 +95,7 @@ impl CallContext<'_> {
                 folders.get(id).into_iter().flatten().flat_map(ProvenRead::list_groups)
             });
         }
-        errors
+        validation
     }
 }
 
@@ -87,6 +118,22 @@ fn list_chain<'a>(
     first: &'a Identifier,
 ) -> impl Iterator<Item = &'a Identifier> {
     std::iter::successors(Some(first), |id| parents.get(*id)?.as_ref().ok()?.as_ref())
+}
+
+/// Returns whether `ancestor` is above `document` for any outcome of the moves so far.
+fn may_be_below(
+    parents: &Parents,
+    former_parents: &FormerParents,
+    document: &Identifier,
+    ancestor: &Identifier,
+) -> bool {
+    let (mut unvisited, mut visited) = (vec![document], BTreeSet::new());
+    while let Some(id) = unvisited.pop() {
+        let former = former_parents.get(id).into_iter().flatten();
+        let next = list_chain(parents, id).nth(1).into_iter().chain(former);
+        unvisited.extend(next.filter(|parent| visited.insert(*parent)));
+    }
+    visited.contains(ancestor)
 }
 
 fn validate_move(

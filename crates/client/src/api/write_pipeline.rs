@@ -13,17 +13,19 @@ use freshledger_verifier::{
     HistorySearch, PendingWrite, WriteDecision, WriteProof, WriteReceipt, WriteRequest,
 };
 use futures_util::FutureExt;
-use futures_util::future::{join, join_all};
+use futures_util::future::{BoxFuture, join, join_all};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::parents::find_move;
 use super::stray_ids::{StrayId, list_stray_ids};
 use super::write_conditions::ConditionResults;
+use super::write_times::TimeSource;
 use super::{Receipt, TargetStatus, unwrap_results, unwrap_single};
 use crate::backoff::Backoff;
 use crate::call::CallContext;
 use crate::clock_reading::ClockReading;
+use crate::job::{ShardResults, WriteKind};
 use crate::shard_growth::RECENT_BASE_AGE;
 use crate::{Client, Error};
 
@@ -34,7 +36,7 @@ const REISSUE_DELAY_MAX: Duration = Duration::from_secs(1);
 /// A chunk ends with the write that reaches this size. Even the largest then fits in one request.
 const CHUNK_BYTES: usize = 192 << 10;
 
-type ProofResult = Result<WriteProof, Error>;
+pub(super) type ProofResult = Result<WriteProof, Error>;
 pub(super) type IndexedResult = (usize, Result<Receipt, Error>);
 
 /// The writes of one call.
@@ -94,6 +96,7 @@ impl<'a> WritePipeline<'a> {
             && let Some((_, error)) =
                 Box::pin(self.context.validate_moves(std::slice::from_mut(&mut request)))
                     .await
+                    .errors
                     .pop()
         {
             return Err(error);
@@ -124,9 +127,15 @@ impl<'a> WritePipeline<'a> {
         });
         let mut errors =
             BTreeMap::from_iter(join_all(Vec::from_iter(preparations)).await.into_iter().flatten());
-        errors.extend(self.halve_timeout().validate_moves(&mut requests).await);
+        let moves = self.halve_timeout().validate_moves(&mut requests).await;
+        errors.extend(moves.errors);
+        let (mut deferred_indexes, mut deferred) = (Vec::new(), Vec::new());
         for (index, request) in requests.into_iter().enumerate() {
             match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
+                Ok(_) if moves.deferred_indexes.contains(&index) => {
+                    deferred_indexes.push(index);
+                    deferred.push(request);
+                }
                 Ok(shard) if is_account_write(request.body()) => {
                     account_writes.push((shard, self.begin_write(index, request)))
                 }
@@ -139,7 +148,21 @@ impl<'a> WritePipeline<'a> {
         for (index, result) in written.into_iter().chain(accounts) {
             results[index] = Some(result);
         }
+        if !deferred.is_empty() {
+            let deferred_results = self.send_deferred(deferred).await;
+            for (index, result) in deferred_indexes.into_iter().zip(deferred_results) {
+                results[index] = Some(result);
+            }
+        }
         unwrap_results(results)
+    }
+
+    /// A named future type, without which the recursion could not be proven to be `Send`.
+    fn send_deferred(
+        self,
+        requests: Vec<WriteRequest>,
+    ) -> BoxFuture<'a, Vec<Result<Receipt, Error>>> {
+        self.send_many(requests).boxed()
     }
 
     /// Returns the context for reads that precede a batch's writes. An unavailable shard must leave
@@ -195,7 +218,8 @@ impl<'a> WritePipeline<'a> {
         while !queue.is_empty() {
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
-            let started_at = self.read_clocks();
+            let (started_at, cell_index) =
+                (self.read_clocks(), self.context.state.get_cell_index(shard));
             if chunk.iter().any(PendingWrite::is_fixed_reissue) {
                 results.extend(Box::pin(sender.remove_repeated_reissues(&mut chunk)).await);
             }
@@ -211,9 +235,7 @@ impl<'a> WritePipeline<'a> {
                 sent.unwrap_or_else(|error| (vec![Err(error); chunk.len()], false));
             received_at = self.read_clocks();
             let attempt = started_at.instant..received_at.instant;
-            let last_receipt = proofs.last().and_then(find_receipt);
-            last_receipt
-                .inspect(|it| self.record_receipt_time(shard, *it, started_at..received_at));
+            self.record_receipt_time(shard, cell_index, &proofs, started_at..received_at);
             // Without an expiry, only attempts in quick succession get past an object's narrowings.
             let counts_rejection = match rejection_count < IMMEDIATE_REISSUE_COUNT {
                 true => is_base_recent,
@@ -301,7 +323,8 @@ impl<'a> WritePipeline<'a> {
         let is_fetched = cached_age.is_none();
         let is_recent = cached_age.is_none_or(|age| age < RECENT_BASE_AGE);
         let mut generator = self.create_generator();
-        let (base, now) = self.build_attempt_base(shard, size, is_recent);
+        let cell_index = self.context.state.get_cell_index(shard);
+        let (base, now) = self.build_attempt_base(cell_index, size, is_recent);
         let age_max = now.compute_elapsed_min(rejected_by);
         if age_max < now.instant - rejected_by.instant {
             chunk.iter_mut().for_each(|pending| pending.limit_rejection_age(now.instant, age_max));
@@ -314,14 +337,35 @@ impl<'a> WritePipeline<'a> {
             || self.client.get_caller_check().is_none_or(|is_caller_waiting| is_caller_waiting()),
             move || RequestId(generator.random()),
         )?;
-        let build_request = || ShardRequest {
-            writes: chunk.iter().map(PendingWrite::build_write).collect(),
-            ..ShardRequest::new(shard, 0)
-        };
+        let expired_at = chunk.iter().filter_map(PendingWrite::expired_at).max();
+        let time_source = expired_at.map(|until| TimeSource { shard, cell_index, until });
         let context =
             CallContext { has_started: self.context.has_started || is_fetched, ..self.context };
-        let mut results = context.certify_writes(build_request(), self.build_send_check()).await?;
-        if let Some(retry) = self.retry_unlogged_deletions(chunk, &results, build_request) {
+        let requests = split_by_kind(shard, chunk);
+        let mut remaining = &*chunk;
+        let parts = Vec::from_iter(requests.iter().map(|request| {
+            remaining.split_off(..request.writes.len()).expect("each write is in one request")
+        }));
+        let results = context.certify_writes(requests, self.build_send_check(time_source)).await;
+        let proofs = parts.into_iter().zip(results).map(|(part, result)| async move {
+            let proofs = async { self.prove_outcomes(shard, part, result?).await };
+            proofs.await.unwrap_or_else(|error| vec![Err(error); part.len()])
+        });
+        Ok((join_all(proofs).await.concat(), is_recent))
+    }
+
+    /// Returns a proof for each write of `part`, whose request has got `results`.
+    async fn prove_outcomes(
+        self,
+        shard: ShardId,
+        part: &[PendingWrite],
+        mut results: ShardResults,
+    ) -> Result<Vec<ProofResult>, Error> {
+        let build_request = || ShardRequest {
+            writes: part.iter().map(PendingWrite::build_write).collect(),
+            ..ShardRequest::new(shard, 0)
+        };
+        if let Some(retry) = self.retry_unlogged_deletions(part, &results, build_request) {
             results = retry.await?.unwrap_or(results);
         }
         let size = results.head.size;
@@ -331,10 +375,10 @@ impl<'a> WritePipeline<'a> {
             .map(|receipt| receipt.map(|receipt| Ok(WriteProof::Logged { receipt, size })));
         let proofs: Vec<_> = proofs.collect();
         if proofs.iter().all(Option::is_some) {
-            return Ok((proofs.into_iter().flatten().collect(), is_recent));
+            return Ok(proofs.into_iter().flatten().collect());
         }
         let mut searches = Vec::new();
-        for (proof, pending) in proofs.into_iter().zip(&*chunk) {
+        for (proof, pending) in proofs.into_iter().zip(part) {
             searches.push(async move {
                 if let Some(proof) = proof {
                     return proof;
@@ -343,7 +387,7 @@ impl<'a> WritePipeline<'a> {
                 found.map_err(|cause| Error::OutcomeUnknown(Box::new(cause)))
             });
         }
-        Ok((join_all(searches).await, is_recent))
+        Ok(join_all(searches).await)
     }
 
     async fn search_history(self, write: Write) -> ProofResult {
@@ -356,6 +400,22 @@ impl<'a> WritePipeline<'a> {
             }
         }
     }
+}
+
+/// Returns the writes of `chunk` in order, with a request for each run of one [`WriteKind`]. The
+/// engine joins those unless a node refuses them together.
+fn split_by_kind(shard: ShardId, chunk: &[PendingWrite]) -> Vec<ShardRequest> {
+    // A caller that chooses the base relies on the order of one request.
+    let is_divisible = chunk.iter().all(PendingWrite::needs_base);
+    let (mut requests, mut last_kind) = (Vec::new(), None);
+    for write in chunk.iter().map(PendingWrite::build_write) {
+        let kind = Some(is_divisible.then(|| WriteKind::for_writes(std::slice::from_ref(&write))));
+        if std::mem::replace(&mut last_kind, kind) != kind {
+            requests.push(ShardRequest::new(shard, 0));
+        }
+        requests.last_mut().expect("the first write begins a request").writes.push(write);
+    }
+    requests
 }
 
 /// Returns the result of `pending`, or `None` if it is to be reissued.
@@ -375,7 +435,7 @@ fn decide_write(
     }
 }
 
-fn find_receipt(proof: &ProofResult) -> Option<WriteReceipt> {
+pub(super) fn find_receipt(proof: &ProofResult) -> Option<WriteReceipt> {
     if let Ok(WriteProof::Logged { receipt, .. }) = proof { Some(*receipt) } else { None }
 }
 

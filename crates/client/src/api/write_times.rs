@@ -1,17 +1,16 @@
 //! The times that limit a write, each by more than one clock.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use freshledger_protocol::{FormatVersion, Read, ShardId, UnixTime};
-use freshledger_verifier::{AttemptBase, CallEnded, TimeSample, WriteReceipt, WriteRequest};
+use freshledger_protocol::{FormatVersion, MovePhase, Read, ShardId, UnixTime};
+use freshledger_verifier::{AttemptBase, TimeSample, WriteReceipt, WriteRequest};
 
-use super::write_pipeline::WritePipeline;
-use crate::Error;
+use super::write_pipeline::{ProofResult, WritePipeline, find_receipt};
 use crate::call::CallContext;
 use crate::clock_reading::ClockReading;
 use crate::job::SendCheck;
+use crate::{Error, Unavailable};
 
 /// The timestamp of a leaf whose write was sent and proven within `attempt`.
 #[derive(Clone)]
@@ -35,21 +34,39 @@ impl ReceiptTime {
     }
 }
 
+/// The cell whose clock has given an attempt on `shard` its send time or expiry, which counts `until` then.
+#[derive(Clone, Copy)]
+pub(super) struct TimeSource {
+    pub(super) shard: ShardId,
+    pub(super) cell_index: usize,
+    pub(super) until: Instant,
+}
+
 impl WritePipeline<'_> {
     pub(super) fn read_clocks(self) -> ClockReading {
         ClockReading::new(self.context.runtime)
     }
 
-    /// Returns the test before each send of an attempt.
-    pub(super) fn build_send_check(self) -> Box<SendCheck> {
-        let (runtime, wall_deadline) = (self.client.clone_runtime(), self.wall_deadline);
-        let caller_check = self.client.get_caller_check().map(Arc::clone);
+    /// Returns the test before each send of an attempt, whose id has any time from `time_source`.
+    pub(super) fn build_send_check(self, time_source: Option<TimeSource>) -> Box<SendCheck> {
+        let (client, wall_deadline) = (self.client.clone(), self.wall_deadline);
         Box::new(move || {
-            if caller_check.as_ref().is_some_and(|is_caller_waiting| !is_caller_waiting()) {
-                return Err(CallEnded::CallerLeft);
+            let CallContext { state, runtime, .. } = client.begin_call();
+            if client.get_caller_check().is_some_and(|is_caller_waiting| !is_caller_waiting()) {
+                return Err(Unavailable::CallerLeft.into());
             }
-            match runtime.get_wall_time().zip(wall_deadline) {
-                Some((now, deadline)) if now >= deadline => Err(CallEnded::DeadlinePassed),
+            if runtime.get_wall_time().zip(wall_deadline).is_some_and(|(now, end)| now >= end) {
+                return Err(Unavailable::DeadlinePassed.into());
+            }
+            match time_source {
+                // Two cells compare their clocks only while one hands over its shards to the other.
+                Some(TimeSource { shard, cell_index, until })
+                    if state.get_cell_index(shard) != cell_index
+                        && runtime.get_time() < until
+                        && state.get_manifest().move_phase != MovePhase::HandingOver =>
+                {
+                    Err(Unavailable::MovedShard(shard).into())
+                }
                 _ => Ok(()),
             }
         })
@@ -80,16 +97,22 @@ impl WritePipeline<'_> {
         }
     }
 
+    /// `shard` was in the cell with `cell_index` when `attempt` began.
     pub(super) fn record_receipt_time(
         self,
         shard: ShardId,
-        receipt: WriteReceipt,
+        cell_index: usize,
+        proofs: &[ProofResult],
         attempt: Range<ClockReading>,
     ) {
+        let Some(receipt) = proofs.iter().rev().find_map(find_receipt) else { return };
         let sample = Some(ReceiptTime { timestamp_ms: receipt.timestamp_ms, attempt });
         let mut trust = self.context.state.trust.lock();
-        if receipt.format_version >= FormatVersion::V3 {
-            trust.cell_samples[self.context.state.get_cell_index(shard)].clone_from(&sample);
+        // After a move during the attempt, either cell may have stamped the leaf.
+        if receipt.format_version >= FormatVersion::V3
+            && self.context.state.get_cell_index(shard) == cell_index
+        {
+            trust.cell_samples[cell_index].clone_from(&sample);
         }
         trust.time_sample = sample;
     }
@@ -97,13 +120,12 @@ impl WritePipeline<'_> {
     /// Returns the base with its samples, and the time at which they have their ages.
     pub(super) fn build_attempt_base(
         self,
-        shard: ShardId,
+        cell_index: usize,
         size: u64,
         is_recent: bool,
     ) -> (AttemptBase, ClockReading) {
         let (time_sample, cell_sample) = {
             let trust = self.context.state.trust.lock();
-            let cell_index = self.context.state.get_cell_index(shard);
             (trust.time_sample.clone(), trust.cell_samples[cell_index].clone())
         };
         let time_sample = time_sample.filter(|_| self.client.has_first_attempt_expiry());

@@ -226,9 +226,12 @@ impl CellClient {
     pub(super) fn handle_refusal(
         &mut self,
         context: &mut Context,
-        request: SentRequest,
+        mut request: SentRequest,
         refusal: Refusal,
     ) {
+        if matches!(refusal, Refusal::Storage(_) | Refusal::Invalid(_)) {
+            isolate_write_kinds(&mut request.jobs);
+        }
         let mut error = Error::from_refusal(request.node, &refusal);
         let is_repeated = request.jobs.iter().any(|job| job.failure_count >= SAME_NODE_RETRIES_MAX);
         let mut delay_min = Duration::ZERO;
@@ -345,5 +348,14 @@ impl CellClient {
             Duration::ZERO => jobs.into_iter().for_each(|job| self.queue_job(context, job)),
             delay => self.delayed.push((context.now + delay, jobs)),
         }
+    }
+}
+
+/// If `jobs` have writes of several kinds, makes their retries separate requests.
+fn isolate_write_kinds(jobs: &mut [Job]) {
+    let first_kind = jobs.first().map(Job::compute_write_kind);
+    if jobs.iter().any(|job| Some(job.compute_write_kind()) != first_kind) {
+        jobs.sort_by_cached_key(Job::compute_write_kind);
+        jobs.iter_mut().for_each(|job| job.is_isolated = true);
     }
 }

@@ -137,6 +137,8 @@ impl Batch {
             return false;
         };
         self.cost + job.cost <= cost_max
+            && first.is_isolated == job.is_isolated
+            && (!job.is_isolated || first.compute_write_kind() == job.compute_write_kind())
             && self.shards.get(&job.shard).is_none_or(|merged| {
                 merged.reads.len() + request.reads.len() <= SHARD_READS_MAX
                     && merged.writes.len() + request.writes.len() <= SHARD_WRITES_MAX

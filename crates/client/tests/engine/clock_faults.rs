@@ -5,11 +5,12 @@ use std::time::Duration;
 use freshledger_client::engine::Runtime;
 use freshledger_client::{Error, Receipt, Unavailable};
 use freshledger_protocol::limits::ATTEMPT_LIFETIME_MAX;
-use freshledger_protocol::{DocumentChange, RequestId, WriteBody};
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{DocumentChange, NodeId, RequestId, ShardId, Signed, WriteBody};
 
 use crate::caller_checks::{build_harness, stop_nodes};
-use crate::harness::{Harness, NodeState, Received};
-use crate::ledger::{build_grant, build_id, build_user};
+use crate::harness::{Harness, NodeState, Received, build_member};
+use crate::ledger::{build_grant, build_id, build_user, derive_node_key};
 use crate::runtime::CallResult;
 
 const DEADLINE_MS: u64 = 3_000;
@@ -84,6 +85,33 @@ fn jump_of_the_monotonic_clock_prolongs_no_attempt() {
     // The last receipt was stamped at 0, and no time has really passed since.
     let lifetime_ms = ATTEMPT_LIFETIME_MAX.as_millis() as u64;
     assert_eq!(get_request_id(&request).get_send_time_at(lifetime_ms - 1), Some(0));
+}
+
+#[test]
+fn send_time_from_one_cell_reaches_another_only_while_they_compare_clocks() {
+    for is_move_complete in [false, true] {
+        let mut harness = Harness::new(0);
+        let mut grants = (0..).map(|index| build_grant(index, 0));
+        let grant = grants.find(|body| body.compute_shard(3) == ShardId(1)).unwrap();
+        let start_write = |harness: &mut Harness| {
+            let grant = grant.clone();
+            harness.start_call(async |client| client.write(grant).await)
+        };
+        let _first = start_write(&mut harness);
+        harness.answer_requests();
+        let (_second, request) = (start_write(&mut harness), harness.take_request());
+        assert!(get_request_id(&request).get_send_time_at(0).is_some());
+        let members = (11..=15).map(NodeId).map(build_member).collect();
+        let manifest = harness.client.manifest().begin_move(members).unwrap();
+        let mut manifest = manifest.hand_over_shards().unwrap();
+        if is_move_complete {
+            manifest = manifest.finish_move().unwrap();
+        }
+        let manifest = Signed::new(manifest, &derive_node_key(NodeId(0)));
+        harness.send_refusal(&request, Refusal::ManifestOutdated(manifest.into()));
+        let mut requests = harness.requests.iter().flat_map(Received::list_shard_requests);
+        assert_eq!(requests.all(|request| request.writes.is_empty()), is_move_complete);
+    }
 }
 
 /// A known failure: see `journal/client-clock-faults.md`.

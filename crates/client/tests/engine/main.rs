@@ -19,5 +19,6 @@ mod runtime;
 mod slow_nodes;
 mod suspensions;
 mod write_conditions;
+mod write_isolation;
 mod write_retries;
 mod writes;

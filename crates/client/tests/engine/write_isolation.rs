@@ -1,0 +1,53 @@
+//! A write that a node refuses for its kind fails no write of another kind.
+
+use freshledger_client::{Error, WriteRequest};
+use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
+use freshledger_protocol::{DocumentChange, Write, WriteBody};
+use futures_util::future::join_all;
+
+use crate::caller_checks::build_harness;
+use crate::harness::{Harness, TIMEOUT_MS};
+use crate::ledger::{build_grant, build_id, build_user};
+
+fn build_revocation(user_index: usize) -> WriteRequest {
+    let changes = vec![DocumentChange::Revoke(build_user(user_index))];
+    WriteBody::Document { document: build_id(0), changes }.into()
+}
+
+/// Until the timeout, sends `refusal` for each request with a write that `is_refused`.
+fn refuse_writes(harness: &mut Harness, refusal: &Refusal, is_refused: fn(&Write) -> bool) {
+    for _ in 0..=TIMEOUT_MS / 50 {
+        while let Some(request) = harness.requests.pop_front() {
+            let mut writes = request.list_shard_requests().iter().flat_map(|it| &it.writes);
+            match writes.any(is_refused) {
+                true => harness.send_refusal(&request, refusal.clone()),
+                false => harness.send_answer(&request),
+            }
+        }
+        harness.advance_ms(50);
+    }
+}
+
+#[test]
+fn grant_on_a_full_disk_fails_no_revocation_of_its_batch() {
+    let mut harness = Harness::new(0);
+    let requests = vec![build_revocation(1), build_grant(0, 0).into(), build_revocation(2)];
+    let results = harness.start_call(async |client| client.write_many(requests).await);
+    let refusal = Refusal::Storage(FULL_CELL_REASON.to_owned());
+    refuse_writes(&mut harness, &refusal, |write| !write.body.is_only_narrowing());
+    let results = results.take().unwrap();
+    assert!(matches!(results[..], [Ok(_), Err(Error::OutcomeUnknown(_)), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn actor_below_format_version_3_fails_no_concurrent_revocation() {
+    // With a cached base, both writes share a request.
+    let mut harness = build_harness();
+    let requests = [build_revocation(0).with_actor(build_user(9)), build_revocation(1)];
+    let results = harness
+        .start_call(async |client| join_all(requests.map(|request| client.write(request))).await);
+    let refusal = Refusal::Invalid("the cell is below format version 3".to_owned());
+    refuse_writes(&mut harness, &refusal, |write| write.actor.is_some());
+    let results = results.take().unwrap();
+    assert!(matches!(results[..], [Err(_), Ok(_)]), "{results:?}");
+}

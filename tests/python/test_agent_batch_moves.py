@@ -1,0 +1,42 @@
+"""A batch forms no cycle if one of its moves fails, and the example reports its partial effect."""
+
+import runpy
+
+import pytest
+
+from local_agent import build_grant, build_write
+from local_cluster import REPOSITORY
+
+
+@pytest.mark.parametrize("is_first_rejected", [False, True])
+def test_move_that_depends_on_an_earlier_one_waits_for_it(agent, document, is_first_rejected):
+    inner, outer = f"{document}-inner", f"{document}-outer"
+    agent.post("/v1/grant", document=outer, principal="user:ann", role="owner")
+    agent.post("/v1/set-parent", document=inner, parent=outer)
+    condition = {"if_version": None} if is_first_rejected else {}
+    writes = [
+        build_write(inner, {"action": "clear_parent"}) | condition,
+        build_write(outer, {"action": "set_parent", "parent": inner}),
+        build_write(outer, build_grant("user:bob")),
+    ]
+    results = agent.post("/v1/writes", 409 if is_first_rejected else 200, writes=writes)["results"]
+    expected = ["rejected", "bad_input", None] if is_first_rejected else [None] * 3
+    assert [result.get("error") for result in results] == expected
+    assert agent.get_decision(outer, "user:ann") == "allowed"
+
+
+def test_example_claims_no_effect_only_if_there_was_none(agent, document):
+    example = runpy.run_path(str(REPOSITORY / "examples/python/ledger.py"))
+    ledger, deleted = example["Ledger"](str(agent.socket_path)), f"{document}-deleted"
+    ledger.post("/v1/delete", document=deleted)
+    ledger.post("/v1/set-parent", document=document, parent=f"{document}-folder")
+    writes = [build_write(name, build_grant("anyone")) for name in (deleted, document)]
+    for path, fields, expected in [
+        ("/v1/writes", {"writes": writes}, "LedgerError"),
+        ("/v1/revoke-all", {"document": document}, "LedgerError"),
+        ("/v1/write", writes[0], "RejectedError"),
+        ("/v1/trash", {"document": ""}, "InvalidInputError"),
+    ]:
+        with pytest.raises(example["LedgerError"]) as error:
+            ledger.post(path, **fields)
+        assert error.type.__name__ == expected, path
