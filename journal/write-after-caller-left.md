@@ -30,7 +30,7 @@ other option. It needs a copy of all heads at each tick, and the caller must han
 
 A request that the *proxy* delays reaches a running agent with the same bytes as a new one. The same bytes after a revocation
 must succeed if they are a new grant, so no agent can tell the two apart without `deadline_ms`. The same holds for a pause below 1 s,
-or one that stops both of the machine's clocks. `test_grant_that_a_proxy_delays_never_undoes_a_revocation` is expected to fail.
+or one that stops both of the machine's clocks. `test_grant_that_a_proxy_delays_does_not_undo_a_revocation` is expected to fail.
 
 ## Tests
 

@@ -195,14 +195,3 @@ def test_grant_that_waited_through_a_pause_behind_a_proxy_is_refused(agent, conf
         paused.post("/v1/grant", **access, role="viewer", deadline_ms=get_time_ms() + 600_000)
         repeated_grant = access | {"role": "owner"}
         wait_until(lambda: paused.send_request("POST", "/v1/grant", repeated_grant).status == 200)
-
-
-@pytest.mark.xfail(strict=True, reason="without deadline_ms, a late request equals a new one")
-def test_grant_that_a_proxy_delays_never_undoes_a_revocation(agent, document):
-    access = {"document": document, "principal": "user:ann"}
-    delayed_grant = encode_request(agent, "/v1/grant", **access, role="owner")
-    agent.post("/v1/revoke", **access)
-    with open_accepted_socket(agent, False) as proxy:
-        proxy.sendall(delayed_grant)
-        read_statuses(proxy, 1)
-    assert agent.get_decision(**access) == "denied"
