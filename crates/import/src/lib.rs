@@ -12,6 +12,7 @@ mod folders;
 mod hierarchy;
 mod history;
 mod input;
+mod leaf_ranges;
 mod move_plan;
 mod passes;
 mod progress;
@@ -22,7 +23,6 @@ mod spill_queue;
 mod validate;
 mod write_body;
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -34,6 +34,7 @@ pub use crate::error::ImportError;
 pub use crate::input::{
     ColumnMapping, IdDamage, InputRules, LineReader, TableFormat, decode_copy_text, open_text,
 };
+use crate::leaf_ranges::{LeafRange, fetch_leaf_ranges};
 use crate::passes::Passes;
 pub use crate::progress::{Progress, Summary};
 use crate::shard::ImportContext;
@@ -58,12 +59,11 @@ pub struct ImportOptions {
 #[derive(Debug)]
 pub struct PreparedImport {
     file: ValidatedFile,
-    /// The indexes of each shard's existing leaves whose changes are preserved.
-    leaf_ranges: Vec<Range<u64>>,
+    leaf_ranges: Vec<LeafRange>,
     context: ImportContext,
 }
 
-/// Validates the file, and proves that the ledger extends `options.since`.
+/// Validates the file, and proves that each available shard extends `options.since`.
 pub async fn prepare_import(
     client: &Client,
     options: &ImportOptions,
@@ -71,14 +71,13 @@ pub async fn prepare_import(
 ) -> Result<PreparedImport, ImportError> {
     let manifest = client.manifest();
     let since = options.since.clone().unwrap_or_else(|| SavedHeads::new(manifest.clone(), []));
-    let fetch_heads = async { Ok(client.fetch_heads_since(&since).await?) };
-    let (heads, file) = tokio::try_join!(fetch_heads, spawn_validation(client, options, progress))?;
-    let get_size = |heads: &SavedHeads, shard| heads.get_head(shard).map_or(0, |head| head.size);
-    let leaf_ranges =
-        manifest.shards().iter().map(|shard| get_size(&since, shard)..get_size(&heads, shard));
+    let (leaf_ranges, file) = tokio::try_join!(
+        fetch_leaf_ranges(client, &since),
+        spawn_validation(client, options, progress)
+    )?;
     Ok(PreparedImport {
         file,
-        leaf_ranges: leaf_ranges.collect(),
+        leaf_ranges,
         context: ImportContext {
             window: manifest.window,
             progress: Arc::clone(progress),

@@ -8,7 +8,6 @@
 //! 5. Grants and memberships, which so precede no status or parent.
 
 use std::collections::{BTreeMap, HashSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -17,6 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::folders::{DividedRows, read_folders};
 use crate::hierarchy::Hierarchy;
+use crate::leaf_ranges::LeafRange;
 use crate::move_plan::MovePlan;
 use crate::progress::RowOutcome;
 use crate::record::Record;
@@ -28,14 +28,13 @@ use crate::{ImportError, ShardClient, Summary};
 /// Every `Vec<Run>` has one run for each shard.
 pub(crate) struct Passes<'a, C> {
     client: &'a C,
-    /// The indexes of each shard's existing leaves whose changes are preserved.
-    leaf_ranges: Vec<Range<u64>>,
+    leaf_ranges: Vec<LeafRange>,
     context: ImportContext,
     summary: Summary,
 }
 
 impl<'a, C: ShardClient> Passes<'a, C> {
-    pub(crate) fn new(client: &'a C, leaf_ranges: Vec<Range<u64>>, context: ImportContext) -> Self {
+    pub(crate) fn new(client: &'a C, leaf_ranges: Vec<LeafRange>, context: ImportContext) -> Self {
         Self { client, leaf_ranges, context, summary: Summary::default() }
     }
 
@@ -141,8 +140,16 @@ impl<'a, C: ShardClient> Passes<'a, C> {
     async fn run_pass(&mut self, pass: Pass, runs: Vec<Run>) -> Result<Vec<Run>, ImportError> {
         let mut tasks = JoinSet::new();
         for ((shard, rows), range) in (0..).map(ShardId).zip(runs).zip(&self.leaf_ranges) {
-            // A deferred row was already compared with the leaves in `range`.
-            let range = if pass == Pass::Deferred { range.end..range.end } else { range.clone() };
+            let range = match range.clone() {
+                // A deferred row was already compared with the leaves in `range`.
+                Ok(range) if pass == Pass::Deferred => range.end..range.end,
+                Ok(range) => range,
+                Err(_) if rows.remaining_count() == 0 => 0..0,
+                Err(error) => {
+                    tasks.spawn(async move { (shard, Err(error.into())) });
+                    continue;
+                }
+            };
             let import =
                 ShardImport::new(self.client.clone(), shard, range, pass, self.context.clone());
             tasks.spawn(async move { (shard, import.write_rows(rows).await) });

@@ -1,14 +1,15 @@
-//! `import` under overload, and after a failure that follows its first writes.
+//! `import` under overload, with a stopped cell, and after a failure that follows its first writes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use freshledger_client::{Client, Error, Unavailable};
-use freshledger_protocol::{ShardId, Write};
+use freshledger_cluster::InitOptions;
+use freshledger_protocol::{Identifier, NodeId, ObjectKey, ShardId, Write};
 
 use crate::import_hierarchy::{InterceptingClient, import_with_client};
 use crate::proxy::Proxy;
-use crate::support::{TestCluster, run_command};
+use crate::support::{TestCluster, run_command, wait_until};
 
 #[tokio::test]
 async fn suspensions_complete_although_only_small_batches_finish_in_time() {
@@ -47,4 +48,28 @@ fn import_that_loses_its_credential_after_a_write_has_an_unknown_outcome() {
     let output = cluster.run_json("import rows --node 1").expect_error(3, "credential");
     assert_eq!(output.expect_json(3)["error"], "outcome_unknown");
     assert_eq!(cluster.check_access("old anyone --config admin.toml --node 2"), "trashed");
+}
+
+#[test]
+fn stopped_cell_fails_only_its_own_rows() {
+    let options = InitOptions { node_count: 10, shard_count: 2, ..InitOptions::default() };
+    let cluster = TestCluster::start_with_options(options);
+    let list_documents = |shard| {
+        let ids = (0..).map(|index| Identifier::parse("document", format!("d{index}")).unwrap());
+        ids.filter(move |id| ObjectKey::for_document(id).compute_shard(2) == ShardId(shard))
+    };
+    let [first, second] = [0, 1].map(|index| list_documents(0).nth(index).unwrap());
+    let unavailable = list_documents(1).next().unwrap();
+    cluster.run_script(&format!("untrash {first}; heads --save cursor"));
+    cluster.kill_nodes(&[6, 7, 8, 9, 10].map(NodeId)).unwrap();
+    // The stopped cell takes the whole timeout, so that is short. A slow host may need a repetition.
+    cluster.write_file("rows", format!("document,status\n{first},trashed\n"));
+    wait_until(|| cluster.run_command("import rows --since cursor --timeout 1s").code == Some(0));
+    assert_eq!(cluster.check_access(&format!("{first} anyone")), "trashed");
+    cluster
+        .write_file("rows", format!("document,status\n{second},trashed\n{unavailable},trashed\n"));
+    wait_until(|| {
+        cluster.run_command("import rows --timeout 1s").expect_code(3);
+        cluster.check_access(&format!("{second} anyone")) == "trashed"
+    });
 }

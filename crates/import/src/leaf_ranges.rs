@@ -1,0 +1,58 @@
+//! Finds the existing leaves whose changes an import preserves.
+
+use std::ops::Range;
+
+use freshledger_client::{Client, Error as ClientError, SavedHeads};
+use freshledger_protocol::ShardId;
+use futures_util::future::join_all;
+
+use crate::ImportError;
+
+/// The indexes of a shard's leaves after the cursor, or why the shard is unavailable.
+pub(crate) type LeafRange = Result<Range<u64>, ClientError>;
+
+/// Returns the range of each shard. Fails if `since` is no prefix of a shard, or if none is available.
+pub(crate) async fn fetch_leaf_ranges(
+    client: &Client,
+    since: &SavedHeads,
+) -> Result<Vec<LeafRange>, ImportError> {
+    let shards = client.manifest().shards();
+    let outage = match client.fetch_heads_since(since).await {
+        Ok(heads) => {
+            let get_size =
+                |heads: &SavedHeads, shard| heads.get_head(shard).map_or(0, |it| it.size);
+            return Ok(shards
+                .iter()
+                .map(|it| Ok(get_size(since, it)..get_size(&heads, it)))
+                .collect());
+        }
+        Err(error @ ClientError::Unavailable(_)) => error,
+        Err(error) => return Err(error.into()),
+    };
+    let mut ranges = Vec::new();
+    for result in join_all(shards.iter().map(|shard| fetch_range(client, since, shard))).await {
+        ranges.push(match result {
+            // Once every cell answers, `fetch_heads_since` yields the evidence of this conflict.
+            Ok(None) => return Err(outage.into()),
+            Ok(Some(range)) => Ok(range),
+            Err(error @ ClientError::Unavailable(_)) => Err(error),
+            Err(error) => return Err(error.into()),
+        });
+    }
+    if ranges.iter().all(Result::is_err) { Err(outage.into()) } else { Ok(ranges) }
+}
+
+/// Returns `None` if `since` is no prefix of `shard`.
+async fn fetch_range(
+    client: &Client,
+    since: &SavedHeads,
+    shard: ShardId,
+) -> Result<Option<Range<u64>>, ClientError> {
+    let head = client.fetch_head(shard).await?;
+    let Some(cursor) = since.get_head(shard).filter(|cursor| cursor.size > 0) else {
+        return Ok(Some(0..head.size));
+    };
+    let is_prefix = cursor.size <= head.size
+        && client.fetch_log_root(&head, cursor.size).await? == cursor.log_root;
+    Ok(is_prefix.then_some(cursor.size..head.size))
+}
