@@ -20,6 +20,15 @@ The writes keep their bytes, because a refusal is no proof.
 Sending narrowings in a chunk of their own would cost every mixed batch a round trip. A chunk of writes whose base the caller chose
 stays one job, because their order matters. A later chunk of a batch, such as a second write to one key, still waits for the refused grant.
 
+## Responses that do not verify
+
+The library could also fail concurrent calls with `InvalidProof`. A read of the account filter's own object did, because its stage is
+no header. That read is now refused as invalid input.
+
+A `Write` that reuses a request id with other contents still does: the node answers with the first copy's leaf, which the client
+takes for a faulty node's. A fix needs a result for each write from the verifier, which I had no time for.
+`reused_request_id_fails_no_concurrent_revocation` is expected to fail.
+
 ## Tests
 
 `crates/client/tests/engine/write_isolation.rs`.

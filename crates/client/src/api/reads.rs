@@ -3,7 +3,7 @@
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::{
     CredentialId, CredentialRole, FormatVersion, Identifier, InputError, LeafRead, ObjectKey,
-    ObjectStatus, Principal, Read, ShardId, ShardMask,
+    ObjectKind, ObjectStatus, Principal, Read, ShardId, ShardMask,
 };
 use freshledger_verifier::{CertifiedHead, MembershipCheck, ProvenLeaf, ProvenRead};
 use std::time::Instant;
@@ -134,7 +134,11 @@ impl CallContext<'_> {
         unwrap_single(self.read_many(&[read]).await)
     }
 
-    fn validate_listing(self, read: &Read) -> Result<(), Error> {
+    fn validate_read(self, read: &Read) -> Result<(), Error> {
+        // Its records are no header or entries, so the whole response would fail to verify.
+        if read.object().kind == ObjectKind::AccountFilter {
+            return Err(InputError::new("object", "only a read of a mark opens the filter").into());
+        }
         let Some(limit) = read.get_limit() else { return Ok(()) };
         validate_count("limit", limit, SHARD_LIST_ENTRIES_MAX as u32)?;
         self.state.check_role(read.get_required_role())
@@ -144,7 +148,7 @@ impl CallContext<'_> {
         let mut results = vec![None; reads.len()];
         let mut call = ReadCall::new(self, reads.len());
         for (index, (shard, read)) in reads.into_iter().enumerate() {
-            match self.validate_listing(&read) {
+            match self.validate_read(&read) {
                 Ok(()) => call.add_read(shard, read, index),
                 Err(error) => results[index] = Some(Err(error)),
             }

@@ -1,8 +1,8 @@
-//! A write that a node refuses for its kind fails no write of another kind.
+//! One call's refused or invalid work fails no other work in its request.
 
 use freshledger_client::{Error, WriteRequest};
 use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
-use freshledger_protocol::{DocumentChange, Write, WriteBody};
+use freshledger_protocol::{DocumentChange, ObjectKey, Read, RequestId, Write, WriteBody};
 use futures_util::future::join_all;
 
 use crate::caller_checks::build_harness;
@@ -50,4 +50,30 @@ fn actor_below_format_version_3_fails_no_concurrent_revocation() {
     refuse_writes(&mut harness, &refusal, |write| write.actor.is_some());
     let results = results.take().unwrap();
     assert!(matches!(results[..], [Err(_), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn read_of_the_account_filter_is_refused_before_it_joins_a_request() {
+    let (mut harness, object) = (Harness::new(0), ObjectKey::for_account_filter());
+    let result = harness.start_call(async move |client| client.read(Read::Header { object }).await);
+    assert!(matches!(result.take(), Some(Err(Error::InvalidInput(_)))));
+    assert!(harness.requests.is_empty());
+}
+
+/// A known failure: see `journal/refused-write-kinds.md`.
+#[test]
+#[should_panic(expected = "the other revocation failed")]
+fn reused_request_id_fails_no_concurrent_revocation() {
+    let mut harness = build_harness();
+    let [first, reused] = [0, 1].map(|base_size| {
+        let (request_id, body) = (RequestId([7; 16]), build_revocation(1).body().clone());
+        WriteRequest::from(Write { request_id, base_size, if_version: None, actor: None, body })
+    });
+    let _first = harness.start_call(async |client| client.write(first).await);
+    harness.answer_requests();
+    let requests = [reused, build_revocation(2)];
+    let results = harness
+        .start_call(async |client| join_all(requests.map(|request| client.write(request))).await);
+    refuse_writes(&mut harness, &Refusal::NotActive, |_| false);
+    assert!(results.take().unwrap()[1].is_ok(), "the other revocation failed");
 }
