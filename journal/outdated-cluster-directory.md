@@ -43,4 +43,4 @@ no test of their own.
 No format or wire change. `remove-learner` and `--cancel` need three members instead of one.
 
 A replacement must work while another cell is down. So if each of two cells is down during a change in the other, *and* the second change
-uses a directory from before the first, both can get one version and id. Closing that needs every cell for every change.
+uses a directory from before the first, both can get one version and id. Closing that needs every cell for every change. `tests/python/test_known_membership.py` shows it.

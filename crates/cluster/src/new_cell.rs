@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{Cell, InputError, Manifest, NodeId, SignedManifest};
 
@@ -19,7 +20,7 @@ impl ClusterDirectory {
     /// Writes the files of the new nodes, and returns the manifest in which they copy their shards.
     pub(crate) fn create_cell(
         &self,
-        manifest: &Manifest,
+        manifest: &TrustedManifest,
         topology: Option<&Topology>,
     ) -> Result<SignedManifest, ClusterError> {
         let topology = match topology {

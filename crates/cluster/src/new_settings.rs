@@ -3,12 +3,21 @@
 //! Each restore appends a component `generation-…` to the members' archive location. The location
 //! above it may hold the lost history's segments under the names of current ones, so no new node
 //! may use it, whichever file names it.
+//!
+//! The directory holds only copies of the configurations. A location that the operator has given up
+//! keeps its identity, so a node would accept it; the running nodes must therefore confirm a copy.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{InputError, Manifest, NodeId};
+use freshledger_server::compute_archive_digest;
+use freshledger_transport::FileError;
 
 use crate::files::is_present;
-use crate::{ClusterDirectory, ClusterError};
+use crate::quorum::list_member_ids;
+use crate::{ClusterDirectory, ClusterError, NodeReport};
 
 const GENERATION_PREFIX: &str = "generation-";
 
@@ -17,26 +26,43 @@ impl ClusterDirectory {
     /// member whose configuration is here.
     pub(crate) fn inherit_node_settings(
         &self,
-        manifest: &Manifest,
+        manifest: &TrustedManifest,
         cell: usize,
         node: NodeId,
     ) -> Result<toml::Table, ClusterError> {
         let members = self.list_configured_members(manifest)?;
         let peer = members.into_iter().rfind(|id| manifest.find_node_cell(*id) == Some(cell));
         let is_configured = is_present(&self.node_config_path(node))?;
-        let mut settings =
-            self.load_node_settings(peer.filter(|_| !is_configured).unwrap_or(node))?;
-        select_current_generation(&mut settings, &self.list_archive_locations(manifest)?);
+        let source = peer.filter(|_| !is_configured).unwrap_or(node);
+        let settings = self.load_current_settings(manifest, source)?;
+        let mut nodes = list_member_ids(&manifest.cells[cell]);
+        nodes.extend((!nodes.contains(&node)).then_some(node));
+        let (running, digest) =
+            (self.confirm_archives(manifest, &nodes)?, digest_archive(&settings)?);
+        let shared_digest =
+            running.values().next().filter(|it| running.values().all(|other| other == *it));
+        let is_confirmed = match running.get(&node).or(shared_digest) {
+            Some(expected) => digest == *expected,
+            // The members have archives of their own, and no peer's will do.
+            None => is_configured || running.is_empty(),
+        };
+        if !is_confirmed {
+            return Err(self.build_archive_error(node));
+        }
         Ok(settings)
     }
 
     /// Adds the settings of the newest member whose configuration is here, unless `settings` has them.
     pub(crate) fn inherit_cell_settings(
         &self,
-        manifest: &Manifest,
+        manifest: &TrustedManifest,
         mut settings: toml::Table,
     ) -> Result<toml::Table, ClusterError> {
-        let member = self.list_configured_members(manifest)?.pop();
+        let members = self.list_configured_members(manifest)?;
+        let member = members.last().copied();
+        let running =
+            self.confirm_archives(manifest, &Vec::from_iter(manifest.members().map(|it| it.id)))?;
+        let has_archive = find_archive_location(&mut settings).is_some();
         let locations = self.list_archive_locations(manifest)?;
         if let Some(location) = find_archive_location(&mut settings) {
             // A restore replaces all members.
@@ -62,6 +88,57 @@ impl ClusterDirectory {
             settings.insert(name, inherited);
         }
         select_current_generation(&mut settings, &locations);
+        // The copies stand in for members that are down, or whose release reports no archive.
+        let mut digests = BTreeSet::from_iter(running.into_values());
+        for member in members {
+            digests.insert(digest_archive(&self.load_current_settings(manifest, member)?)?);
+        }
+        digests.remove(&digest_archive(&settings)?);
+        if !has_archive && !digests.is_empty() {
+            let reason = "the members' node.toml files here name no common archive; name one in \
+                          [settings.storage.archive], and change it for each new node before its start";
+            return Err(InputError::new("topology", reason).into());
+        }
+        Ok(settings)
+    }
+
+    /// Returns the archive digest of each of `nodes` that reports one. Fails if the configuration of
+    /// such a node is here, and names another archive.
+    fn confirm_archives(
+        &self,
+        manifest: &TrustedManifest,
+        nodes: &[NodeId],
+    ) -> Result<BTreeMap<NodeId, String>, ClusterError> {
+        let mut digests = BTreeMap::new();
+        for NodeReport { id, details, .. } in self.query_nodes(manifest, nodes)? {
+            let Some(mut digest) = details.archive_digest else { continue };
+            if is_present(&self.node_config_path(id))? {
+                let current = digest_archive(&self.load_current_settings(manifest, id)?)?;
+                if digest != current && digest != digest_archive(&self.load_node_settings(id)?)? {
+                    return Err(self.build_archive_error(id));
+                }
+                // Release 0.2.0 could add a cell with the location of an earlier generation.
+                digest = current;
+            }
+            digests.insert(id, digest);
+        }
+        Ok(digests)
+    }
+
+    fn build_archive_error(&self, node: NodeId) -> ClusterError {
+        let reason = "the running nodes do not use the archive that a new node would get from this \
+                      file; copy the current [storage.archive] into each member's node.toml here";
+        FileError::new(&self.node_config_path(node), reason).into()
+    }
+
+    /// Returns the settings of `node`, with the current generation of its archive.
+    fn load_current_settings(
+        &self,
+        manifest: &Manifest,
+        node: NodeId,
+    ) -> Result<toml::Table, ClusterError> {
+        let mut settings = self.load_node_settings(node)?;
+        select_current_generation(&mut settings, &self.list_archive_locations(manifest)?);
         Ok(settings)
     }
 
@@ -83,6 +160,13 @@ impl ClusterDirectory {
         }
         Ok(locations)
     }
+}
+
+fn digest_archive(settings: &toml::Table) -> Result<String, InputError> {
+    let storage = settings.get("storage").cloned().map(toml::Value::try_into).transpose();
+    let storage = storage
+        .map_err(|error| InputError::new("settings", error.to_string().replace('\n', " ")))?;
+    Ok(compute_archive_digest(&storage.unwrap_or_default()))
 }
 
 /// Moves the archive of `settings` to a later generation of it among the members' `locations`.
@@ -111,7 +195,7 @@ fn split_generations(location: &str) -> (&str, &str) {
 }
 
 /// Returns the directory or the S3 URL of the archive in `settings`.
-fn find_archive_location(settings: &mut toml::Table) -> Option<&mut String> {
+pub(crate) fn find_archive_location(settings: &mut toml::Table) -> Option<&mut String> {
     let archive = settings.get_mut("storage")?.get_mut("archive")?;
     let location = match archive.get("s3") {
         Some(_) => archive.get_mut("s3")?.get_mut("url"),

@@ -108,6 +108,8 @@ pub struct StatusDetails {
     pub lacks_runtime_mark: bool,
     /// Whether it has reached no majority of its cell for some seconds, and so certifies nothing.
     pub is_isolated: bool,
+    /// A digest of the location of its archive, as its configuration spelled it at its start.
+    pub archive_digest: Option<String>,
 }
 
 impl StatusDetails {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use freshledger_protocol::{NodeId, NodeRole, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::StorageSettings;
+use crate::{ArchiveSettings, StorageSettings};
 
 /// A configuration file that cannot be read or parsed.
 #[derive(Debug, thiserror::Error)]
@@ -52,6 +52,9 @@ pub struct NodeConfig {
     /// The file from which the configuration was loaded.
     #[serde(skip)]
     pub(crate) source_file: Option<PathBuf>,
+    /// The [`compute_archive_digest`] of that file, whose relative paths are not resolved.
+    #[serde(skip)]
+    pub(crate) archive_digest: Option<String>,
 }
 
 /// The `[clients]` table of a node's configuration.
@@ -97,8 +100,26 @@ impl NodeConfig {
             *field = directory.join(&*field);
         }
         config.signing_key_file = config.signing_key_file.map(|file| directory.join(file));
+        config.archive_digest = Some(compute_archive_digest(&config.storage));
         config.storage.resolve_paths(directory);
         config.source_file = Some(path.to_owned());
         Ok(config)
     }
+}
+
+/// Identifies the location of the archive in `settings`. A status carries it instead of the
+/// location, because every credential may read a status.
+pub fn compute_archive_digest(settings: &StorageSettings) -> String {
+    let location = match &settings.archive {
+        None => String::new(),
+        Some(ArchiveSettings::Directory(path)) => {
+            format!("directory {}", path.components().as_path().display())
+        }
+        Some(ArchiveSettings::S3 { url, options }) => {
+            let endpoint = options.iter().find(|(name, _)| name.contains("endpoint"));
+            format!("s3 {} {}", url.trim_end_matches('/'), endpoint.map_or("", |(_, it)| it))
+        }
+    };
+    let digest = freshledger_merkle::log::hash_leaf(location.as_bytes());
+    format!("{:032x}", u128::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes")))
 }

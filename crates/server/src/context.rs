@@ -19,6 +19,7 @@ pub(crate) struct NodeContext {
     /// The shards that the node opened at its start. Some may have moved to another cell since.
     pub(crate) hosted_shards: ShardMask,
     pub(crate) role: NodeRole,
+    pub(crate) archive_digest: Option<String>,
     pub(crate) manifests: Arc<ManifestStore>,
     pub(crate) learners: Arc<LearnerStore>,
     pub(crate) tls: NodeTls,

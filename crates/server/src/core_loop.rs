@@ -258,6 +258,7 @@ impl CoreLoop {
         let (mut status, shards) = (self.node.status(), &self.context.shards);
         status.missing_segment_count = shards.count_missing_segments();
         status.details.lacks_runtime_mark = self.context.metrics.runtime_mark_missing.get() == 1;
+        status.details.archive_digest = self.context.archive_digest.clone();
         status.details.is_isolated =
             self.isolated_at.is_some_and(|start| start.elapsed() >= ISOLATION_TIMEOUT);
         for replica in

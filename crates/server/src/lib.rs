@@ -28,7 +28,7 @@ mod shard_moves;
 mod shards;
 mod wal_writer;
 
-pub use config::{ClientSettings, ConfigError, NodeConfig};
+pub use config::{ClientSettings, ConfigError, NodeConfig, compute_archive_digest};
 pub use data_directory::{LOCK_TIMEOUT, format_node, get_wal_directory};
 pub use error::NodeError;
 pub use process::run_node;

@@ -227,6 +227,7 @@ fn open_context(
         cell_index: dialer.cell_index,
         hosted_shards,
         role: config.get_role(),
+        archive_digest: config.archive_digest.clone(),
         manifests: Arc::clone(&dialer.manifests),
         learners: Arc::clone(&dialer.learners),
         tls: dialer.tls.clone(),

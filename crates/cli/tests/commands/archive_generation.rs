@@ -56,3 +56,45 @@ fn new_nodes_do_not_use_the_archive_of_the_lost_history() {
         assert_eq!(read_archive_location(&cluster, node), current, "{command}");
     }
 }
+
+fn set_archive(cluster: &TestCluster, node: u32, directory: &std::path::Path) {
+    let path = format!("nodes/{node}/node.toml");
+    let config = cluster.read_file(&path);
+    let config = config.split("[storage.archive]").next().unwrap();
+    fs::create_dir_all(directory).unwrap();
+    cluster.write_file(&path, format!("{config}[storage.archive]\ndirectory = {directory:?}\n"));
+}
+
+#[test]
+fn new_nodes_do_not_inherit_an_archive_that_the_running_members_have_left() {
+    let cluster = TestCluster::create(InitOptions { shard_count: 2, ..InitOptions::default() });
+    let [old, new] = ["old", "new"].map(|name| cluster.path().join(name));
+    (1..=5).for_each(|node| set_archive(&cluster, node, &new));
+    cluster.start_stopped_nodes().unwrap();
+    // These are the directory's copies after a move of the archive that changed only the hosts' files.
+    (1..=5).for_each(|node| set_archive(&cluster, node, &old));
+    cluster.kill_node(NodeId(1)).unwrap();
+    let expect_refusal = |command: &str| {
+        cluster.run_json(&format!("cluster {command} --dir .")).expect_error(2, "archive");
+    };
+    ["add-cell", "add-learner --cell 0", "replace --node 1"].into_iter().for_each(expect_refusal);
+    (2..=5).for_each(|node| set_archive(&cluster, node, &new));
+    ["add-cell", "replace --node 1"].into_iter().for_each(expect_refusal);
+    set_archive(&cluster, 1, &new);
+    cluster.run_successfully("cluster replace --dir . --node 1");
+    assert_eq!(read_archive_location(&cluster, 6), new.to_str().unwrap());
+}
+
+#[test]
+fn new_members_do_not_share_the_archive_that_one_member_has_for_itself() {
+    let cluster = TestCluster::create(InitOptions { shard_count: 2, ..InitOptions::default() });
+    let get_archive = |node| cluster.path().join(format!("archive-{node}"));
+    (1..=5).for_each(|node| set_archive(&cluster, node, &get_archive(node)));
+    cluster.start_stopped_nodes().unwrap();
+    cluster.run_json("cluster add-cell --dir .").expect_error(2, "no common archive");
+    cluster.kill_nodes(&[NodeId(1), NodeId(2)]).unwrap();
+    fs::remove_dir_all(cluster.node_directory(NodeId(2))).unwrap();
+    cluster.run_json("cluster replace --dir . --node 2").expect_error(2, "nodes/2/node.toml");
+    cluster.run_successfully("cluster replace --dir . --node 1");
+    assert_eq!(read_archive_location(&cluster, 6), get_archive(1).to_str().unwrap());
+}
