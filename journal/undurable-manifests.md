@@ -32,7 +32,7 @@ first step beyond the reproduction's 60 s. A node now syncs the file that it loa
 
 ## Tests
 
-The six tests of `crates/cli/tests/commands/durable_changes.rs` all failed before the fix.
+The first six tests of `crates/cli/tests/commands/durable_changes.rs` all failed before the fix.
 
 ## Cost
 

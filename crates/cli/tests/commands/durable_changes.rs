@@ -137,3 +137,22 @@ fn commands_sync_each_rename_and_removal_in_the_directory() {
         fs::remove_file(&trace_path).unwrap();
     }
 }
+
+#[test]
+fn restore_that_fails_after_its_commit_is_finished_by_repeating_it() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("cluster add-learner --dir . --cell 0; grant plan user:alice editor");
+    cluster.run_successfully(crate::backup::BACKUP);
+    crate::backup::lose_all_disks(&cluster);
+    // The learner's manifest is the first file that follows the directory's.
+    let learner_path = cluster.path().join("nodes/6/manifest");
+    fs::remove_file(&learner_path).and_then(|()| fs::create_dir(&learner_path)).unwrap();
+    cluster
+        .run_command("cluster restore --dir . --from backup --yes")
+        .expect_error(2, "6/manifest");
+    let manifest = cluster.read_file("manifest");
+    fs::remove_dir(learner_path).unwrap();
+    crate::backup::restore_and_start(&cluster);
+    assert_eq!(cluster.read_file("manifest"), manifest);
+    assert_eq!(cluster.check_access("plan user:alice --node 6 --config reader.toml"), "editor");
+}

@@ -1,24 +1,33 @@
 //! Replaces every member of a stopped cluster by one that holds a backup.
 //!
 //! Saving the directory's manifest commits a restore. No client or member holds the new manifest
-//! before that, so an interrupted restore can be repeated.
+//! before that, so an interrupted restore can be repeated. After the commit, a marker file lets the
+//! repeated command finish the same generation.
 
 use std::fs;
 use std::path::PathBuf;
 
 use freshledger_client::{ClientConfig, TrustedManifest, load_cursor};
-use freshledger_protocol::{InputError, Manifest, MovePhase, NodeId, NodeLocation, SignedManifest};
+use freshledger_protocol::{
+    Head, InputError, Manifest, Member, MovePhase, NodeId, NodeLocation, SignedManifest, encode,
+};
 use freshledger_server::NodeConfig;
-use freshledger_transport::{PrivateKey, TextFile};
+use freshledger_transport::{FileAccess, PrivateKey, TextFile, write_file_atomically};
 
 use super::VerifiedBackup;
 use super::generation::Generation;
 use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::error::WithPath;
-use crate::files::{read_toml, require_empty_directory, write_toml};
+use crate::files::{
+    is_present, read_toml, remove_file_durably, require_empty_directory, write_toml,
+};
 use crate::lifecycle::require_loopback;
-use crate::node_files::{DATA_DIRECTORY, NewNode};
+use crate::new_settings::find_archive_location;
+use crate::node_files::{DATA_DIRECTORY, NewNode, SIGNING_KEY_FILE};
 use crate::{ClusterDirectory, ClusterError};
+
+/// Exists from just before the commit until the nodes' and clients' directories have the manifest.
+const MARKER_FILE: &str = "restore.pending";
 
 /// The result of [`ClusterDirectory::restore_backup`].
 #[derive(Debug)]
@@ -42,7 +51,11 @@ impl ClusterDirectory {
     pub fn restore_backup(&self, backup: &VerifiedBackup) -> Result<RestoreSummary, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let previous = self.select_newest_manifest(backup)?;
-        self.require_stopped_and_empty(&previous)?;
+        self.require_stopped(&previous)?;
+        if self.is_committed(&previous, backup)? {
+            return self.finish_commit(&previous, backup);
+        }
+        self.require_empty_data(&previous)?;
         self.start_generation(&previous, backup)
     }
 
@@ -82,8 +95,28 @@ impl ClusterDirectory {
         for replacement in manifest.cells.iter().flat_map(|cell| &cell.replacements) {
             self.decommission_node(replacement.retired.id)?;
         }
-        self.commit_manifest(&signed)?;
-        Ok(RestoreSummary { manifest, newer_head_files: self.list_newer_head_files(backup)? })
+        let marker = build_marker(&trusted, backup);
+        write_file_atomically(&self.path.join(MARKER_FILE), &marker, FileAccess::Private)?;
+        // This also ends an unfinished replacement, whose manifest the new one extends.
+        signed.save(&self.path.join(MANIFEST_FILE))?;
+        self.finish_commit(&trusted, backup)
+    }
+
+    /// Returns whether an interrupted restore of `backup` has committed `manifest`, and none of its
+    /// members has been started or deployed since.
+    fn is_committed(
+        &self,
+        manifest: &TrustedManifest,
+        backup: &VerifiedBackup,
+    ) -> Result<bool, ClusterError> {
+        let path = self.path.join(MARKER_FILE);
+        let is_unused = |member: &Member| {
+            !self.has_hosted_node(member.id)
+                && self.node_directory(member.id).join(SIGNING_KEY_FILE).exists()
+        };
+        Ok(is_present(&path)?
+            && fs::read(&path).with_path(&path)? == build_marker(manifest, backup)
+            && manifest.members().all(is_unused))
     }
 
     /// The backup's manifest is the newest if this directory is itself an old copy.
@@ -105,7 +138,7 @@ impl ClusterDirectory {
         Ok(newest)
     }
 
-    fn require_stopped_and_empty(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
+    fn require_stopped(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
         let nodes = self.list_nodes(manifest)?;
         for report in self.query_nodes(manifest, &Vec::from_iter(nodes.iter().map(|it| it.id)))? {
             if !report.replicas.is_empty() || self.find_pid(report.id)?.is_some() {
@@ -113,6 +146,11 @@ impl ClusterDirectory {
                 return Err(InputError::new("cluster state", reason).into());
             }
         }
+        Ok(())
+    }
+
+    fn require_empty_data(&self, manifest: &Manifest) -> Result<(), ClusterError> {
+        let nodes = self.list_nodes(manifest)?;
         let local_nodes = nodes.iter().filter(|node| require_loopback(*node).is_ok());
         local_nodes
             .filter_map(|node| self.load_node_config(node.id).ok())
@@ -196,21 +234,24 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    fn commit_manifest(&self, manifest: &SignedManifest) -> Result<(), ClusterError> {
-        // This also ends an unfinished replacement, whose manifest the new one extends.
-        manifest.save(&self.path.join(MANIFEST_FILE))?;
-        let next_path = self.path.join(NEXT_MANIFEST_FILE);
-        if next_path.exists() {
-            fs::remove_file(&next_path).with_path(&next_path)?;
-        }
+    /// Performs the idempotent steps that follow the commit of `manifest`.
+    fn finish_commit(
+        &self,
+        manifest: &TrustedManifest,
+        backup: &VerifiedBackup,
+    ) -> Result<RestoreSummary, ClusterError> {
+        remove_file_durably(&self.path.join(NEXT_MANIFEST_FILE))?;
         for node in self.list_node_ids()? {
             let directory = self.node_directory(node);
             if directory.exists() {
-                manifest.save(&directory.join(MANIFEST_FILE))?;
+                manifest.signed().save(&directory.join(MANIFEST_FILE))?;
                 self.copy_learners(&directory)?;
             }
         }
-        self.copy_manifest_to_clients(manifest)
+        self.copy_manifest_to_clients(manifest.signed())?;
+        let newer_head_files = self.list_newer_head_files(backup)?;
+        remove_file_durably(&self.path.join(MARKER_FILE))?;
+        Ok(RestoreSummary { manifest: Manifest::clone(manifest), newer_head_files })
     }
 
     fn list_newer_head_files(&self, backup: &VerifiedBackup) -> Result<Vec<PathBuf>, ClusterError> {
@@ -222,6 +263,12 @@ impl ClusterDirectory {
         };
         Ok(self.list_client_directories()?.into_iter().filter_map(find_newer_file).collect())
     }
+}
+
+/// Identifies the generation that starts with `manifest` at `backup`.
+fn build_marker(manifest: &TrustedManifest, backup: &VerifiedBackup) -> Vec<u8> {
+    let heads = backup.heads.heads().iter().flat_map(|head| encode::<Head>(head));
+    encode(manifest.signed()).into_iter().chain(heads).collect()
 }
 
 /// Returns whether every shard has a later epoch in `manifest` than in `backup`.
@@ -240,18 +287,10 @@ fn exceeds_epochs(manifest: &Manifest, backup: &VerifiedBackup) -> bool {
 fn append_archive_generation(settings: &mut toml::Table, manifest_version: u64) -> bool {
     let suffix = format!("/generation-{manifest_version}");
     match find_archive_location(settings) {
-        Some(toml::Value::String(location)) if !location.ends_with(&suffix) => {
+        Some(location) if !location.ends_with(&suffix) => {
             *location = format!("{}{suffix}", location.trim_end_matches('/'));
             true
         }
         _ => false,
-    }
-}
-
-fn find_archive_location(settings: &mut toml::Table) -> Option<&mut toml::Value> {
-    let archive = settings.get_mut("storage")?.get_mut("archive")?;
-    match archive.get("s3") {
-        Some(_) => archive.get_mut("s3")?.get_mut("url"),
-        None => archive.get_mut("directory"),
     }
 }
