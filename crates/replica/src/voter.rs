@@ -35,6 +35,9 @@ impl Voter {
 
     pub(crate) fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> Result<(), FrameError> {
         if is_learner_frame(frame) {
+            if self.consensus.handle_root_frame(from, frame)? {
+                return Ok(());
+            }
             for round in self.consensus.handle_learner_frame(from, frame)? {
                 self.delegate.handle_round(&self.certification, from, round);
             }
@@ -74,6 +77,7 @@ impl Voter {
                 }
             }
         }
+        self.consensus.set_divergence_count(self.certification.metrics().divergence_count);
         self.consensus.flush(outputs);
     }
 

@@ -9,6 +9,7 @@ mod clock_confirmation;
 mod configuration;
 mod context;
 mod delays;
+mod divergence;
 mod error;
 mod fences;
 mod frame;
@@ -93,6 +94,7 @@ pub struct Consensus {
     peer_support: PeerSupport,
     size_reports: SizeReports,
     leases: Leases,
+    root_exchange: divergence::RootExchange,
     fences: fences::Fences,
     /// Whether the runtime has yet to be told of the manifest.
     is_manifest_dirty: bool,
@@ -127,6 +129,7 @@ impl Consensus {
             self.request_reports();
             self.announce_support();
             self.poll_sources();
+            self.exchange_log_roots();
         }
         if tick.is_multiple_of(RETRY_TICKS) {
             self.request_recovery();
@@ -358,6 +361,7 @@ impl Consensus {
             && self.context.cell.shards.contains(shard)
             && self.replicas.find(shard).is_some_and(|replica| {
                 replica.state() == ReplicaState::Active
+                    && !replica.has_diverged()
                     && (replica.configuration() == configuration
                         || BrokenVariant::ServeBeforeActivation.is_enabled()
                             && replica.configuration().epoch == configuration.epoch)

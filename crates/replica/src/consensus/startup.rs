@@ -204,6 +204,7 @@ impl Consensus {
             peer_support: Default::default(),
             size_reports: Default::default(),
             leases: Default::default(),
+            root_exchange: Default::default(),
             fences: Fences::restore(startup.wal.fenced_shards),
             is_manifest_dirty: context.manifest != configured_manifest,
             context,

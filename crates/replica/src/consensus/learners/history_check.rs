@@ -3,6 +3,8 @@
 //! A cell that was recovered from three lost disks reuses indexes, and may reuse terms. So an index
 //! proves nothing, and the learner compares log roots with those that the voters have at the same index.
 //! While the cell is still shorter than the learner's log, only the voters' commit indexes show that.
+//!
+//! A [member](crate::consensus::divergence) uses the same comparison of roots.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,13 +19,13 @@ use crate::consensus::Consensus;
 const ROOT_COUNT_MAX: usize = 512;
 
 /// The start of a log root. Only an accident must be detected, and certificates cover the whole root.
-pub(super) type RootPrefix = [u8; 8];
+pub(in crate::consensus) type RootPrefix = [u8; 8];
 
-pub(super) fn truncate_root(log_root: &Hash) -> RootPrefix {
+pub(in crate::consensus) fn truncate_root(log_root: &Hash) -> RootPrefix {
     *log_root.first_chunk().expect("a hash has 32 bytes")
 }
 
-pub(super) struct HistoryCheck {
+pub(in crate::consensus) struct HistoryCheck {
     /// The log roots after the last applied entries, in ascending order of index.
     own_roots: VecDeque<(u64, RootPrefix)>,
     voters: BTreeMap<NodeId, Comparison>,
@@ -46,7 +48,7 @@ struct Comparison {
 }
 
 impl HistoryCheck {
-    pub(super) fn new(index: u64, log_root: RootPrefix) -> Self {
+    pub(in crate::consensus) fn new(index: u64, log_root: RootPrefix) -> Self {
         Self {
             own_roots: [(index, log_root)].into(),
             voters: BTreeMap::new(),
@@ -58,7 +60,7 @@ impl HistoryCheck {
         }
     }
 
-    pub(super) fn record_own_root(&mut self, index: u64, log_root: RootPrefix) {
+    pub(in crate::consensus) fn record_own_root(&mut self, index: u64, log_root: RootPrefix) {
         if self.own_roots.len() == ROOT_COUNT_MAX {
             self.own_roots.pop_front();
         }
@@ -75,7 +77,12 @@ impl HistoryCheck {
         }
     }
 
-    pub(super) fn record_voter_root(&mut self, voter: NodeId, index: u64, log_root: RootPrefix) {
+    pub(in crate::consensus) fn record_voter_root(
+        &mut self,
+        voter: NodeId,
+        index: u64,
+        log_root: RootPrefix,
+    ) {
         let comparison = self.voters.entry(voter).or_default();
         match self.own_roots.binary_search_by_key(&index, |(own_index, _)| *own_index) {
             Ok(offset) => {
@@ -91,7 +98,7 @@ impl HistoryCheck {
         }
     }
 
-    pub(super) fn retain_voters(&mut self, is_answering: impl Fn(NodeId) -> bool) {
+    pub(in crate::consensus) fn retain_voters(&mut self, is_answering: impl Fn(NodeId) -> bool) {
         self.voters.retain(|voter, _| is_answering(*voter));
     }
 
@@ -127,7 +134,7 @@ impl HistoryCheck {
     }
 
     /// One faulty voter must not stop every learner, so this needs a quorum.
-    pub(super) fn has_diverged(&self) -> bool {
+    pub(in crate::consensus) fn has_diverged(&self) -> bool {
         self.voters.values().filter(|comparison| comparison.is_different).count() >= QUORUM
     }
 }
@@ -138,14 +145,18 @@ impl Consensus {
         let subscribers = self.context.learners.feed.take_new_subscribers();
         for learner in Vec::from_iter(subscribers.filter(|it| !self.context.moves.is_partner(*it)))
         {
-            let replicas = self.replicas.iter().filter(|replica| self.is_active(replica.shard()));
-            let roots = replicas.map(|replica| {
-                let (index, log_root) = replica.get_applied_root();
-                (replica.shard(), (index, truncate_root(&log_root)))
-            });
-            let message = LearnerMessage::LogRoots(roots.collect());
+            let message = self.build_log_roots();
             self.context.learners.outbox.send(learner, message);
         }
+    }
+
+    pub(in crate::consensus) fn build_log_roots(&self) -> LearnerMessage {
+        let replicas = self.replicas.iter().filter(|replica| self.is_active(replica.shard()));
+        let roots = replicas.map(|replica| {
+            let (index, log_root) = replica.get_applied_root();
+            (replica.shard(), (index, truncate_root(&log_root)))
+        });
+        LearnerMessage::LogRoots(roots.collect())
     }
 }
 

@@ -63,8 +63,10 @@ pub(in crate::consensus) enum LearnerMessage {
     /// A source member's signature of the statement for the new cell's first epoch.
     SealStatement(ShardId, Signature),
     /// The applied index and the log root of each active replica of a voter. It has a frame of its own,
-    /// which a learner of release 0.2.0 drops.
+    /// which a node of release 0.2.0 drops.
     LogRoots(BTreeMap<ShardId, (u64, RootPrefix)>),
+    /// Asks a member to send its log roots to all members. It has a frame of its own too.
+    LogRootRequest,
 }
 
 /// Identifies a ping, and tells its sender when it was sent.
@@ -154,7 +156,7 @@ pub fn is_learner_frame(frame: &[u8]) -> bool {
     frame.starts_with(&FRAME_PREFIX)
 }
 
-pub(super) fn decode_frame(frame: &[u8]) -> Result<Vec<LearnerMessage>, FrameError> {
+pub(in crate::consensus) fn decode_frame(frame: &[u8]) -> Result<Vec<LearnerMessage>, FrameError> {
     if let Some(&version) = frame.get(FRAME_PREFIX.len())
         && !FormatVersion(version).is_supported()
     {
@@ -175,7 +177,9 @@ impl LearnerOutbox {
     pub(super) fn emit_frames(&mut self, version: FormatVersion, outputs: &mut Vec<Output>) {
         for (to, mut messages) in std::mem::take(&mut self.0) {
             // The roots go first, so that the report which they accompany finds them compared.
-            let roots = messages.extract_if(.., |it| matches!(it, LearnerMessage::LogRoots(_)));
+            let roots = messages.extract_if(.., |it| {
+                matches!(it, LearnerMessage::LogRoots(_) | LearnerMessage::LogRootRequest)
+            });
             let frames = roots.map(|message| encode(&(FRAME_PREFIX, version, vec![message])));
             outputs.extend(frames.map(|frame| Output::Send { to, frame }));
             let mut byte_count = 0;

@@ -97,6 +97,7 @@ impl Replica {
 
     pub(super) fn can_campaign(&self, context: &Context) -> bool {
         self.has_recovered_log()
+            && !self.has_diverged
             && self.epoch.has_voters
             && (!self.is_arriving(&context.cell) || BrokenVariant::CampaignBeforeSeal.is_enabled())
             && self.raft.promotable()

@@ -17,7 +17,7 @@ mod snapshot;
 
 use std::collections::VecDeque;
 
-use freshledger_protocol::{Hash, Head, NodeId, ReplicaState, ReplicaStatus, ShardId};
+use freshledger_protocol::{Cell, Hash, Head, NodeId, ReplicaState, ReplicaStatus, ShardId};
 
 use raft::{Config, INVALID_ID, Raft, StateRole};
 
@@ -31,6 +31,7 @@ use self::recovery_phase::RecoveryPhase;
 use self::snapshot::SnapshotFetch;
 use super::configuration::Configuration;
 use super::context::Context;
+use super::learners::{HistoryCheck, RootPrefix, truncate_root};
 use super::log::MemoryLog;
 use super::wal_record::{EntryLocations, HardState, ReplayedShard};
 use crate::{RaftIndex, RaftPosition, ShardVersion};
@@ -51,6 +52,9 @@ pub(super) struct Replica {
     fetch: SnapshotFetch,
     /// The newest applied head.
     head: Head,
+    history: HistoryCheck,
+    /// Whether three members have had another log root at one of its indexes.
+    has_diverged: bool,
     configuration: Configuration,
     epoch: EpochProgress,
     /// Whether the commit index must be written even without new entries.
@@ -116,6 +120,8 @@ impl Replica {
             timers: Timers::default(),
             fetch: SnapshotFetch::default(),
             head: checkpoint.head,
+            history: HistoryCheck::new(applied.index.0, truncate_root(&checkpoint.head.log_root)),
+            has_diverged: false,
             configuration: Configuration::from_version(checkpoint),
             epoch: EpochProgress::default(),
             is_commit_dirty: false,
@@ -179,6 +185,25 @@ impl Replica {
         (self.raft.raft_log.applied, self.head.log_root)
     }
 
+    pub(super) fn has_diverged(&self) -> bool {
+        self.has_diverged
+    }
+
+    /// Takes the `root` that the member `from` of `cell` has after the entry at `index`.
+    pub(super) fn compare_log_root(
+        &mut self,
+        cell: &Cell,
+        from: NodeId,
+        index: u64,
+        root: RootPrefix,
+    ) {
+        self.history.retain_voters(|node| cell.find_member(node).is_some());
+        self.history.record_voter_root(from, index, root);
+        if self.history.has_diverged() && !std::mem::replace(&mut self.has_diverged, true) {
+            tracing::error!(shard = %self.shard(), "three members contradict this replica's log; treat this node's disk as corrupt");
+        }
+    }
+
     pub(super) fn handle_persisted(&mut self, position: RaftPosition) {
         self.raft.on_persist_entries(position.index.0, position.term);
     }
@@ -191,6 +216,7 @@ impl Replica {
         // A committed entry is durable on a majority, so a slow local disk need not delay it.
         self.raft.raft_log.applied = version.position.index.0;
         self.head = version.head;
+        self.history.record_own_root(version.position.index.0, truncate_root(&self.head.log_root));
         if self.configuration != Configuration::from_version(version) {
             self.configuration = Configuration::from_version(version);
             self.epoch = EpochProgress::default();

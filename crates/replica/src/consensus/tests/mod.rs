@@ -4,6 +4,7 @@ mod broken_variants;
 mod clocks;
 mod cluster;
 mod deferrals;
+mod discarded_disks;
 mod flow_control;
 mod formats;
 mod host;

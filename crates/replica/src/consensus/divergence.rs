@@ -1,0 +1,75 @@
+//! Stops a replica whose log root three members contradict.
+//!
+//! Raft takes entries with one index and term for equal, which fails for a disk from a discarded history.
+//! Such a replica signs nothing that others sign, but as a leader it gives its history to every rebuilt node.
+//!
+//! A signer that sees two heads of one size cannot tell which is wrong. It asks all members to exchange
+//! their log roots, so a healthy cell sends nothing. A replica that three contradict stops counting as
+//! active and hands over its leadership, until its process ends.
+
+use freshledger_protocol::NodeId;
+
+use super::learners::{LearnerMessage, decode_frame};
+use super::tuning::ELECTION_TICKS;
+use super::{Consensus, FrameError};
+
+/// Members send their roots with each heartbeat for this long after a request.
+const EXCHANGE_TICKS: u64 = 4 * ELECTION_TICKS;
+
+#[derive(Default)]
+pub(super) struct RootExchange {
+    /// The differing heads that certification had counted at the last heartbeat, and now.
+    requested_count: u64,
+    divergence_count: u64,
+    end_tick: u64,
+}
+
+impl Consensus {
+    pub(crate) fn set_divergence_count(&mut self, count: u64) {
+        self.root_exchange.divergence_count = count;
+    }
+
+    /// Runs once in each heartbeat interval.
+    pub(super) fn exchange_log_roots(&mut self) {
+        let (exchange, tick) = (&mut self.root_exchange, self.context.tick);
+        let mut messages = Vec::new();
+        if exchange.requested_count != exchange.divergence_count {
+            exchange.requested_count = exchange.divergence_count;
+            exchange.end_tick = tick + EXCHANGE_TICKS;
+            messages.push(LearnerMessage::LogRootRequest);
+        }
+        if tick >= exchange.end_tick {
+            return;
+        }
+        messages.push(self.build_log_roots());
+        for member in Vec::from_iter(self.list_other_members()) {
+            messages.iter().for_each(|it| self.context.learners.outbox.send(member, it.clone()));
+        }
+    }
+
+    /// Handles a learner frame from `from` if it is a member's part of an exchange, and returns whether it is.
+    pub(crate) fn handle_root_frame(
+        &mut self,
+        from: NodeId,
+        frame: &[u8],
+    ) -> Result<bool, FrameError> {
+        if self.context.cell.find_member(from).is_none() {
+            return Ok(false);
+        }
+        match &decode_frame(frame)?[..] {
+            [LearnerMessage::LogRootRequest] => {
+                self.root_exchange.end_tick = self.context.tick + EXCHANGE_TICKS;
+            }
+            [LearnerMessage::LogRoots(roots)] => {
+                let cell = &self.context.cell;
+                for (&shard, &(index, root)) in
+                    roots.iter().filter(|(it, _)| cell.shards.contains(**it))
+                {
+                    self.replicas.get_mut(shard).compare_log_root(cell, from, index, root);
+                }
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,33 @@
+# A diverged member that led, and was copied
+
+Found by an independent model. **It is fixed only in part.**
+
+## How it showed
+
+After a rollback of all disks, only four current ones were put back. Node 1 kept a discarded history without a revocation. Its peers logged differing heads, but it stayed
+active and the leader. Two other nodes were then rebuilt as the runbook says, copied its history, and the revoked grant was allowed.
+
+## Cause
+
+Raft takes entries with one index and term for equal, and two histories from one backup can share both. A signer that saw a differing head only counted it, because it cannot
+tell which of the two is wrong.
+
+## Fix
+
+That signer now asks all members to exchange their log roots for 1.2 s, with [the learners' comparison](learner-lost-history.md). A replica that three members contradict at one
+of its indexes logs that its own disk is corrupt, stops counting as active, and hands over its leadership. Two wrong disks are both stopped. The verdict lasts until the process ends,
+and the next differing head renews it. Nothing is deleted.
+
+A healthy cell sends nothing new. The request is a new peer message in a frame of its own, which a member of 0.2.0 drops, so the rule needs three upgraded peers.
+
+## What remains
+
+- If the discarded log is the longer one, Raft takes it for an extension, and the good replicas apply its last entries before any head is compared. Only a hash chain over Raft's
+  entries prevents that. It changes the WAL and every append, and was not attempted. `a_longer_discarded_log_does_not_extend_the_current_one` shows it, and is expected to fail.
+- The comparison starts only when a certification round shows two heads of one size. Before that, the diverged member is active and can be copied.
+- A stopped member still votes, and still serves a snapshot if the leader cannot. A node that copies it is stopped in turn, but only after the next differing head.
+
+## Tests
+
+`members_that_three_others_contradict_stop_leading_and_counting_as_active` corrupts one and two members in the simulator. With the finder's script, node 1 is now `catching_up` and
+leads nothing, and the grant stays denied after both rebuilds. That script is not among the tests, because the terms of its two histories depend on timing.
