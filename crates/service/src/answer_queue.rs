@@ -17,6 +17,8 @@ use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::prover::build_response;
 use freshledger_replica::{CertifiedRound, RequestHandle, ShardVersion};
 
+use crate::budget::Reservation;
+
 /// How long an answer waits for the disk reads of the other shards of its batch.
 const BATCH_TIMEOUT: Duration = Duration::from_millis(10);
 /// How long a disk read delays later heads of its shard. It doubles whenever the request is certified
@@ -24,6 +26,8 @@ const BATCH_TIMEOUT: Duration = Duration::from_millis(10);
 const OVERTAKE_TIMEOUT: Duration = Duration::from_millis(40);
 /// No further answer is built while this many bytes wait to be sent.
 const BUILT_BYTES_MAX: usize = 1 << 20;
+/// The answers of one response, unless a single one is larger. It keeps a frame below its limit.
+const JOINED_BYTES_MAX: usize = 16 << 20;
 /// Leaf reads that may wait for the disk at once. Each can return 2 MiB.
 const DISK_LEAF_READS_MAX: usize = 4;
 /// The reads that are prefetched together. Their paths stay in the L1 cache until they are proven.
@@ -64,6 +68,8 @@ struct Batch {
     block_until: Option<Instant>,
     answers: Vec<ShardAnswer>,
     answer_bytes: usize,
+    /// The memory of the `answers` from other threads, which arrive whether or not the client reads.
+    reservations: Vec<(ShardId, Reservation)>,
     refusals: Vec<(ShardId, Refusal)>,
     /// Until when its answers wait for each other.
     hold_until: Option<Instant>,
@@ -118,15 +124,27 @@ impl Batch {
         } else if !self.answers.is_empty()
             && (is_complete || is_urgent || self.hold_until.is_none())
         {
-            let answers = std::mem::take(&mut self.answers);
-            self.answer_bytes = 0;
+            let answers = self.take_answers();
             let shards = answers.iter().map(|answer| answer.head.shard).collect();
             (shards, self.build_response(answers))
         } else {
             return None;
         };
         self.unsent_shards = self.unsent_shards - shards;
+        self.reservations.retain(|(shard, _)| !shards.contains(*shard));
         Some((shards, response))
+    }
+
+    /// Removes the answers that fit in one response.
+    fn take_answers(&mut self) -> Vec<ShardAnswer> {
+        let (mut answer_count, mut taken_bytes) = (self.answers.len(), self.answer_bytes);
+        while taken_bytes > JOINED_BYTES_MAX && answer_count > 1 {
+            answer_count -= 1;
+            taken_bytes -= count_bytes(&self.answers[answer_count]);
+        }
+        self.answer_bytes -= taken_bytes;
+        let remaining = self.answers.split_off(answer_count);
+        std::mem::replace(&mut self.answers, remaining)
     }
 }
 
@@ -186,17 +204,20 @@ impl AnswerQueue {
             overtaken_shards: ShardMask::EMPTY,
             block_until: Some(now + OVERTAKE_TIMEOUT * 2u32.saturating_pow(repeat_count)),
             answer_bytes: 0,
+            reservations: Vec::new(),
             refusals: Vec::new(),
             hold_until: Some(now + BATCH_TIMEOUT),
         }));
     }
 
-    /// Returns the job with its request if it was overtaken, and must be certified again.
+    /// Returns the job with its request if it was overtaken, and must be certified again. Otherwise
+    /// `reserve_memory` gets that request and the answer's length.
     pub(crate) fn add_disk_answer(
         &mut self,
         id: BatchId,
         shard: ShardId,
         answer: Answer,
+        reserve_memory: impl FnOnce(RequestHandle, usize) -> Reservation,
     ) -> Option<(RequestHandle, AnswerJob)> {
         let index = self.batches.iter().position(|batch| batch.id == id);
         let index = index.expect("a batch stays until every shard is sent");
@@ -204,7 +225,9 @@ impl AnswerQueue {
         let job = batch.disk_jobs.extract_if(.., |job| job.request.shard == shard).next()?;
         self.disk_leaf_count -= usize::from(job.request.leaf_read.is_some());
         if answer.is_err() || !batch.overtaken_shards.contains(shard) {
-            self.built_bytes += batch.add_answer(shard, answer);
+            let answer_bytes = batch.add_answer(shard, answer);
+            batch.reservations.push((shard, reserve_memory(batch.handle, answer_bytes)));
+            self.built_bytes += answer_bytes;
             return None;
         }
         let handle = batch.handle;

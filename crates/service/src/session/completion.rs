@@ -163,7 +163,12 @@ impl<Address: Clone> Session<Address> {
     /// Completes an [`Action::ReadDisk`].
     pub fn handle_disk_answer(&mut self, batch: BatchId, shard: ShardId, answer: Answer) {
         self.disk_job_count -= 1;
-        if let Some((handle, job)) = self.answers.add_disk_answer(batch, shard, answer) {
+        let reserve_memory = |handle, byte_count| {
+            self.service.admission.response_bytes.reserve(self.requests[&handle].class, byte_count)
+        };
+        if let Some((handle, job)) =
+            self.answers.add_disk_answer(batch, shard, answer, reserve_memory)
+        {
             let AnswerJob { request, write_leaf_indexes, .. } = job;
             self.certify_again(handle, vec![UncertifiedShard { request, write_leaf_indexes }]);
         }

@@ -8,6 +8,7 @@ mod cold_pages;
 mod fairness;
 mod follow_ups;
 mod harness;
+mod large_answers;
 mod random;
 mod timed_rounds;
 mod watch;
