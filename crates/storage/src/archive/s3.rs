@@ -28,6 +28,9 @@ const DOWNLOAD_PART_BYTES: u64 = 4 << 20;
 /// A client may be waiting for a read, and the background tasks retry by themselves.
 const RETRY_COUNT_MAX: usize = 2;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client waits for a range, and must get a refusal in time to ask another node. Each MiB of the
+/// range adds a second.
+const RANGE_TIMEOUT_MIN: Duration = Duration::from_secs(3);
 /// A concurrent write was in progress, so nothing is known about the object.
 const STATUS_CONFLICT: u16 = 409;
 const STATUS_RANGE_NOT_SATISFIABLE: u16 = 416;
@@ -127,7 +130,10 @@ impl Store for S3Store {
     }
 
     fn read_range(&self, path: &ObjectPath, range: Range<u64>) -> io::Result<Bytes> {
-        match self.runtime.block_on(self.client.get_range(path, range)) {
+        let timeout = RANGE_TIMEOUT_MIN + Duration::from_secs((range.end - range.start) >> 20);
+        let request =
+            async { tokio::time::timeout(timeout, self.client.get_range(path, range)).await };
+        match self.runtime.block_on(request)? {
             Err(error) if find_status(&error) == Some(STATUS_RANGE_NOT_SATISFIABLE) => {
                 Ok(Bytes::new())
             }
@@ -244,15 +250,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn range_past_the_end_is_empty() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    fn read_test_range(listener: &TcpListener) -> io::Result<Bytes> {
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        std::thread::spawn(move || {
-            let (mut stream, _) = listener.accept().unwrap();
-            BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
-            stream.write_all(b"HTTP/1.1 416 Invalid Range\r\ncontent-length: 0\r\n\r\n").unwrap();
-        });
         let options = [
             ("endpoint", &*endpoint),
             ("allow_http", "true"),
@@ -263,6 +262,24 @@ mod tests {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let (store, path) =
             S3Store::open("s3://bucket/object", &options, runtime.handle().clone()).unwrap();
-        assert_eq!(store.read_range(&path, 8..16).unwrap(), Bytes::new());
+        store.read_range(&path, 8..16)
+    }
+
+    #[test]
+    fn range_past_the_end_is_empty() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let server = listener.try_clone().unwrap();
+        std::thread::spawn(move || {
+            let (mut stream, _) = server.accept().unwrap();
+            BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+            stream.write_all(b"HTTP/1.1 416 Invalid Range\r\ncontent-length: 0\r\n\r\n").unwrap();
+        });
+        assert_eq!(read_test_range(&listener).unwrap(), Bytes::new());
+    }
+
+    #[test]
+    fn range_from_a_silent_store_ends_at_its_own_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        assert_eq!(read_test_range(&listener).unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }
