@@ -33,6 +33,14 @@ state had failed its check.
 The WAL, the checkpoint record, the page index, the archive's identity, its watermarks and the retention clock already told the
 two apart. An unreadable state page or hashes file of a running node is rewritten with verified bytes, which destroys nothing.
 
+A second independent model found two regressions in the first version:
+
+- The files in `log.previous` took the space that the snapshot needed, and a node with 47 MiB free never recovered. A copy from a
+  peer now removes the previous file of its segment, and does so first if space is short.
+  `snapshot_frees_the_previous_file_of_each_segment_that_it_copies` shows the removal.
+- A missing file under the window, together with an archive outage, failed every start. The window is always local, so that
+  absence is damage whatever the archive says. See `missing_file_under_the_window_does_not_make_a_start_depend_on_the_archive`.
+
 ## Tests
 
 Each failed before the fix. A link to itself makes a file unreadable without privileges.
@@ -45,4 +53,4 @@ Each failed before the fix. A link to itself makes a file unreadable without pri
 ## Cost
 
 A permanently unreadable sector under the duplicate window now stops each start, until an operator empties the disk. A reset
-frees no leaves before the shard is rebuilt.
+frees a segment only once it is copied again.

@@ -24,6 +24,7 @@ The existing backfill does that, and fetches the segment from a peer if it diffe
 
 An upgrade adopts the segments below the watermark's count, because reading the whole archive would hold up a rolling restart.
 Those were counted by name, so only the scrub finds a foreign one among them. A node that is added later verifies them all.
+Data from before watermarks is verified in the background, and does not keep the node from being active after its first start.
 
 ## Kept leaves
 
@@ -48,6 +49,18 @@ them, and the node reports that.
 A backfill archives the newest segment first, so later uploads did not raise the watermark. A shard now has a second entry for
 the older segment that it archived last. Earlier releases read the list unchanged.
 
+## What a second independent model found in the first version
+
+| Find | Change | Test |
+| --- | --- | --- |
+| With little free space, archived segments were never verified, and an upgrade from format 2 stalled. | A verification needs no spare space. | `archived_segments_are_verified_without_spare_disk_space` |
+| That upgrade waited at its third node until a peer had read the whole archive. | See above. | `first_start_on_data_without_watermarks_is_active_before_it_has_read_the_archive` |
+| One flipped bit in the only copy, in a shared archive, blocked `add-cell` for good. | A move does not wait for an unusable object that every source member also lacks, in two equal rounds. The node logs it, and counts it as missing after the move. | `damaged_only_copy_in_a_shared_archive_does_not_block_a_move` |
+| An interrupted copy left a short leaves file beside complete hashes, and it counted as held. The release had this too. | A listing compares the file's length with the end of its last tile. | `interrupted_copy_of_a_segment_with_complete_hashes_counts_as_missing` |
+| `replace` timed out if the new node's archive directory did not exist. | A node that relies on no archived segment copies from its peers without a listing, and keeps the segments local. | `node_whose_archive_directory_is_missing_keeps_its_segments_local` |
+
+`replace` still waits for a segment that no member holds, as it did before.
+
 ## Wrong guesses
 
 - The first tests of a foreign segment passed without the fix. They used segment 0, of which an empty node has a file, so that
@@ -64,6 +77,6 @@ except `restart_and_upgrade_verify_no_archived_segment_again`, which guards the 
 
 - A new or emptied node reads a shared archive once, at `transfer_mib_per_second`, and `replace` and `add-cell` wait for that. So
   does a node whose data predates watermarks. It serves meanwhile.
-- Each archived segment takes one more small synced write, and up to one more request.
+- Each archived segment takes one more small synced write, and up to one more request. A start reads one tile of each local segment.
 - An operator must create an archive directory that is not directly below a mount point.
 - One new file for each shard, which earlier releases ignore. No wire change.

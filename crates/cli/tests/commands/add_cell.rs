@@ -247,7 +247,7 @@ fn has_open_file(cluster: &TestCluster, node: NodeId, path_part: &str) -> bool {
 }
 
 /// Starts a cluster that has archived a segment of shard 1.
-fn start_with_archived_segment(archive_settings: &str) -> TestCluster {
+pub(crate) fn start_with_archived_segment(archive_settings: &str) -> TestCluster {
     let settings = format!(
         "[storage]\ncheckpoint_interval_seconds = 1\nlocal_leaves_mib = 0\n{archive_settings}"
     );

@@ -39,6 +39,7 @@ mod learner_history;
 mod learners;
 mod listings;
 mod lost_disks;
+mod lost_segment;
 mod mock_s3;
 mod name_lookup;
 mod node_process;

@@ -10,6 +10,10 @@ pub(super) struct Inventory {
     missing: BTreeSet<u64>,
     /// The subset of `missing` that `replication_check` has not cleared.
     unconfirmed: BTreeSet<u64>,
+    /// The subset of `missing` that no peer could provide, and whose archived object did not verify.
+    unusable_in_archive: BTreeSet<u64>,
+    /// The subset of `missing` that a move does not wait for, because its source lacks them too.
+    lost_at_source: BTreeSet<u64>,
     /// Whether the log's files were listed since the start and since the last snapshot.
     is_listed: bool,
     /// Whether a snapshot is extending the log past segments that it has not copied.
@@ -50,6 +54,23 @@ impl Inventory {
     pub(super) fn mark_repaired(&mut self, segment: u64) {
         self.missing.remove(&segment);
         self.unconfirmed.remove(&segment);
+        self.unusable_in_archive.remove(&segment);
+        self.lost_at_source.remove(&segment);
+    }
+
+    pub(super) fn mark_unusable_in_archive(&mut self, segment: u64) {
+        self.unusable_in_archive.insert(segment);
+    }
+
+    pub(super) fn list_unusable_in_archive(&self) -> Vec<u64> {
+        self.unusable_in_archive.iter().copied().collect()
+    }
+
+    /// Replaces the segments that a move does not wait for, and returns the new ones among them.
+    pub(super) fn set_lost_at_source(&mut self, mut segments: BTreeSet<u64>) -> Vec<u64> {
+        segments.retain(|segment| self.missing.contains(segment));
+        let previous = std::mem::replace(&mut self.lost_at_source, segments);
+        self.lost_at_source.difference(&previous).copied().collect()
     }
 
     pub(super) fn mark_confirmed(&mut self, segment: u64) {
@@ -71,12 +92,12 @@ impl Inventory {
     /// Returns an upper bound for a log of `sealed_count` segments, which is exact once it is listed.
     pub(super) fn count_missing(&self, sealed_count: u64) -> u64 {
         let unlisted_count = if self.is_listed { 0 } else { sealed_count };
-        unlisted_count.max(self.missing.len() as u64)
+        unlisted_count.max((self.missing.len() - self.lost_at_source.len()) as u64)
     }
 
     /// Returns whether the replica of a log of `sealed_count` segments may report itself active.
     pub(super) fn is_replicated(&self, sealed_count: u64) -> bool {
-        (self.is_listed || sealed_count == 0) && self.unconfirmed.is_empty()
+        (self.is_listed || sealed_count == 0) && self.unconfirmed.is_subset(&self.lost_at_source)
     }
 
     /// Returns the segments below `sealed_count` that are not missing, as ascending disjoint ranges.

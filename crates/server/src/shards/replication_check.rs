@@ -83,6 +83,7 @@ impl ReplicationCheck<'_> {
             .inspect_err(|error| tracing::warn!(shard = id.0, %error, "cannot list log segments"))
             .unwrap_or_default();
         inventory.lock().add_missing(missing.segments);
+        missing.inherited_segments.into_iter().for_each(|it| inventory.lock().mark_confirmed(it));
         if missing.is_complete {
             inventory.lock().mark_listed(generation);
         } else if self.context.archive.is_replaced() {
@@ -98,17 +99,19 @@ impl ReplicationCheck<'_> {
         }
         let segments = self.shard.inventory.lock().list_unconfirmed();
         if segments.is_empty() {
+            self.shard.inventory.lock().set_lost_at_source(BTreeSet::new());
             return;
         }
         // While the shard moves here, another cell holds the segments that every member lacks.
-        let is_moving = !self.context.peers.list_move_sources(self.shard.id).is_empty();
+        let sources = BTreeSet::from_iter(self.context.peers.list_move_sources(self.shard.id));
+        let is_moving = !sources.is_empty();
         let answers = self.query_peers(reachable_peers);
         let second_answers = std::cell::LazyCell::new(|| self.query_peers(reachable_peers));
         for segment in segments {
             if count_copies(&answers, segment) >= QUORUM {
                 self.shard.inventory.lock().mark_confirmed(segment);
             } else if !is_moving
-                && is_absent_everywhere(&answers, segment)
+                && is_absent_everywhere(&answers, CELL_SIZE - 1, segment)
                 && answers == *second_answers
             {
                 // One round could miss a copy that moved between two peers. Equal answers from the
@@ -118,7 +121,26 @@ impl ReplicationCheck<'_> {
             }
         }
         drop(second_answers);
+        let lost_segments = self.find_segments_lost_at_source(sources);
+        for segment in self.shard.inventory.lock().set_lost_at_source(lost_segments) {
+            tracing::error!(shard = self.shard.id.0, segment, "no member holds a log segment");
+        }
         self.query_at = Instant::now() + RETRY_DELAY;
+    }
+
+    /// Returns the segments with an unusable archived object that all `sources` of a move lack too,
+    /// in two equal rounds. Ending the move then removes no intact copy, and waiting would never end.
+    fn find_segments_lost_at_source(&self, mut sources: BTreeSet<NodeId>) -> BTreeSet<u64> {
+        let mut segments = self.shard.inventory.lock().list_unusable_in_archive();
+        if segments.is_empty() || sources.is_empty() {
+            return BTreeSet::new();
+        }
+        let source_count = sources.len();
+        let answers = self.query_peers(&mut sources);
+        let is_stable = answers == self.query_peers(&mut sources);
+        segments
+            .retain(|&segment| is_stable && is_absent_everywhere(&answers, source_count, segment));
+        BTreeSet::from_iter(segments)
     }
 
     fn query_peers(&self, reachable_peers: &mut BTreeSet<NodeId>) -> Vec<HeldSegments> {
@@ -138,7 +160,7 @@ fn count_copies(answers: &[HeldSegments], segment: u64) -> usize {
 }
 
 /// A peer that has not sealed `segment` yet may still have its Raft entries.
-fn is_absent_everywhere(answers: &[HeldSegments], segment: u64) -> bool {
-    answers.len() == CELL_SIZE - 1
+fn is_absent_everywhere(answers: &[HeldSegments], node_count: usize, segment: u64) -> bool {
+    answers.len() == node_count
         && answers.iter().all(|answer| segment < answer.sealed_count && !answer.contains(segment))
 }

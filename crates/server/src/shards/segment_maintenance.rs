@@ -133,12 +133,10 @@ impl<'a> Maintenance<'a> {
         while repaired_count < REPAIR_BATCH_COUNT
             && Instant::now() >= self.retry_at
             && let Some(segment) = self.select_next_segment()
-            && (self.shard.log.has_local_leaves(segment)
-                || self.shard.log.has_previous_segment(segment)
-                || self.context.disk_space.has_spare_space())
         {
             match self.repair_segment(segment) {
-                Ok(()) => {
+                Ok(false) => self.retry_at = Instant::now() + REPAIR_RETRY_DELAY,
+                Ok(true) => {
                     self.context.pack_hashes(&self.shard, segment);
                     self.shard.inventory.lock().mark_repaired(segment);
                     repaired_count += 1;
@@ -147,6 +145,9 @@ impl<'a> Maintenance<'a> {
                 Err(TransferError::Cancelled(cancelled)) => return Err(cancelled),
                 Err(error) => {
                     tracing::warn!(shard = self.shard.id.0, segment, %error, "cannot fetch a log segment");
+                    if self.shard.log.has_archived_object(segment) {
+                        self.shard.inventory.lock().mark_unusable_in_archive(segment);
+                    }
                     self.retry_at = Instant::now() + REPAIR_RETRY_DELAY;
                 }
             }
@@ -154,12 +155,22 @@ impl<'a> Maintenance<'a> {
         Ok(repaired_count)
     }
 
-    fn repair_segment(&mut self, segment: u64) -> Result<(), TransferError> {
+    /// Returns false if the repair has to wait for disk space.
+    fn repair_segment(&mut self, segment: u64) -> Result<bool, TransferError> {
         let (context, log) = (self.context, &self.shard.log);
-        if let Ok(byte_count) =
-            log.scrub_segment(segment, context.settings.compute_horizon_unix_seconds())
+        let horizon_unix_seconds = context.settings.compute_horizon_unix_seconds();
+        let may_write = log.has_local_leaves(segment)
+            || log.has_previous_segment(segment)
+            || context.disk_space.has_spare_space();
+        // Verifying an archived copy takes no space.
+        if (may_write || !log.lacks_required_hashes(segment, horizon_unix_seconds))
+            && let Ok(byte_count) = log.scrub_segment(segment, horizon_unix_seconds)
         {
-            return Ok(context.throttle_bytes(&context.transfer_limit, byte_count)?);
+            context.throttle_bytes(&context.transfer_limit, byte_count)?;
+            return Ok(true);
+        }
+        if !may_write {
+            return Ok(false);
         }
         let size = log.size().min((segment + 1) * SEGMENT_LEAF_COUNT);
         let root = read_frontier(&log.blocking_reader(), size)?.root();
@@ -168,7 +179,7 @@ impl<'a> Maintenance<'a> {
         })?;
         self.last_source = Some(source);
         context.counters.fetched_segment_count.fetch_add(1, Relaxed);
-        Ok(())
+        Ok(true)
     }
 
     /// Waits for a checkpoint, before which the segment's hashes may be unwritten.

@@ -55,10 +55,15 @@ impl Log {
                     false => self.is_archived_copy_verified(segment),
                 }
             {
-                remove_file_if_present(&self.get_previous_path(segment))?;
+                self.remove_previous_segment(segment)?;
             }
         }
         Ok(())
+    }
+
+    /// Removes any previous file of `segment`, whose certified leaves the caller has found elsewhere.
+    pub fn remove_previous_segment(&self, segment: u64) -> Result<(), StorageError> {
+        remove_file_if_present(&self.get_previous_path(segment))
     }
 
     /// Moves the previous file of `segment` into the log, if it exists and the segment is sealed.

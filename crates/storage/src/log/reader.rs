@@ -128,7 +128,7 @@ impl<'a> LogReader<'a> {
         Self { log, mode, is_cancelled: &|| false, archive_reader, has_io_error }
     }
 
-    /// Returns whether a read has failed without showing that the data is corrupt or absent.
+    /// Returns whether a read has failed without showing that its local file is corrupt or absent.
     pub fn has_io_error(&self) -> bool {
         self.has_io_error.get()
     }
@@ -232,12 +232,8 @@ impl<'a> LogReader<'a> {
                     archive_error,
                     Some(ArchiveReadError::NotSealed | ArchiveReadError::Storage(StorageError::Corrupt { .. }))
                 );
-            let is_io_error = match is_local_copy_absent {
-                true => !is_damaged,
-                // A short read and a failed check have no error number.
-                false => local_error.raw_os_error().is_some(),
-            };
-            if is_io_error && result.is_err() {
+            // A short read and a failed check have no error number.
+            if !is_local_copy_absent && local_error.raw_os_error().is_some() && result.is_err() {
                 self.has_io_error.set(true);
             }
             if is_damaged && self.log.report_damaged_segment(segment) {

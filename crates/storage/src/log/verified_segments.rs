@@ -12,15 +12,18 @@ use super::Log;
 use super::memory::SealedSegments;
 use crate::StorageError;
 use crate::archive::Archive;
-use crate::file::{FileFormat, remove_file_if_present};
+use crate::file::FileFormat;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGAVER", version: 3 };
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct VerifiedSegments {
     /// The root of the log's first `is_verified.len()` segments, which identifies their history.
     root: Hash,
     is_verified: Vec<bool>,
+    /// The sealed segments that an earlier release left, at the first start after an upgrade.
+    #[borsh(skip)]
+    pub(super) inherited_count: u64,
 }
 
 impl VerifiedSegments {
@@ -31,22 +34,24 @@ impl VerifiedSegments {
         archive: &Archive,
     ) -> Result<Self, StorageError> {
         let path = get_record_path(log_directory);
-        if archive.lacks_watermark() {
-            // An operator deletes the watermarks to give a node another archive.
-            return remove_file_if_present(&path).map(|()| Self::default());
-        }
-        let count = match FORMAT.read_record::<Self>(&path) {
-            Ok(Some(stored)) if stored.has_history(sealed) => return Ok(stored),
-            Ok(Some(_)) | Err(StorageError::Corrupt { .. }) => 0,
-            // What an earlier release relied on, so that an upgrade does not read the whole archive.
-            Ok(None) => match archive.get_watermark() {
-                Some(it) => it.contiguous_count.min(it.segment + 1).min(sealed.count()),
-                None => return Ok(Self::default()),
-            },
+        // An operator deletes the watermarks to give a node another archive.
+        let is_usable = |stored: &Self| {
+            stored.has_history(sealed)
+                && (stored.is_verified.is_empty() || !archive.lacks_watermark())
+        };
+        let (count, inherited_count) = match FORMAT.read_record::<Self>(&path) {
+            Ok(Some(stored)) if is_usable(&stored) => return Ok(stored),
+            Ok(Some(_)) | Err(StorageError::Corrupt { .. }) => (0, 0),
+            Ok(None) => {
+                // What an earlier release relied on, so that an upgrade does not read the whole archive.
+                let count =
+                    archive.get_watermark().map_or(0, |it| it.contiguous_count.min(it.segment + 1));
+                (count.min(sealed.count()), sealed.count())
+            }
             Err(error) => return Err(error),
         };
         let root = sealed.compute_prefix_root(count).expect("the segments are sealed");
-        let record = Self { root, is_verified: vec![true; count as usize] };
+        let record = Self { root, is_verified: vec![true; count as usize], inherited_count };
         FORMAT.write_record(&path, &record).map(|()| record)
     }
 

@@ -117,6 +117,20 @@ fn damaged_leaves_are_refused_until_the_segment_is_rewritten() {
 }
 
 #[test]
+fn interrupted_copy_of_a_segment_with_complete_hashes_counts_as_missing() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(SIZE);
+    log.pack_hashes(1).unwrap();
+    for segment in [0, 1] {
+        let file =
+            fs::File::options().write(true).open(fixture.get_path(segment, "leaves")).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+        assert_eq!(log.find_missing_segments(u64::MAX).unwrap().segments, [segment]);
+        write_segment(&log, segment);
+    }
+}
+
+#[test]
 fn log_advances_over_a_gap_that_is_backfilled_later() {
     let segments = Fixture::new().create_log(SIZE).list_sealed_segments(0..u64::MAX);
     let fixture = Fixture::new();

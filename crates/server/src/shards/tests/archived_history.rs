@@ -110,6 +110,46 @@ fn restart_and_upgrade_verify_no_archived_segment_again() {
 }
 
 #[test]
+fn archived_segments_are_verified_without_spare_disk_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = create_disk(directory.path());
+    let node = disk.start_node(LAST_INDEX);
+    archive_segments(&node);
+    wait_until_beyond_horizon(&node);
+    drop(node);
+    fs::remove_file(disk.get_path("../../archive-watermarks")).unwrap();
+    disk.settings.disk_reserve_mib = u32::MAX;
+    let node = disk.start_node(0);
+    wait_until(|| node.shards.count_missing_segments() == 0);
+}
+
+#[test]
+fn first_start_on_data_without_watermarks_is_active_before_it_has_read_the_archive() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = create_disk(directory.path());
+    let node = disk.start_node(LAST_INDEX);
+    archive_segments(&node);
+    wait_until_beyond_horizon(&node);
+    drop(node);
+    for name in ["../../archive-watermarks", "log.archived"] {
+        fs::remove_file(disk.get_path(name)).unwrap();
+    }
+    // A directory is listed, and its read never succeeds.
+    let path = get_archived_path(directory.path(), 1);
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    let node = disk.start_node(0);
+    wait_until(|| node.shards.is_log_replicated(SHARD));
+    assert!(node.shards.count_missing_segments() > 0);
+}
+
+#[test]
+fn node_whose_archive_directory_is_missing_keeps_its_segments_local() {
+    let (directory, source_disk) = (tempfile::tempdir().unwrap(), Disk::new());
+    let disk = create_disk(&directory.path().join("archive"));
+    assert_eq!(rebuild_from_source(&disk, &source_disk.start_node(LAST_INDEX)), 2);
+}
+
+#[test]
 fn copy_of_the_archive_from_the_middle_of_a_backfill_is_outdated() {
     let directory = tempfile::tempdir().unwrap();
     let disk = create_disk(directory.path());

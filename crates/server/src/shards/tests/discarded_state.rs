@@ -115,3 +115,30 @@ fn shard_without_a_snapshot_source_resumes_once_its_pages_are_readable_again() {
     assert!(node.fetch_snapshot(RaftIndex(32)));
     assert!(node.version.head == expected && node.is_log_complete());
 }
+
+#[test]
+fn snapshot_frees_the_previous_file_of_each_segment_that_it_copies() {
+    let [source_disk, disk] = [Disk::new(), Disk::new()];
+    let source = source_disk.start_node(WINDOW_INDEX);
+    drop(disk.start_node(WINDOW_INDEX));
+    fs::write(disk.get_path("state/checkpoint"), "").unwrap();
+    let mut node = disk.start_node(0);
+    node.add_peer(&source, Link::Intact);
+    assert!(node.fetch_snapshot(RaftIndex(WINDOW_INDEX)));
+    assert_eq!(disk.get_path("log.previous").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn missing_file_under_the_window_does_not_make_a_start_depend_on_the_archive() {
+    for (name, expected_index) in
+        [("log/000000000000.hashes", WINDOW_INDEX), (FIRST_LEAVES_FILE, 0)]
+    {
+        let disk = Disk::new();
+        let node = disk.start_node(WINDOW_INDEX);
+        wait_until(|| node.shards.context.archive.identity.is_known());
+        drop(node);
+        fs::remove_file(disk.get_path(name)).unwrap();
+        fs::remove_dir_all(disk.get_path("../../archive")).unwrap();
+        assert_eq!(disk.start_node(0).version.position.index, RaftIndex(expected_index));
+    }
+}

@@ -154,11 +154,15 @@ impl<'a> PeerClient<'a> {
             (segment * SEGMENT_LEAF_COUNT, size.min((segment + 1) * SEGMENT_LEAF_COUNT));
         // The files are created only once the peer has shown that it holds the segment.
         let mut leaves = self.fetch_leaves(start..end, size, root)?;
+        if !self.context.disk_space.has_spare_space() {
+            self.shard.log.remove_previous_segment(segment)?;
+        }
         let mut writer = self.shard.log.create_segment_writer(segment)?;
         loop {
             leaves.iter().try_for_each(|(leaf, hash)| writer.append(leaf, *hash))?;
             if writer.next_index() == end {
-                return Ok(writer.finish()?);
+                writer.finish()?;
+                return Ok(self.shard.log.remove_previous_segment(segment)?);
             }
             leaves = self.fetch_leaves(writer.next_index()..end, size, root)?;
         }

@@ -238,7 +238,11 @@ impl Snapshot<'_, '_> {
         let first_segment = size.saturating_sub(self.shard.get_window()) / SEGMENT_LEAF_COUNT;
         for segment in first_segment..size.div_ceil(SEGMENT_LEAF_COUNT) {
             let is_in_log = size.min((segment + 1) * SEGMENT_LEAF_COUNT) <= log.size();
-            if !is_in_log || log.scrub_segment(segment, 0).is_err() {
+            // A start must not depend on the archive for its window.
+            if !is_in_log
+                || !log.has_local_leaves(segment)
+                || log.scrub_segment(segment, 0).is_err()
+            {
                 self.client.fetch_segment(segment, size, &log_root)?;
             }
         }

@@ -1,0 +1,21 @@
+//! Maintenance beside a log segment of which no intact copy is left.
+
+use std::fs;
+
+use crate::add_cell::start_with_archived_segment;
+use crate::support::wait_until;
+
+#[test]
+fn damaged_only_copy_in_a_shared_archive_does_not_block_a_move() {
+    let archive = tempfile::tempdir().unwrap();
+    let cluster = start_with_archived_segment(&format!("archive.directory = {:?}", archive.path()));
+    let cluster_id = hex::encode(cluster.root_key().to_cluster_id().0);
+    let path = archive.path().join(cluster_id).join("01/000000000000.leaves");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[100_000] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+
+    cluster.run_successfully("cluster add-cell --dir .");
+    wait_until(|| cluster.read_file("nodes/6/node.log").contains("no member holds a log segment"));
+    assert!(fs::read(&path).unwrap() == bytes);
+}
