@@ -8,10 +8,11 @@ Found by an independent model. Each case had two cells, one of them down.
 | A resumption failed beside a suspension. | All writes to accounts shared one preparation. | They are grouped by the cells that they need. One account's writes stay in one group. |
 | One check made 3,000 others of its batch time out. | Each round waited a quarter of the remaining time for the same dead read. | A job that has outlasted one wait, and newer ones on its shard, hold no further round. |
 | A new client failed checks of unmarked accounts, and a restore 87 of 200. | The first step reads the account's header, or its mark on any shard, and failed with that read. | At each quarter of the timeout, a first step that lacks only that read is repeated with the document's own filter. |
+| A listing failed for an unmarked account of the stopped cell. | It reads each account's header. | After a quarter of the timeout, it reads those accounts' marks on its own shard. |
 
-The last fix applies only to a cell to which a connect has failed. In an overload every read is late, and repeating steps would add to it.
-A cell that accepts connections but certifies nothing therefore still fails those checks. So does a listing that needs the status of
-an account in the stopped cell, and it ends all of `/v1/acls`.
+The last two fixes apply only to a cell to which a connect has failed. In an overload every read is late, and repeating steps would add to it.
+A cell that accepts connections but certifies nothing therefore still fails those calls. A listing that does need the
+stopped cell still ends all of `/v1/acls`.
 
 ## Tests
 
@@ -20,5 +21,5 @@ an account in the stopped cell, and it ends all of `/v1/acls`.
 
 ## Cost
 
-The checks of the last row are answered after a quarter of the timeout. A batch that deletes accounts of several cells writes its
+The calls of the last two rows are answered after a quarter of the timeout. A batch that deletes accounts of several cells writes its
 marks once for each. Each call that reads makes one more small allocation.

@@ -23,6 +23,10 @@ def find_accounts(cell, count):
     return [it for it, target in objects if cell.shards >> keys.get_shard(target, 64) & 1][:count]
 
 
+def is_group_in_cell(cell, group_id):
+    return cell.shards >> keys.get_shard(keys.get_group_object(group_id), 64) & 1
+
+
 @pytest.fixture(scope="module")
 def outage():
     """A cluster with a complete account filter, and its manifest. Its second cell is down."""
@@ -55,6 +59,22 @@ def test_suspended_account_of_the_stopped_cell_is_not_allowed(outage):
     check = find_documents(manifest.cells[0], "public", 1) + find_accounts(manifest.cells[1], 1)
     arguments = ("check", *check, "--config", cluster.config_path, "--timeout", "2s")
     run_program(*arguments, exit_codes=(3,))
+
+
+def test_listing_needs_the_stopped_cell_only_for_a_marked_account(outage):
+    cluster, manifest = outage
+    documents = find_documents(manifest.cells[0], "listed", 2)
+    suspended, active = find_accounts(manifest.cells[1], 2)
+    group = next(f"group:{it}" for it in range(100) if is_group_in_cell(manifest.cells[0], str(it)))
+    with start_agent(cluster.config_path, timeout=TIMEOUT) as agent:
+        agent.post("/v1/group/add", group=group, principal=active)
+        for document, account in zip(documents, (active, suspended), strict=True):
+            agent.post("/v1/grant", document=document, principal=account, role="viewer")
+        listings = agent.post("/v1/acls", documents=documents[:1])
+        listings.append(agent.post("/v1/group/list", group=group))
+        for (entry,) in (listing["entries"] for listing in listings):
+            assert (entry["principal"], entry["is_deleted"]) == (active, False)
+        assert agent.post("/v1/acl", 503, document=documents[1])["error"] == "unavailable"
 
 
 def test_items_for_the_stopped_cell_fail_no_other_write_of_their_batch(outage):

@@ -141,7 +141,7 @@ impl ProvenRead {
 
     /// Returns whether this is a [`Read::Mark`] that leaves the account's status open. Any other one
     /// proves that the account was active from the start until the read's instant.
-    pub(crate) fn is_inconclusive_mark(&self) -> bool {
+    pub fn is_inconclusive_mark(&self) -> bool {
         let is_marked = self.records.mark.is_some_and(|(_, is_marked)| is_marked);
         self.is_filter_complete() == Some(false)
             || (is_marked && !BrokenVariant::IgnoredMark.is_enabled())

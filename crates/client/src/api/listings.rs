@@ -1,12 +1,14 @@
 //! Complete listings of a document's ACL and of a group's members.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::{Identifier, ObjectKey};
+use freshledger_protocol::account_filter::Fingerprint;
+use freshledger_protocol::{Identifier, ObjectKey, Read};
 use freshledger_transport::FileError;
-use freshledger_verifier::{ListedEntry, Listing, ListingScan, ListingStep};
+use freshledger_verifier::{ListedEntry, Listing, ListingScan, ListingStep, ProvenRead};
 
 use super::entry_sorter::{EntrySorter, SortedEntries};
 use crate::call::CallContext;
@@ -20,6 +22,7 @@ const RUN_ENTRY_COUNT: usize = 262_144;
 /// A listing of any length in bounded memory. See [`Client::stream_listing`].
 pub struct ListingStream {
     client: Client,
+    object: ObjectKey,
     scan: Arc<ListingScan>,
     summary: Listing,
     sorted: SortedEntries,
@@ -58,7 +61,7 @@ impl ListingStream {
         let (written, filter) = (std::mem::take(&mut summary.entries), Arc::clone(&scan));
         let sorted = sorter.merge_entries(move |entry| filter.is_final(entry), written);
         let (client, batch) = (client.clone(), Vec::new());
-        Ok(Self { client, scan, summary, sorted, batch, first_timeout, failure: None })
+        Ok(Self { client, object, scan, summary, sorted, batch, first_timeout, failure: None })
     }
 
     /// Returns the listing without its entries.
@@ -81,10 +84,42 @@ impl ListingStream {
         let first_deadline = self.first_timeout.take().map(|it| context.runtime.get_time() + it);
         let deadline = first_deadline.map_or(context.deadline, |it| it.min(context.deadline));
         let reads = self.scan.list_account_reads(&self.batch);
-        let results = CallContext { deadline, ..context }.read_many(&reads).await;
+        let results = CallContext { deadline, ..context }.read_accounts(&reads, self.object).await;
         let results: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
         self.scan.mark_deleted_accounts(&mut self.batch, &results);
         Ok(Some(std::mem::take(&mut self.batch)).filter(|batch| !batch.is_empty()))
+    }
+}
+
+impl CallContext<'_> {
+    /// Performs `reads` of accounts' headers. If they stall on an unreachable cell, the filter on
+    /// the shard of `object` answers for that cell, unless it marks one of those accounts.
+    async fn read_accounts(
+        self,
+        reads: &[Read],
+        object: ObjectKey,
+    ) -> Vec<Result<ProvenRead, Error>> {
+        let mut headers = pin!(self.read_many(reads));
+        tokio::select! {
+            biased;
+            results = &mut headers => return results,
+            () = self.runtime.sleep_until(self.compute_hold_deadline()) => {}
+        }
+        let replace_read = |read: &Read| match self.state.is_unreachable(self.compute_shard(read)) {
+            true => Read::Mark { object, fingerprint: Fingerprint::for_account(read.object()) },
+            false => *read,
+        };
+        let replacements = Vec::from_iter(reads.iter().map(replace_read));
+        if replacements != reads {
+            let results = self.read_many(&replacements).await;
+            if results
+                .iter()
+                .all(|result| result.as_ref().is_ok_and(|it| !it.is_inconclusive_mark()))
+            {
+                return results;
+            }
+        }
+        headers.await
     }
 }
 
