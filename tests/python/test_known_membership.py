@@ -11,7 +11,6 @@ from local_cluster import PROGRAM, run_program, wait_until
 SECOND_CELL = range(6, 11)
 
 
-@known_issue
 def test_old_client_uses_its_seeds_beside_a_returned_retired_member(tmp_path):
     with start_operator(shard_count=1) as operator:
         client = operator.create_client()
@@ -37,7 +36,7 @@ def test_old_client_uses_its_seeds_beside_a_returned_retired_member(tmp_path):
         finally:
             process.kill()
             process.wait()
-        expect_result(exit_code, right=0, known=3)
+        assert exit_code == 0
 
 
 @known_issue

@@ -423,9 +423,12 @@ impl Pool {
     pub(super) fn advance_connections(&mut self, context: &mut Context) {
         if let Some((connector, needed_at)) = &mut self.connector {
             connector.advance_attempts(context);
-            // A connected member would point to a newer manifest itself.
+            // A connected member would point to a newer manifest itself. One that only refuses may
+            // have missed its own retirement, and then only the seeds can.
+            let may_be_retired =
+                |it: &Connection| it.refused_at.is_some() && !context.state.seeds.is_empty();
             if std::mem::take(&mut connector.has_exhausted_candidates)
-                && self.connections.is_empty()
+                && self.connections.iter().all(may_be_retired)
             {
                 context.actions.push_back(Action::DiscoverManifest);
             }
