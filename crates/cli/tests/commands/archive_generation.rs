@@ -25,13 +25,13 @@ fn new_nodes_do_not_use_the_archive_of_the_lost_history() {
     lose_all_disks(&cluster);
     restore_and_start(&cluster);
     let current = read_archive_location(&cluster, 6);
-    let suffix = current.strip_prefix(original).filter(|suffix| !suffix.is_empty()).unwrap();
+    assert!(current.starts_with(&format!("{original}/generation-")), "{current}");
 
     let mut first_ports = (ports.base_port()..).step_by(3);
-    // A cell that was copying before the restore may have filled another location.
+    // A node would not create a subdirectory of another directory that is still empty.
     for (given, expected) in [
         (format!("{original}/"), current.clone()),
-        (format!("{original}/other"), format!("{original}/other{suffix}")),
+        (format!("{original}/other"), format!("{original}/other")),
     ] {
         let nodes = "aabbc".chars().zip(&mut first_ports).map(|(zone, port)| {
             format!("[[nodes]]\naddress = '127.0.0.1:{port}'\nzone = '{zone}'\n")
