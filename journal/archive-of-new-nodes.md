@@ -14,8 +14,12 @@ A restore appends a generation to each member's archive location. The file's set
 ## Fix
 
 Every new node's location is compared with the members'. One that is an earlier generation of a member's becomes that member's, for
-`add-cell`, `replace` and `add-learner`. Any other location in a topology file gets the members' generations appended. Comparing only
-would have missed another spelling of the same location, and the archive of a cell that was copying before the restore.
+`add-cell`, `replace` and `add-learner`. Any other S3 location in a topology file gets the members' generations appended, which covers
+the archive of a cell that was copying before the restore.
+
+The first version did that for directories too. A tester showed that nodes then refused to create the generation below the operator's
+new, empty directory, and archived nothing. Another directory now stays as named. If it holds a lost history after all, the nodes'
+comparison of hashes keeps them from counting those segments as held.
 
 A successor or learner got no settings, and so no shared archive, if the `node.toml` to copy was gone. It now takes those of another member
 of its cell. If no member's configuration is left and the cluster may have been restored, a topology that names an archive is refused.

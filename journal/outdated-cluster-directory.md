@@ -33,9 +33,17 @@ after three members of each source have saved the cancellation, and gives the di
 fences needs three answers from each cell. `add-cell` checks at its end that its cell exists. A new node's directory is cleared of a
 leftover list and key. Status does not count a learner that answers with a member's id. Only `NotFound` makes a file absent.
 
+## What a tester found in the fix
+
+- `--cancel` gave the nodes the discarded ids *after* the cancellation, so a directory that was lost in between reused them. They now come first.
+- `renew-certificates` signed for a retired node in an outdated directory, and `remove-learner` and `--cancel` refused there with false
+  reasons. They now ask the nodes. A renewal needs no majority, because nodes with expired certificates cannot answer.
+- A learner to which release 0.2.0 had given a member's id could never be removed. A listed learner now always can, and a current member keeps its keys.
+- A killed `add-learner` refused its own address when repeated. It now resumes.
+
 ## Tests
 
-The nine tests of `crates/cli/tests/commands/outdated_directory.rs` all failed before the fix. The three answers before a handover have
+The tests of `crates/cli/tests/commands/outdated_directory.rs` all failed before the fix. The three answers before a handover have
 no test of their own.
 
 ## Cost and limit

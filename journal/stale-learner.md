@@ -23,6 +23,3 @@ silent members.
 ## Cost
 
 No format or wire change. Voters keep dialing a learner that is down, until it is removed.
-
-A retired member that returns still refuses the old clients that reach it, which then do not ask their seeds.
-`tests/python/test_known_membership.py` shows that.

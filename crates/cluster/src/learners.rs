@@ -33,6 +33,16 @@ pub struct LearnerOptions {
     pub zone: Option<String>,
 }
 
+impl LearnerOptions {
+    /// Returns whether these options name the address of `learner`, and nothing that differs from it.
+    fn describes(&self, learner: &NodeLocation) -> bool {
+        self.cell == learner.cell
+            && self.address.as_ref().is_some_and(|it| it.to_string() == learner.address)
+            && self.peer_address.as_ref().is_none_or(|it| it.to_string() == learner.peer_address)
+            && self.zone.as_ref().is_none_or(|zone| *zone == learner.zone)
+    }
+}
+
 impl ClusterDirectory {
     /// Reads the newest list of learners that was signed in this directory.
     pub fn load_learners(&self) -> Result<LearnerList, ClusterError> {
@@ -44,6 +54,7 @@ impl ClusterDirectory {
     }
 
     /// Writes the files of a new learner, and adds it to the list. It does not start it.
+    /// Repeating the call with an address resumes it.
     pub fn add_learner(
         &self,
         options: &LearnerOptions,
@@ -58,6 +69,11 @@ impl ClusterDirectory {
             let reason = describe_unfinished(&manifest, &next);
             return Err(InputError::new("cluster state", reason).into());
         }
+        let cells = &manifest.cells[cell..=cell];
+        if let Some(learner) = list.learners.iter().find(|learner| options.describes(learner)) {
+            self.confirm_directory(&manifest, cells, timeout)?;
+            return self.distribute_learners(&manifest, cells, timeout).map(|()| learner.clone());
+        }
         let count_learners =
             |zone| list.list_cell_learners(cell).filter(|it| it.zone == zone).count();
         let voter = members.iter().min_by_key(|member| count_learners(member.zone.as_str()));
@@ -71,7 +87,6 @@ impl ClusterDirectory {
         let node = NewNode::for_learner(list.compute_unused_node_id(&manifest), placement);
         let next = list.add_learner(node.to_location(), &manifest)?;
         self.require_learner_support(&manifest, members)?;
-        let cells = &manifest.cells[cell..=cell];
         self.confirm_directory(&manifest, cells, timeout)?;
         let root = self.load_root_private_key()?;
         self.write_node_files(
@@ -87,14 +102,18 @@ impl ClusterDirectory {
         Ok(node.to_location())
     }
 
-    /// Starts `learners`, which are on loopback, and waits until they serve.
+    /// Starts `learners`, which are on loopback, unless they run, and waits until they serve.
     pub fn start_learners(
         &self,
         learners: &[NodeId],
         launcher: &Launcher,
         timeout: Duration,
     ) -> Result<(), ClusterError> {
-        self.start_nodes(learners, launcher, |_| {})?;
+        let mut stopped = Vec::new();
+        for learner in learners {
+            stopped.extend(self.find_pid(*learner)?.is_none().then_some(*learner));
+        }
+        self.start_nodes(&stopped, launcher, |_| {})?;
         self.wait_until_nodes_active(learners, timeout)
     }
 
@@ -148,18 +167,23 @@ impl ClusterDirectory {
         let list = self.load_learners()?;
         let mut voters =
             manifest.list_cells().flat_map(|cell| cell.list_members_since(FIRST_EPOCH));
-        if !(NodeId(1)..=list.last_node_id).contains(&node) || voters.any(|voter| voter.id == node)
-        {
+        // Release 0.2.0 could list a learner with a member's id.
+        let is_listed = list.find_learner(node).is_some();
+        let is_removed =
+            (NodeId(1)..=list.last_node_id).contains(&node) && voters.all(|voter| voter.id != node);
+        if !is_listed && !is_removed {
+            self.require_not_outdated(manifest)?;
             return Err(InputError::new("node", format!("{node} is not a learner")).into());
         }
         self.confirm_directory(manifest, cells, timeout)?;
-        if list.find_learner(node).is_some() {
+        if is_listed {
             let key = self.load_root_private_key()?.to_signing_key();
             SignedLearnerList::new(list.remove_learner(node), &key)
                 .save(&self.path.join(LEARNERS_FILE))?;
         }
         self.distribute_learners(manifest, cells, timeout)?;
-        self.decommission_node(node)
+        let is_member = manifest.list_cells().any(|cell| cell.find_member(node).is_some());
+        if is_member { Ok(()) } else { self.decommission_node(node) }
     }
 
     /// Keeps the ids up to `last_node_id` from being used again, although no manifest lists them.

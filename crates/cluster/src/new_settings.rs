@@ -71,10 +71,11 @@ impl ClusterDirectory {
                               member's node.toml into this directory's nodes/ID/";
                 return Err(InputError::new("topology", reason).into());
             }
-            // A cell that was copying before a restore may have filled a location of its own.
+            // A cell that was copying before a restore may have filled a prefix of its own. A
+            // directory stays, because a node creates nothing below one that is empty.
             let suffixes = locations.iter().map(|location| split_generations(location).1);
             let suffix = suffixes.max_by_key(|suffix| suffix.len()).unwrap_or_default();
-            if !suffix.is_empty() {
+            if !suffix.is_empty() && location.starts_with("s3://") {
                 *location = format!("{}{suffix}", split_generations(location).0);
             }
         }

@@ -69,7 +69,10 @@ impl ClusterDirectory {
             let reason = format!("{validity:?} is not between 1 hour and 100 years");
             return Err(InputError::new("validity", reason).into());
         }
-        let locations = self.list_nodes(&*self.load_manifest()?)?;
+        let manifest = self.load_manifest()?;
+        // No majority is required, because a node whose certificate has expired cannot answer.
+        self.require_not_outdated(&manifest)?;
+        let locations = self.list_nodes(&manifest)?;
         for node in nodes {
             get_node(&locations, *node)?;
         }

@@ -38,6 +38,14 @@ impl ClusterDirectory {
         })
     }
 
+    /// Like [`Self::confirm_directory`], but needs no answer. For steps that must work in an outage.
+    pub(crate) fn require_not_outdated(
+        &self,
+        manifest: &TrustedManifest,
+    ) -> Result<(), ClusterError> {
+        self.confirm_directory(manifest, &[], Duration::ZERO)
+    }
+
     /// Waits until three members of `cell`, which is a cell of `current`, have saved `manifest`.
     pub(crate) fn install_on_cell(
         &self,

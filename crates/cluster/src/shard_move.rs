@@ -140,16 +140,18 @@ impl ClusterDirectory {
         }
         let current = self.load_manifest()?;
         let MovePhase::Copying(cell) = &current.move_phase else {
+            self.require_not_outdated(&current)?;
             return Err(build_state_error("no cell is copying shards, and a handover is final"));
         };
         // An outdated copy of the directory must not cancel a move that was handed over.
         let confirm_directory = || self.confirm_directory(&current, &current.cells, timeout);
         let next = self.sign_next_manifest(current.finish_move()?, confirm_directory)?;
+        // The nodes get the discarded ids first, so that they survive the loss of this directory.
+        self.reserve_cell_ids(cell)?;
+        self.distribute_learners(&current, &current.cells, timeout)?;
         // From here on, too few members of each source would accept a handover.
         self.install_on_all_cells(&next, timeout)?;
         self.discard_cell(cell)?;
-        // The list holds the discarded ids, which the nodes thus keep even if this directory is lost.
-        self.distribute_learners(&next, &next.cells, timeout)?;
         self.commit_next_manifest(&next, timeout).map(|()| list_member_ids(cell))
     }
 
@@ -164,9 +166,12 @@ impl ClusterDirectory {
 
     /// Stops the members of a `cell` that will not join, deletes their keys and retires their ids.
     pub(crate) fn discard_cell(&self, cell: &Cell) -> Result<(), ClusterError> {
-        let nodes = list_member_ids(cell);
-        self.reserve_node_ids(*nodes.iter().max().expect("a cell has members"))?;
-        nodes.into_iter().try_for_each(|node| self.decommission_node(node))
+        self.reserve_cell_ids(cell)?;
+        cell.members.iter().try_for_each(|member| self.decommission_node(member.id))
+    }
+
+    fn reserve_cell_ids(&self, cell: &Cell) -> Result<(), ClusterError> {
+        self.reserve_node_ids(list_member_ids(cell).into_iter().max().expect("a cell has members"))
     }
 
     fn query_members(&self, manifest: &TrustedManifest) -> Result<Vec<NodeReport>, ClusterError> {

@@ -166,3 +166,63 @@ fn next_manifest_that_is_older_than_the_manifest_blocks_no_command() {
     }
     assert_eq!(cluster.load_manifest().unwrap().cells.len(), 2);
 }
+
+#[test]
+fn outdated_directory_renews_no_certificate_and_explains_its_refusals() {
+    let cluster = TestCluster::start();
+    let old_manifest = cluster.read_file("manifest");
+    cluster.run_script(&format!("cluster replace --dir . --node 1; {ADD_LEARNER}"));
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.write_file("manifest", old_manifest);
+    fs::remove_file(cluster.path().join("learners")).unwrap();
+    for command in ["renew-certificates", "remove-learner --node 7", "add-cell --cancel"] {
+        cluster.run_command(&format!("cluster {command} --dir .")).expect_error(2, "has a newer");
+    }
+    assert!(!cluster.path().join("nodes/1/tls.pem").exists());
+}
+
+#[test]
+fn nodes_get_the_ids_of_a_canceled_cell_before_the_cancellation() {
+    let cluster = TestCluster::start();
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    // No voter can save a list over a directory.
+    let list_paths = [1, 2, 3, 4, 5].map(|it| cluster.path().join(format!("nodes/{it}/learners")));
+    list_paths.iter().for_each(|path| fs::create_dir(path).unwrap());
+    cluster.run_command(&format!("{CANCEL} --timeout 1s")).expect_code(3);
+    let status = cluster.read_status();
+    assert!(!list_field(&status["nodes"], "manifest_version").contains(&&3.into()), "{status}");
+    list_paths.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    cluster.run_successfully(CANCEL);
+}
+
+#[test]
+fn learner_with_the_id_of_a_retired_member_is_removed() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("cluster replace --dir . --node 1");
+    let retired = cluster.load_manifest().unwrap().cells[0].replacements[0].retired.clone();
+    let mut list = cluster.load_learners().unwrap();
+    (list.version, list.last_node_id) = (1, retired.id);
+    list.learners.push(freshledger_protocol::NodeLocation::from_member(&retired, 0));
+    let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
+    SignedLearnerList::new(list, &key).save(&cluster.path().join("learners")).unwrap();
+    cluster.run_successfully("cluster remove-learner --dir . --node 1");
+    assert_eq!(cluster.list_node_ids().unwrap(), [2, 3, 4, 5, 6].map(NodeId));
+}
+
+#[test]
+fn repeated_addition_of_a_learner_at_one_address_resumes() {
+    let (cluster, ports) = (TestCluster::start_one_shard(), PortReservation::new(3).unwrap());
+    let address = format!("127.0.0.1:{}", ports.base_port());
+    let options = freshledger_cluster::LearnerOptions {
+        address: Some(address.parse().unwrap()),
+        ..Default::default()
+    };
+    cluster.add_learner(&options, TIMEOUT).unwrap();
+    for _ in 0..2 {
+        assert_eq!(
+            cluster.run_successfully(&format!("{ADD_LEARNER} --address {address}"))["id"],
+            6
+        );
+    }
+    cluster.run_json(&format!("{ADD_LEARNER} --address {address} --zone z")).expect_code(2);
+}
