@@ -21,7 +21,7 @@ node answered, and never covered the list. An installation counted a node's *new
 ## Fix
 
 Before it signs, a command gives the directory's manifest to all nodes, and needs it confirmed by three members of each cell that it
-changes. A newer or different manifest, or a newer list, on any node ends it. Every change is saved by three members
+changes. A newer manifest or list on any node ends it. Every change is saved by three members
 ([undurable-manifests.md](undurable-manifests.md)), so one of them answers.
 
 The status has no field for the list's version, and nodes of 0.2.0 would not send a new one. So the command offers a list of version 0,
@@ -39,6 +39,8 @@ leftover list and key. Status does not count a learner that answers with a membe
 - `renew-certificates` signed for a retired node in an outdated directory, and `remove-learner` and `--cancel` refused there with false
   reasons. They now ask the nodes. A renewal needs no majority, because nodes with expired certificates cannot answer.
 - A learner to which release 0.2.0 had given a member's id could never be removed. A listed learner now always can, and a current member keeps its keys.
+- One node with an abandoned manifest of the directory's version blocked its own replacement, and the error advised copying that manifest.
+  Such a node now only fails to count, unless three of its cell agree. The test is in `blocked_replacements.rs`.
 - A killed `add-learner` refused its own address when repeated. It now resumes.
 
 ## Tests
@@ -52,3 +54,4 @@ No format or wire change. `remove-learner` and `--cancel` need three members ins
 
 A replacement must work while another cell is down. So if each of two cells is down during a change in the other, *and* the second change
 uses a directory from before the first, both can get one version and id. Closing that needs every cell for every change. `tests/python/test_known_membership.py` shows it.
+Likewise, an unfinished change that only stopped nodes hold is lost with the directory; those nodes must then be replaced.

@@ -85,7 +85,8 @@ impl ClusterDirectory {
         })
     }
 
-    /// Succeeds if `node` has saved `manifest`, or the directory's `next` one.
+    /// Succeeds if `node` has saved `manifest`, or the directory's `next` one. Another manifest of the
+    /// same version gives [`ClusterError::Unavailable`], since a minority may hold an abandoned one.
     async fn install_manifest(
         &self,
         client: &Client,
@@ -104,7 +105,15 @@ impl ClusterDirectory {
             }
             result => result?,
         };
-        if is_unknown(&held) { Err(self.build_outdated_error(node, MANIFEST_FILE)) } else { Ok(()) }
+        match is_unknown(&held) {
+            false => Ok(()),
+            true if held.version > manifest.version => {
+                Err(self.build_outdated_error(node, MANIFEST_FILE))
+            }
+            true => Err(ClusterError::Unavailable {
+                reason: format!("it holds another manifest of version {}", held.version),
+            }),
+        }
     }
 
     fn require_newest_list(
@@ -126,7 +135,8 @@ impl ClusterDirectory {
     }
 
     /// Calls `send_request` for `nodes` of `manifest`, until it has succeeded for three members of
-    /// each of `cells`. It is repeated after a [`ClusterError::Client`]; any other error is final.
+    /// each of `cells`. It is repeated after a [`ClusterError::Client`], and for a minority with
+    /// another manifest. Any other error is final.
     fn wait_for_quorums(
         &self,
         manifest: &TrustedManifest,
@@ -146,8 +156,19 @@ impl ClusterDirectory {
             for (node, result) in pending.into_iter().zip(results) {
                 match result {
                     Ok(()) => _ = confirmed.insert(node),
-                    Err(ClusterError::Client(error)) => errors.push((node, error)),
+                    Err(error @ (ClusterError::Client(_) | ClusterError::Unavailable { .. })) => {
+                        errors.push((node, error))
+                    }
                     Err(error) => return Err(error),
+                }
+            }
+            for cell in &manifest.cells {
+                let mut conflicts = errors.iter().filter(|(node, error)| {
+                    cell.find_member(*node).is_some()
+                        && matches!(error, ClusterError::Unavailable { .. })
+                });
+                if let Some((node, _)) = conflicts.nth(QUORUM - 1) {
+                    return Err(self.build_outdated_error(*node, MANIFEST_FILE));
                 }
             }
             Ok(cells.iter().find_map(|cell| {

@@ -1,6 +1,6 @@
 //! Replacements during which other nodes are lost or down.
 
-use freshledger_protocol::{Member, NodeId, SignedManifest};
+use freshledger_protocol::{Manifest, Member, NodeId, SignedManifest};
 use freshledger_transport::{PrivateKey, TextFile};
 
 use crate::support::{TestCluster, list_field, wait_until};
@@ -48,4 +48,28 @@ fn learner_that_missed_five_replacements_catches_up() {
     cluster.start_node(learner).unwrap();
     wait_until(|| cluster.read_status()["nodes"][0]["state"] == "active");
     assert_eq!(cluster.check_access("plan user:alice --node 6"), "editor");
+}
+
+#[test]
+fn member_with_another_manifest_of_the_same_version_is_replaced() {
+    let cluster = TestCluster::start_one_shard();
+    // Only node 3 saved this manifest before it failed, and the directory was then restored.
+    sign_replacement(&cluster);
+    cluster.kill_node(NodeId(3)).unwrap();
+    cluster.write_file("nodes/3/manifest", cluster.read_file("manifest.next"));
+    std::fs::remove_file(cluster.path().join("manifest.next")).unwrap();
+    cluster.run_successfully("cluster replace --dir . --node 1");
+    cluster.start_node(NodeId(3)).unwrap();
+    wait_until(|| cluster.read_status()["nodes"][1]["manifest_version"] == 2);
+
+    // A majority with another manifest still shows that the directory is wrong.
+    let manifest = cluster.read_file("manifest");
+    let mut other = Manifest::clone(&cluster.load_manifest().unwrap());
+    other.cells[0].members[0].public_key = PrivateKey::generate().to_public_key();
+    let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
+    SignedManifest::new(other, &key).save(&cluster.path().join("manifest")).unwrap();
+    let output = cluster.run_json("cluster add-cell --dir . --cells 1");
+    output.expect_error(2, "manifest file; copy that file here");
+    cluster.write_file("manifest", manifest);
+    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 3")["id"], 7);
 }
