@@ -26,20 +26,28 @@ Each shard's head is from whenever it answered. The restore completed only filte
 
 An instant lies between the two fetches, at which each shard was between its two heads. An allow is monotonic in roles, expiries, trash, suspensions and deletions, so their minimum allows no more than that instant.
 Parents have no order, and clearing one can lift an inherited trash. A moved document therefore gets a parent in a cycle, which denies and purges nothing. Repeating the move repairs it, and the restore prints that command.
-To make this rare, the backup connects first, and tries up to 16 pairs of fetches for one without a move.
+To make this rare, the backup connects first, and tries up to 16 times for a cut without a move.
 
 I first wanted the leaves inside `heads.json`, so that one write commits everything. That file is also a cursor, whose parser refuses unknown fields. The cut is a separate object, named by the heads that it belongs to.
 Any cut with those heads is true of them, so a delayed write cannot make it wrong. If it is missing, as in older backups, the restore says so and reports the *earliest* shard's last write, which is sound but can be very old.
 
 The reported time is the backup's start by its own clock, but no later than the newest leaf. A fenced shard lowers it to that shard's last leaf.
 
+## What the first fix missed
+
+A new tester, also an independent model, got `deleted` for live documents, which tells an application to purge them. The application had moved a document out of its folder and then deleted the folder.
+The later heads are from different instants too, so the cut held the deletion without the move. I had argued only that the restore allows no more, and forgot that `deleted` and `trashed` are answers. The search for a cut without a move even preferred such cuts.
+A cut that holds a document's deletion or trash now extends to a third fetch, of which only the moves count. Every move that preceded the deletion is then known.
+
+The printed moves were sorted by id, so the client refused a move below a parent that was still in the cycle. Parents now come first.
+
 ## Tests
 
-`crates/cli/tests/commands/backup_cut.rs`. One test pauses a cell as in the report. One restores a cut that holds every kind of change, with two cells and the filter. One covers the reported time and a damaged cut. All three fail on 0b3306c.
+`crates/cli/tests/commands/backup_cut.rs`. One test pauses a cell as in the report. One restores a cut that holds every kind of change, with two cells and the filter. One covers the reported time and a damaged cut. One covers a deletion whose earlier move only the third fetch saw. All fail on 0b3306c.
 
 ## Cost
 
-A backup fetches the heads three times instead of once, and up to 33 times under constant moves. It stores one more object. A document that moved during every attempt is denied after a restore until the move is repeated.
+A backup fetches the heads four times instead of once, and up to 49 times under constant moves. It stores one more object. A document that moved during every attempt is denied after a restore until the move is repeated.
 Release 0.2.0 ignores the cut.
 
 ## Left

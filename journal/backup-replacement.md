@@ -22,7 +22,8 @@ I considered one immutable object for each backup, with the restore choosing the
 
 A location whose first component has a colon is refused, and so is one whose parent does not exist, which also catches `s3//bucket` and most unmounted volumes.
 A later tester, also an independent model, backed up below an unmounted mount point. The mount then hid that backup, and a restore lacked its revocations. The parent rule misses a location directly below the mount point,
-so the cluster directory now has an empty file for each directory that has held a backup, and such a directory must not be missing or empty. A first backup to an unmounted volume still passes, but then the restore finds none and says so.
+so the cluster directory now has a file for each backup directory. My first version only refused a missing or empty directory, and the next tester passed it with a placeholder file and with an older backup below the mount.
+The file now holds the number of leaves of the last backup, which the directory must have. A first backup to an unmounted volume still passes, but then the restore finds none and says so.
 
 Directory stores create nothing that others can access. That includes a node's archive, which had the same modes. The group keeps what the umask gives it, for auditors.
 

@@ -35,20 +35,24 @@ fn parse_reported_time(report: &Value) -> SystemTime {
     humantime::parse_rfc3339(report["last_write_time"].as_str().unwrap()).unwrap()
 }
 
+/// For each shard, the number of leaves up to a backup's second fetch, and all leaves of its cut.
+type CutLeaves = BTreeMap<ShardId, (u64, Vec<Vec<u8>>)>;
+
 /// Stores the cut that the only backup would have, had all later writes preceded its second fetch.
-async fn extend_cut(cluster: &TestCluster, edit_leaves: impl FnOnce(&mut Vec<Vec<u8>>)) {
+async fn extend_cut(cluster: &TestCluster, edit_leaves: impl FnOnce(&mut CutLeaves)) {
     let heads_path = cluster.path().join("backup/heads.json");
     let heads = load_cursor(&heads_path, &cluster.root_key()).unwrap();
     let client = cluster.open_client().await;
     let later_heads: SavedHeads = client.fetch_heads().await.unwrap();
-    let (mut reader, mut leaves) = (RangeReader::new(&client), BTreeMap::<_, Vec<_>>::new());
+    let (mut reader, mut leaves) = (RangeReader::new(&client), CutLeaves::new());
     for (head, later) in heads.heads().iter().zip(later_heads.heads()) {
         reader.add_range(head.shard, head.size..later.size);
     }
     while let Some((shard, page)) = reader.read_page().await.unwrap() {
-        leaves.entry(shard).or_default().extend(page.into_iter().map(|leaf| leaf.bytes));
+        leaves.entry(shard).or_default().1.extend(page.into_iter().map(|leaf| leaf.bytes));
     }
-    edit_leaves(leaves.values_mut().next().unwrap());
+    leaves.values_mut().for_each(|(count, leaves)| *count = leaves.len() as u64);
+    edit_leaves(&mut leaves);
     let mut bytes = encode(&(*b"FLDGCUT1", 1u64, ShardMask::EMPTY, later_heads.to_json(), leaves));
     bytes.extend(hash_leaf(&bytes));
     fs::write(find_cut_path(cluster), bytes).unwrap();
@@ -112,7 +116,7 @@ async fn restore_gives_each_key_its_lowest_value_in_the_cut() {
          trash trashed; trash untrashed; untrash untrashed; delete purged; \
          set-parent moved other; clear-parent detached; credential revoke app --dir .",
     );
-    extend_cut(&cluster, |leaves| drop(leaves.pop())).await;
+    extend_cut(&cluster, |leaves| drop(leaves.values_mut().next().unwrap().1.pop())).await;
     cluster.run_command(PREVIEW).expect_error(4, "do not give the certified root");
     extend_cut(&cluster, |_| {}).await;
 
@@ -148,6 +152,31 @@ async fn restore_gives_each_key_its_lowest_value_in_the_cut() {
     assert_eq!(cluster.check_access("below user:kept"), "viewer");
     let listing = cluster.run_successfully("credential list --dir .");
     assert_eq!(listing["credentials"][3]["status"], "revoked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_deletes_no_document_that_left_its_parent_before_the_deletion() {
+    let cluster = TestCluster::start();
+    let [child, old_parent, new_parent] = [0, 1, 2].map(|shard| find_document(ShardId(shard)));
+    cluster.run_script(&format!(
+        "set-parent {child} {old_parent}; grant {child} anyone viewer; {BACKUP}"
+    ));
+    cluster.run_script(&format!(
+        "set-parent {new_parent} root; set-parent {child} {new_parent}; \
+         delete {old_parent}"
+    ));
+    // The child's shard answered the second fetch before the move.
+    extend_cut(&cluster, |leaves| leaves.get_mut(&ShardId(0)).unwrap().0 = 0).await;
+    lose_all_disks(&cluster);
+    let report = restore_and_start(&cluster);
+    fs::remove_file(cluster.load_client_config().head_file).unwrap();
+    assert_eq!(cluster.check_access(&format!("{child} anyone")), "denied");
+    for concurrent_move in report["concurrent_moves"].as_array().unwrap() {
+        let [document, parent] =
+            ["document", "parent"].map(|it| concurrent_move[it].as_str().unwrap());
+        cluster.run_successfully(&format!("set-parent {document} {parent}"));
+    }
+    assert_eq!(cluster.check_access(&format!("{child} anyone")), "viewer");
 }
 
 #[test]

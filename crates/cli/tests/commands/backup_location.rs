@@ -9,7 +9,7 @@ use freshledger_protocol::NodeId;
 
 use crate::backup::BACKUP;
 use crate::mock_s3::MockS3;
-use crate::support::{PROGRAM, TestCluster, collect_output, wait_until};
+use crate::support::{PROGRAM, TestCluster, collect_output, copy_directory, wait_until};
 
 const S3_BACKUP: &str = "cluster backup --dir . --to s3://ledger/backup --timeout 2m";
 
@@ -85,14 +85,22 @@ fn other_users_cannot_read_a_backup() {
 }
 
 #[test]
-fn location_that_held_a_backup_is_refused_while_it_is_missing_or_empty() {
+fn location_is_refused_while_it_lacks_its_last_backup() {
     let cluster = TestCluster::start_one_shard();
+    let [path, volume_path, older_path] =
+        ["backup", "volume", "older"].map(|name| cluster.path().join(name));
     cluster.run_successfully(BACKUP);
-    let [path, volume_path] = ["backup", "volume"].map(|name| cluster.path().join(name));
+    copy_directory(&path, &older_path);
+    cluster.run_script(&format!("revoke plan user:bob; {BACKUP}"));
     fs::rename(&path, &volume_path).unwrap();
     cluster.run_json(BACKUP).expect_error(2, "mount its volume");
     fs::create_dir(&path).unwrap();
     cluster.run_json(&format!("{BACKUP}/")).expect_error(2, "mount its volume");
+    cluster.write_file("backup/placeholder", "");
+    cluster.run_json(BACKUP).expect_error(2, "mount its volume");
+    copy_directory(&older_path, &path);
+    cluster.run_json(BACKUP).expect_error(2, "mount its volume");
+    fs::remove_dir_all(&path).unwrap();
     fs::rename(&volume_path, &path).unwrap();
     fs::remove_file(path.join("heads.json")).unwrap();
     cluster.run_successfully(BACKUP);

@@ -5,6 +5,10 @@
 //! all its heads. At any instant between the two fetches, each shard was at or after its head, and at
 //! or before its later head. The cut holds the leaves between them, from which a restore derives
 //! [narrowings](super::narrowings).
+//!
+//! Descendants inherit a deletion or a trash, so the restore must also know every move that preceded
+//! one. If the cut holds either, it therefore extends to a third fetch. Of the further leaves, only the
+//! moves count.
 
 use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -16,7 +20,7 @@ use freshledger_proof::log::{Frontier, hash_leaf};
 use freshledger_protocol::{Leaf, PublicKey, ShardId, ShardMask, decode, encode};
 
 use super::BackupStore;
-use super::narrowings::find_move;
+use super::narrowings::{find_move, is_inherited};
 use super::store::{LogPrefix, OBJECT_BYTES_MAX};
 use crate::ClusterError;
 
@@ -28,7 +32,8 @@ const LEAF_BYTES_MAX: usize = OBJECT_BYTES_MAX as usize / 2;
 /// A restore must deny a document that moved during the cut, so a backup seeks a cut without a move.
 const ATTEMPT_COUNT_MAX: usize = 16;
 
-type EncodedLeaves = BTreeMap<ShardId, Vec<Vec<u8>>>;
+/// For each shard, the number of leaves up to the second fetch, and all leaves.
+type EncodedLeaves = BTreeMap<ShardId, (u64, Vec<Vec<u8>>)>;
 /// The magic, the start time, the fenced shards, the later heads as a cursor, and the leaves.
 type StoredCut = ([u8; 8], u64, ShardMask, String, EncodedLeaves);
 
@@ -45,6 +50,14 @@ pub(super) struct Cut {
     leaves: EncodedLeaves,
 }
 
+/// The verified leaves of one shard in a cut.
+#[derive(Debug, Default)]
+pub(super) struct CutLeaves {
+    pub(super) leaves: Vec<Leaf>,
+    /// The leaves after the second fetch.
+    pub(super) further_leaves: Vec<Leaf>,
+}
+
 impl Cut {
     /// Returns a fresh cut whose heads extend `earlier`, which `client` has just fetched. The client
     /// is thus connected to every cell, so few leaves lie between two of its fetches.
@@ -55,7 +68,8 @@ impl Cut {
         let mut best: Option<(usize, Self)> = None;
         for _ in 0..ATTEMPT_COUNT_MAX {
             let Some(cut) = Self::attempt_cut(client, earlier).await? else { continue };
-            let leaves = cut.leaves.values().flatten().filter_map(|leaf| decode(leaf).ok());
+            let leaves = cut.leaves.values().flat_map(|(_, leaves)| leaves);
+            let leaves = leaves.filter_map(|leaf| decode(leaf).ok());
             let move_count = leaves.filter(|leaf| find_move(leaf).is_some()).count();
             if move_count == 0 {
                 return Ok(cut);
@@ -79,27 +93,48 @@ impl Cut {
     ) -> Result<Option<Self>, ClusterError> {
         let start_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let (heads, fenced_shards) = client.fetch_unfenced_heads_since(earlier).await?;
-        let (later_heads, later_fenced_shards) = client.fetch_unfenced_heads_since(&heads).await?;
-        let mut reader = RangeReader::new(client);
-        for (head, later) in heads.heads().iter().zip(later_heads.heads()) {
-            reader.add_range(head.shard, head.size..later.size);
+        let (second_heads, _) = client.fetch_unfenced_heads_since(&heads).await?;
+        let (third_heads, later_fenced_shards) =
+            client.fetch_unfenced_heads_since(&second_heads).await?;
+        let (mut leaves, mut free_bytes) = (EncodedLeaves::new(), LEAF_BYTES_MAX);
+        if !read_leaves(client, [&heads, &second_heads], &mut leaves, &mut free_bytes).await? {
+            return Ok(None);
         }
-        let (mut leaves, mut byte_count) = (EncodedLeaves::new(), 0);
-        while let Some((shard, page)) = reader.read_page().await? {
-            byte_count += page.iter().map(|leaf| leaf.bytes.len()).sum::<usize>();
-            if byte_count > LEAF_BYTES_MAX {
-                return Ok(None);
-            }
-            leaves.entry(shard).or_default().extend(page.into_iter().map(|leaf| leaf.bytes));
+        leaves.values_mut().for_each(|(count, leaves)| *count = leaves.len() as u64);
+        let all_leaves = leaves.values().flat_map(|(_, leaves)| leaves);
+        let needs_moves = all_leaves.filter_map(|it| decode(it).ok()).any(|it| is_inherited(&it));
+        let later_heads = if needs_moves { &third_heads } else { &second_heads };
+        if !read_leaves(client, [&second_heads, later_heads], &mut leaves, &mut free_bytes).await? {
+            return Ok(None);
         }
         Ok(Some(Self {
             heads,
             start_ms: Some(start_time.as_millis() as u64),
             fenced_shards: fenced_shards | later_fenced_shards,
-            later_heads,
+            later_heads: later_heads.clone(),
             leaves,
         }))
     }
+}
+
+/// Appends the leaves from `start` to `end` to `leaves`. Returns `false` if they exceed `free_bytes`.
+async fn read_leaves(
+    client: &Client,
+    [start, end]: [&SavedHeads; 2],
+    leaves: &mut EncodedLeaves,
+    free_bytes: &mut usize,
+) -> Result<bool, ClusterError> {
+    let mut reader = RangeReader::new(client);
+    for (start, end) in start.heads().iter().zip(end.heads()) {
+        reader.add_range(start.shard, start.size..end.size);
+    }
+    while let Some((shard, page)) = reader.read_page().await? {
+        let page_bytes = page.iter().map(|leaf| leaf.bytes.len()).sum();
+        let Some(remaining_bytes) = free_bytes.checked_sub(page_bytes) else { return Ok(false) };
+        *free_bytes = remaining_bytes;
+        leaves.entry(shard).or_default().1.extend(page.into_iter().map(|leaf| leaf.bytes));
+    }
+    Ok(true)
 }
 
 impl BackupStore {
@@ -148,8 +183,8 @@ impl BackupStore {
         cut: &Cut,
         shard: ShardId,
         mut frontier: Frontier,
-    ) -> Result<Vec<Leaf>, ClusterError> {
-        let leaves = cut.leaves.get(&shard).map_or(&[][..], Vec::as_slice);
+    ) -> Result<CutLeaves, ClusterError> {
+        let (count, leaves) = cut.leaves.get(&shard).map_or((0, &[][..]), |it| (it.0, &it.1));
         leaves.iter().for_each(|leaf| frontier.append(hash_leaf(leaf)));
         let head = cut.later_heads.get_head(shard).or(cut.heads.get_head(shard));
         if head.map(|it| LogPrefix::from_head(it))
@@ -159,7 +194,9 @@ impl BackupStore {
             return Err(self.build_cut_error(&cut.heads, reason));
         }
         let leaves: Result<Vec<Leaf>, _> = leaves.iter().map(|leaf| decode(leaf)).collect();
-        leaves.map_err(|error| self.build_cut_error(&cut.heads, error))
+        let mut leaves = leaves.map_err(|error| self.build_cut_error(&cut.heads, error))?;
+        let further_leaves = leaves.split_off(leaves.len().min(count as usize));
+        Ok(CutLeaves { leaves, further_leaves })
     }
 
     fn build_cut_error(&self, heads: &SavedHeads, reason: impl ToString) -> ClusterError {

@@ -32,7 +32,7 @@ impl ClusterDirectory {
     ) -> Result<BackupSummary, ClusterError> {
         let _lock = self.lock_subdirectory(".")?;
         let previous = store.load_heads(&self.root_key)?;
-        self.require_same_location(store)?;
+        self.require_same_location(store, previous.as_ref().map(|it| &it.heads))?;
         store.require_conditional_writes()?;
         let client = self.create_admin_client(&self.load_manifest()?, timeout)?;
         let cut = store.runtime.block_on(async {
@@ -47,8 +47,8 @@ impl ClusterDirectory {
             download_shard(&client, store, stored.map(|it| it.head()), head)
         })?;
         store.save_cut(&cut)?;
-        self.record_location(store)?;
         store.save_heads(previous.as_ref(), &cut.heads)?;
+        self.record_location(store, &cut.heads)?;
         let Cut { heads, fenced_shards, .. } = cut;
         Ok(BackupSummary { heads, added_leaf_count: leaf_counts.iter().sum(), fenced_shards })
     }

@@ -78,7 +78,7 @@ impl Generation<'_> {
     /// Brings the shard to the epoch of its cell, completes the operations that span shards, and
     /// appends the narrowings of the backup's cut.
     fn append_leaves(&self, builder: &mut ShardBuilder) -> Result<(), ShardBuildError> {
-        let VerifiedBackup { shards, cross_shard, .. } = self.backup;
+        let VerifiedBackup { shards, cross_shard, concurrent_moves, .. } = self.backup;
         let Head { shard, mut epoch, .. } = builder.get_head();
         // No cell has checked the clock of this machine, so it must not enter the log.
         let timestamp_ms = shards[shard.index()].last_timestamp_ms.unwrap_or_default();
@@ -98,17 +98,18 @@ impl Generation<'_> {
             let write = Write { request_id, base_size, if_version: None, actor: None, body };
             builder.append_command(&Command::Write(credential, write), timestamp_ms)
         };
-        let cycle = ParentCycle::new(self.manifest.version);
         let mut writes = cross_shard.list_writes(shard, shard_count);
-        if !self.backup.list_concurrent_moves().is_empty() {
-            let cycle_writes = cycle.list_writes().into_iter();
-            writes.extend(cycle_writes.filter(|body| body.compute_shard(shard_count) == shard));
+        if !concurrent_moves.is_empty() {
+            let cycle = ParentCycle::new(self.manifest.version);
+            let moves = concurrent_moves.iter().map(|it| cycle.build_move(it.document.clone()));
+            let moves = cycle.list_writes().into_iter().chain(moves);
+            writes.extend(moves.filter(|body| body.compute_shard(shard_count) == shard));
         }
         writes.into_iter().try_for_each(|body| append_write(builder, body))?;
-        for body in shards[shard.index()].cut_leaves.iter().filter_map(find_change) {
+        for body in shards[shard.index()].cut.leaves.iter().filter_map(find_change) {
             let object = body.compute_object_key();
             let read_access = |principal: &Principal| builder.read_access(&object, principal);
-            if let Some(narrowing) = build_narrowing(body, &cycle, read_access)? {
+            if let Some(narrowing) = build_narrowing(body, read_access)? {
                 let permit = cross_shard.build_permit(&narrowing, shard, shard_count);
                 permit
                     .into_iter()

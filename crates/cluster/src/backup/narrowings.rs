@@ -44,6 +44,12 @@ pub(super) fn find_move(leaf: &Leaf) -> Option<ConcurrentMove> {
     })
 }
 
+/// Returns whether `leaf` gives a document a status that its descendants inherit.
+pub(super) fn is_inherited(leaf: &Leaf) -> bool {
+    let Some(WriteBody::Document { changes, .. }) = find_change(leaf) else { return false };
+    changes.iter().any(|change| matches!(change, DocumentChange::Trash | DocumentChange::Delete))
+}
+
 /// Two documents that are each other's parent. Each generation has its own, which nobody has written.
 pub(super) struct ParentCycle([Identifier; 2]);
 
@@ -56,21 +62,25 @@ impl ParentCycle {
     }
 
     pub(super) fn list_writes(&self) -> [WriteBody; 2] {
-        [0, 1].map(|index| WriteBody::Document {
-            document: self.0[index].clone(),
-            changes: vec![DocumentChange::for_parent(Some(self.0[1 - index].clone()))],
-        })
+        let [first, second] = self.0.clone();
+        let changes = vec![DocumentChange::for_parent(Some(second.clone()))];
+        [WriteBody::Document { document: first, changes }, self.build_move(second)]
+    }
+
+    /// Returns the write that puts `document` below the cycle.
+    pub(super) fn build_move(&self, document: Identifier) -> WriteBody {
+        let changes = vec![DocumentChange::for_parent(Some(self.0[0].clone()))];
+        WriteBody::Document { document, changes }
     }
 }
 
 /// Returns the write that lowers the object of `body` below both its present state and that after
-/// `body`. `read_access` returns a principal's present entry in that object.
+/// `body`, except for its parent. `read_access` returns a principal's present entry in that object.
 pub(super) fn build_narrowing<E>(
     body: &WriteBody,
-    cycle: &ParentCycle,
     read_access: impl Fn(&Principal) -> Result<Option<Access>, E>,
 ) -> Result<Option<WriteBody>, E> {
-    let (mut entries, mut status, mut is_move) = (Vec::new(), None, false);
+    let (mut entries, mut status) = (Vec::new(), None);
     let mut principals = HashSet::new();
     // Only the last change to each key counts.
     for assignment in body.list_assignments().rev() {
@@ -80,9 +90,8 @@ pub(super) fn build_narrowing<E>(
                 let lowest = present.zip(access).map(|(left, right)| intersect_access(left, right));
                 entries.extend((lowest != present).then(|| (principal.clone(), lowest)));
             }
-            Assignment::Entry(..) => {}
+            Assignment::Entry(..) | Assignment::Parent(_) => {}
             Assignment::Status(value) => _ = status.get_or_insert(value),
-            Assignment::Parent(_) => is_move = true,
         }
     }
     Ok(match body {
@@ -93,7 +102,6 @@ pub(super) fn build_narrowing<E>(
                 }
                 (grantee, _) => DocumentChange::Revoke(grantee),
             }));
-            changes.extend(is_move.then(|| DocumentChange::for_parent(Some(cycle.0[0].clone()))));
             changes.extend(match status {
                 Some(ObjectStatus::Trashed) => Some(DocumentChange::Trash),
                 Some(ObjectStatus::Deleted) => Some(DocumentChange::Delete),

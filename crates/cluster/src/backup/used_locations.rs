@@ -1,44 +1,64 @@
 //! Tells a new backup directory from one whose volume is not mounted.
 //!
-//! Both are missing or empty. So the cluster directory has a file for each location that has held a
-//! backup.
+//! Either may be missing, empty or hold an older backup. So the cluster directory has a file for each
+//! location, with the number of leaves of its last backup.
 
-use std::fs::{self, File};
-use std::io::ErrorKind;
 use std::path::PathBuf;
 
+use freshledger_client::SavedHeads;
 use freshledger_proof::log::hash_leaf;
+use freshledger_transport::{FileAccess, read_text_file, write_file_atomically};
+use rustix::fs::{Access, access};
 
 use super::BackupStore;
 use crate::error::WithPath;
-use crate::files::{is_present, sync_directory};
+use crate::files::is_present;
 use crate::{ClusterDirectory, ClusterError};
 
+/// Every completed backup leaves this file, which outlasts the deletion of its heads.
+const LOCK_FILE: &str = "heads.json.lock";
+
+fn count_leaves(heads: &SavedHeads) -> u64 {
+    heads.heads().iter().map(|head| head.size).sum()
+}
+
 impl ClusterDirectory {
-    /// Fails if `store` has held a backup, and is now missing or empty.
-    pub(super) fn require_same_location(&self, store: &BackupStore) -> Result<(), ClusterError> {
+    /// Fails if `store`, whose heads are `stored`, lacks the last backup that was made to its path.
+    pub(super) fn require_same_location(
+        &self,
+        store: &BackupStore,
+        stored: Option<&SavedHeads>,
+    ) -> Result<(), ClusterError> {
         let Some(marker_path) = self.find_marker_path(store)? else { return Ok(()) };
-        let location = store.location();
-        if !is_present(&marker_path)?
-            || (is_present(location)? && fs::read_dir(location).with_path(location)?.count() > 0)
-        {
+        if !is_present(&marker_path)? {
             return Ok(());
         }
+        let leaf_count: u64 =
+            read_text_file(&marker_path)?.trim().parse().with_path(&marker_path)?;
+        let is_same = match stored {
+            Some(heads) => count_leaves(heads) >= leaf_count,
+            None => is_present(&store.location().join(LOCK_FILE))?,
+        };
         let reason = format!(
-            "it held a backup, and is now missing or empty; mount its volume, or delete \
-             {marker_path:?} to start a new backup there"
+            "it lacks the last backup that was made there; mount its volume, or delete \
+             {marker_path:?} to use it as it is"
         );
-        Err(reason).with_path(location)
+        is_same.then_some(()).ok_or(reason).with_path(store.location())
     }
 
     /// A backup needs no write access to the cluster directory, so it records nothing without that.
-    pub(super) fn record_location(&self, store: &BackupStore) -> Result<(), ClusterError> {
-        let Some(marker_path) = self.find_marker_path(store)? else { return Ok(()) };
-        match File::create(&marker_path).as_ref().map_err(std::io::Error::kind) {
-            Ok(_) => sync_directory(&self.path),
-            Err(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => Ok(()),
-            Err(kind) => Err(kind).with_path(&marker_path),
-        }
+    pub(super) fn record_location(
+        &self,
+        store: &BackupStore,
+        heads: &SavedHeads,
+    ) -> Result<(), ClusterError> {
+        let marker_path = self.find_marker_path(store)?;
+        let Some(path) = marker_path.filter(|_| access(&self.path, Access::WRITE_OK).is_ok())
+        else {
+            return Ok(());
+        };
+        let text = format!("{}\n", count_leaves(heads));
+        Ok(write_file_atomically(&path, text.as_bytes(), FileAccess::Private)?)
     }
 
     /// Returns `None` for S3.

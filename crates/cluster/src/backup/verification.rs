@@ -5,10 +5,11 @@ use std::sync::Mutex;
 
 use freshledger_client::SavedHeads;
 use freshledger_proof::log::Frontier;
+use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{Head, Leaf, PublicKey, ShardId, ShardMask, decode};
 
 use super::cross_shard::CrossShardState;
-use super::cut::Cut;
+use super::cut::{Cut, CutLeaves};
 use super::narrowings::{ConcurrentMove, find_move};
 use super::store::LogPrefix;
 use super::{BackupStore, map_in_parallel};
@@ -23,6 +24,7 @@ pub struct VerifiedBackup<'a> {
     /// Indexed by shard.
     pub(super) shards: Vec<VerifiedShard>,
     pub(super) cross_shard: CrossShardState,
+    pub(super) concurrent_moves: Vec<ConcurrentMove>,
     fenced_shards: ShardMask,
     start_ms: Option<u64>,
 }
@@ -33,7 +35,7 @@ pub(super) struct VerifiedShard {
     pub(super) chunk_ends: Vec<LogPrefix>,
     pub(super) last_timestamp_ms: Option<u64>,
     /// The leaves that follow the head in the backup's cut.
-    pub(super) cut_leaves: Vec<Leaf>,
+    pub(super) cut: CutLeaves,
 }
 
 impl VerifiedBackup<'_> {
@@ -58,10 +60,10 @@ impl VerifiedBackup<'_> {
         self.start_ms.is_some()
     }
 
-    /// Lists the last move of each document that moved while the backup fetched its heads.
-    pub fn list_concurrent_moves(&self) -> Vec<ConcurrentMove> {
-        let moves = self.shards.iter().flat_map(|shard| &shard.cut_leaves).filter_map(find_move);
-        BTreeMap::from_iter(moves.map(|it| (it.document.clone(), it))).into_values().collect()
+    /// Returns the last move of each document that moved while the backup fetched its heads, in an
+    /// order in which they can be repeated.
+    pub fn get_concurrent_moves(&self) -> &[ConcurrentMove] {
+        &self.concurrent_moves
     }
 
     /// Lists the shards that were fenced during the last backup, and so are older than the others.
@@ -81,9 +83,18 @@ impl BackupStore {
         let shards =
             map_in_parallel(cut.heads.heads(), |head| self.verify_shard(head, &cut, &cross_shard))?;
         let mut cross_shard = cross_shard.into_inner().expect("no thread panicked");
-        shards.iter().flat_map(|it| &it.cut_leaves).for_each(|leaf| cross_shard.record_leaf(leaf));
+        shards.iter().flat_map(|it| &it.cut.leaves).for_each(|leaf| cross_shard.record_leaf(leaf));
+        let concurrent_moves = list_concurrent_moves(&shards);
         let Cut { heads, fenced_shards, start_ms, .. } = cut;
-        Ok(VerifiedBackup { store: self, heads, shards, cross_shard, fenced_shards, start_ms })
+        Ok(VerifiedBackup {
+            store: self,
+            heads,
+            shards,
+            cross_shard,
+            concurrent_moves,
+            fenced_shards,
+            start_ms,
+        })
     }
 
     fn verify_shard(
@@ -107,7 +118,20 @@ impl BackupStore {
             end = LogPrefix::from_frontier(head.shard, &chunk.start);
         }
         shard.chunk_ends.reverse();
-        shard.cut_leaves = self.verify_cut_leaves(cut, head.shard, frontier.unwrap_or_default())?;
+        shard.cut = self.verify_cut_leaves(cut, head.shard, frontier.unwrap_or_default())?;
         Ok(shard)
     }
+}
+
+/// A parent precedes its children, because the client refuses a move below a cycle.
+fn list_concurrent_moves(shards: &[VerifiedShard]) -> Vec<ConcurrentMove> {
+    let leaves = shards.iter().flat_map(|it| it.cut.leaves.iter().chain(&it.cut.further_leaves));
+    let moves =
+        BTreeMap::from_iter(leaves.filter_map(find_move).map(|it| (it.document.clone(), it)));
+    let mut ordered = Vec::from_iter(moves.values().cloned());
+    ordered.sort_by_cached_key(|first| {
+        let chain = std::iter::successors(Some(first), |it| moves.get(it.parent.as_ref()?));
+        chain.take(ANCESTORS_MAX + 1).count()
+    });
+    ordered
 }

@@ -132,10 +132,10 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
     ];
     lines.extend((!backup.has_cut()).then(|| MISSING_CUT_WARNING.to_owned()));
     let mut concurrent_moves = Vec::new();
-    for concurrent_move in backup.list_concurrent_moves() {
-        let (document, parent) = (concurrent_move.document, concurrent_move.parent);
-        let quoted_document = quote_id(&document);
-        let command = match &parent {
+    for concurrent_move in backup.get_concurrent_moves() {
+        let (document, parent) = (&concurrent_move.document, &concurrent_move.parent);
+        let quoted_document = quote_id(document);
+        let command = match parent {
             Some(parent) => format!("set-parent -- {quoted_document} {}", quote_id(parent)),
             None => format!("clear-parent -- {quoted_document}"),
         };
