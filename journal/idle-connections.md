@@ -21,13 +21,16 @@ I first meant to keep 64 shards working at a limit of 1,024, by shrinking the po
 
 An evicted task could finish its step at the same moment on another thread, and the acceptor would then wait for a permit that nobody frees. So a connection closes its eviction channel first, and obeys a signal that had arrived.
 
+A new tester, also an independent model, found that the client port evicted almost nothing. I had waited for `readable()`, and Tokio assumes that an accepted socket is readable. My test passed only because it opened all connections before their tasks ran.
+Both ports now `peek` at the first byte, and the test waits until the node serves the silent connections.
+
 ## Tests
 
 `crates/cli/tests/commands/idle_connections.rs`. Each fails on 0b3306c.
 
 ## Cost
 
-A node with 64 shards needs a hard limit of 2,304 files; the kernel's default is 4,096. Each new connection has one more channel.
+A node with 64 shards needs a hard limit of 2,304 files; the kernel's default is 4,096. Each new connection has one more channel and one more system call.
 
 ## Left
 

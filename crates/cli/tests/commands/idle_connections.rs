@@ -52,7 +52,9 @@ async fn client_evicts_a_silent_connection_at_connections_max() {
     let cluster = start_cluster("[clients]\nconnections_max = 4");
     let address = cluster.load_node_config(NODE).unwrap().listen_address;
     wait_until(|| fetch_metric(&cluster, "client_connections") == Some(0));
-    let _connections = open_connections(address, 8, &[]);
+    let _connections = open_connections(address, 4, &[]);
+    // The node has then begun to serve each of them.
+    wait_until(|| fetch_metric(&cluster, "client_connections") == Some(4));
     RawConnection::connect(&cluster, NODE).await.unwrap();
 }
 

@@ -63,7 +63,7 @@ pub(super) async fn serve_connection(
 ) -> io::Result<()> {
     let accepted_at = Instant::now();
     let handshake = async {
-        eviction_entry.run_step(stream.readable()).await.ok_or(io::ErrorKind::TimedOut)??;
+        eviction_entry.run_step(stream.peek(&mut [0])).await.ok_or(io::ErrorKind::TimedOut)??;
         let build_greeting = || {
             context.metrics.accept_seconds.observe(accepted_at.elapsed().as_secs_f64());
             context.greeting.lock().clone()

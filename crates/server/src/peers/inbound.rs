@@ -94,7 +94,7 @@ async fn authenticate_peer(
     context: &NodeContext,
 ) -> io::Result<PeerConnection> {
     let accept = async {
-        silent_entry.run_step(stream.readable()).await.ok_or(io::ErrorKind::TimedOut)??;
+        silent_entry.run_step(stream.peek(&mut [0])).await.ok_or(io::ErrorKind::TimedOut)??;
         let (peer, mut stream) = context.tls.accept_peer(stream).await?;
         let mut preamble = [0; 2];
         stream.read_exact(&mut preamble).await.map(|_| (peer, stream, preamble))
