@@ -31,9 +31,19 @@ Options that were compared by reasoning:
 
 The first version sent empty batches when a pass had deferred every row, which two of the new tests showed.
 
+## What an independent model found in that fix
+
+- Untrashes preceded deletions, so a killed import allowed documents that neither the old state nor the file allowed. They now come last, and a deletion that
+  no move needs comes before the moves.
+- Each pass copied its rows to new files, which took up to 7 times the file's size and 330 descriptors. Passes now select rows of one file.
+- A child whose own move was rejected did not count for its folder's depth. The plan is now repeated with such documents in their old folders.
+- A move was rejected for a cycle through the old parent of a folder that the file deletes. Deletions and moves now alternate while either makes progress.
+
+The last three tests of the file cover all but the space. With rejected moves or waiting deletions, the headers are read a few more times.
+
 ## Tests
 
-All 12 tests of `crates/cli/tests/commands/import_hierarchy.rs` failed before the fix. `repeated_import_undoes_no_move_expiry_removal_or_status` now
+The first 12 tests of `crates/cli/tests/commands/import_hierarchy.rs` failed before the fix. `repeated_import_undoes_no_move_expiry_removal_or_status` now
 expects one more superseded line, an `active` row over a suspension, which used to be counted nowhere.
 
 ## Cost

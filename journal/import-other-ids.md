@@ -22,6 +22,9 @@ is no evidence, because a `char(n)` column has it. With `--verbatim-ids`, eviden
 status as its parent. A first row with fewer fields than `--columns` is now refused if there is a parent column. In such a table, a title that
 has all separators still passes for a document without a parent, which writes nothing. The other silent differences had changed an id.
 
+An independent model found that the first version refused `COPY` output whose first line ends with `\N`, because it decoded the line with its ending. It also
+split `t|plan,root,x` at the bar if `--columns` lacked a column. Both are fixed and tested.
+
 ## Tests
 
 Five tests of `crates/cli/tests/commands/import_ids.rs` failed before the fix. The sixth shows that typed tables still import.

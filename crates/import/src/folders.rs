@@ -11,7 +11,7 @@ use crate::ImportError;
 use crate::hierarchy::{Hierarchy, READ_BATCH_DOCUMENT_COUNT};
 use crate::reads::{read_all, retry_unavailable};
 use crate::record::{Record, RecordKey, Value};
-use crate::spill_queue::{Run, RunWriter};
+use crate::spill_queue::Run;
 
 /// The number of documents whose headers one shard reads within one timeout.
 const SHARD_BATCH_DOCUMENT_COUNT: usize = 512;
@@ -42,24 +42,28 @@ pub(crate) struct Folder {
 /// The parents that the file names, those that its documents have in the ledger, and their ancestors.
 pub(crate) type Folders = HashMap<Identifier, Folder>;
 
-/// One shard's deferred rows, divided by their effect.
-pub(crate) struct DividedRows {
-    /// The rows that change the parent of a document that is not deleted.
-    pub(crate) moves: Run,
-    pub(crate) other_rows: Run,
+/// What a deferred row does in the ledger as it is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    /// It changes its document's parent, and is not blocked.
+    Move,
+    DocumentDeleted,
+    Other,
 }
 
-/// Reads the header of each document in `header_rows`, and compares it with `deferred_rows`. Both
-/// have a run for each shard.
+/// Reads the header of each document in `header_rows`, and returns the effect of each of
+/// `deferred_rows`. Both have a run for each shard. A document with a key in `blocked_moves` stays.
 pub(crate) async fn read_folders(
     client: &Client,
     hierarchy: &Hierarchy,
     header_rows: &[Run],
-    deferred_rows: Vec<Run>,
-) -> Result<(Folders, Vec<DividedRows>), ImportError> {
-    let shards = header_rows.iter().cloned().zip(deferred_rows);
-    let reads = shards.map(|(rows, deferred)| read_parents(client, hierarchy, rows, deferred));
-    let (parents, rows): (Vec<_>, _) = try_join_all(reads).await?.into_iter().unzip();
+    deferred_rows: &[Run],
+    blocked_moves: &HashSet<RecordKey>,
+) -> Result<(Folders, Vec<Vec<Effect>>), ImportError> {
+    let shards = header_rows.iter().cloned().zip(deferred_rows.iter().cloned());
+    let reads = shards
+        .map(|(rows, deferred)| read_parents(client, hierarchy, rows, deferred, blocked_moves));
+    let (parents, effects): (Vec<_>, _) = try_join_all(reads).await?.into_iter().unzip();
     let mut folders =
         Folders::from_iter(hierarchy.list_parents().map(|id| (id.clone(), Folder::default())));
     for (parent, children) in parents.into_iter().flatten() {
@@ -87,7 +91,7 @@ pub(crate) async fn read_folders(
             }
         }
     }
-    Ok((folders, rows))
+    Ok((folders, effects))
 }
 
 pub(crate) fn find_ledger_parent(header: &ProvenRead) -> Option<&Identifier> {
@@ -107,9 +111,10 @@ async fn read_parents(
     hierarchy: &Hierarchy,
     mut rows: Run,
     mut deferred_rows: Run,
-) -> Result<(HashMap<Identifier, Children>, DividedRows), ImportError> {
+    blocked_moves: &HashSet<RecordKey>,
+) -> Result<(HashMap<Identifier, Children>, Vec<Effect>), ImportError> {
     let mut parents = HashMap::<_, Children>::new();
-    let (mut moves, mut other_rows) = (RunWriter::new(None)?, RunWriter::new(None)?);
+    let (row_count, mut effects) = (deferred_rows.remaining_count() as usize, Vec::new());
     let (mut next_row, mut next_deferred) = (rows.read_record()?, deferred_rows.read_record()?);
     while next_row.is_some() {
         let documents = collect_documents(hierarchy, &mut next_row, &mut rows)?;
@@ -119,11 +124,18 @@ async fn read_parents(
         {
             let (parent, mut is_moved) = (find_ledger_parent(&header), false);
             while let Some(row) = next_deferred.take_if(|row| row.key <= last_key) {
-                let is_move = matches!(row.value, Some(Value::Parent(_)))
+                let is_own = row.key.has_same_object(&last_key);
+                effects.push(if is_own && header.status() == ObjectStatus::Deleted {
+                    Effect::DocumentDeleted
+                } else if matches!(row.value, Some(Value::Parent(_)))
                     && row.find_parent() != parent
-                    && header.status() != ObjectStatus::Deleted;
-                is_moved |= is_move;
-                if is_move { &mut moves } else { &mut other_rows }.write_record(&row)?;
+                    && !blocked_moves.contains(&row.key)
+                {
+                    is_moved = true;
+                    Effect::Move
+                } else {
+                    Effect::Other
+                });
                 next_deferred = deferred_rows.read_record()?;
             }
             if let Some(parent) = parent {
@@ -135,11 +147,8 @@ async fn read_parents(
             }
         }
     }
-    while let Some(row) = next_deferred {
-        other_rows.write_record(&row)?;
-        next_deferred = deferred_rows.read_record()?;
-    }
-    Ok((parents, DividedRows { moves: moves.into_run()?, other_rows: other_rows.into_run()? }))
+    effects.resize(row_count, Effect::Other);
+    Ok((parents, effects))
 }
 
 /// Returns the next documents of `rows`, starting at `next_row`. It skips the rows of accounts.

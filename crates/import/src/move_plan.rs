@@ -25,6 +25,8 @@ pub(crate) struct MovePlan<'a> {
     initial_kept_ancestors: HashSet<Identifier>,
     /// The folders that have a kept child after the moves.
     kept_parents: HashSet<Identifier>,
+    /// The new parents of the accepted moves.
+    targets: HashSet<Identifier>,
     /// The round of each accepted move of a folder, from 0.
     rounds: HashMap<Identifier, usize>,
 }
@@ -41,6 +43,7 @@ impl<'a> MovePlan<'a> {
             heights: compute_heights(&folders, &pending),
             initial_kept_ancestors: collect_chains(&folders, list_folders(|it| it.has_kept)),
             kept_parents: list_folders(|it| it.has_unmoved_kept).cloned().collect(),
+            targets: HashSet::new(),
             rounds: HashMap::new(),
             folders,
         };
@@ -67,8 +70,6 @@ impl<'a> MovePlan<'a> {
                     list_chain(&self.folders, parent).filter_map(|id| self.rounds.get(id));
                 self.rounds.insert(folder.clone(), earlier.max().map_or(0, |round| round + 1));
                 self.folders.entry(folder.clone()).or_default().parent = parent.cloned();
-            } else if self.hierarchy.is_kept(parent) {
-                self.kept_parents.extend(self.folders[&folder].parent.clone());
             }
             pending.remove(&folder);
         }
@@ -90,6 +91,9 @@ impl<'a> MovePlan<'a> {
         if is_kept && !self.kept_parents.contains(parent) {
             self.kept_parents.insert(parent.clone());
         }
+        if !self.targets.contains(parent) {
+            self.targets.insert(parent.clone());
+        }
         true
     }
 
@@ -105,9 +109,14 @@ impl<'a> MovePlan<'a> {
 
     /// Returns the folders whose deletion would delete a kept document after the moves.
     pub(crate) fn collect_kept_ancestors(&self) -> HashSet<Identifier> {
-        let mut ancestors = collect_chains(&self.folders, self.kept_parents.iter());
-        ancestors.retain(|id| self.folders.get(id).is_none_or(|folder| !folder.is_deleted));
-        ancestors
+        collect_chains(&self.folders, self.kept_parents.iter())
+    }
+
+    /// Returns the folders that must not be deleted before the moves.
+    pub(crate) fn collect_needed_folders(&self) -> HashSet<Identifier> {
+        let mut folders = collect_chains(&self.folders, self.targets.iter());
+        folders.extend(self.initial_kept_ancestors.iter().cloned());
+        folders
     }
 
     /// Returns the parent after the moves of each folder in the chains of the file's parents.

@@ -2,28 +2,39 @@
 //!
 //! 1. Trashes, suspensions and deletions of accounts. This pass defers the other statuses and the
 //!    parents, unless the log shows that they must be skipped.
-//! 2. Moves, in the rounds of a [`MovePlan`].
-//! 3. Untrashes and resumptions, which so expose no document in its old folder.
-//! 4. Deletions of documents, except of folders that still hold a document that the file keeps.
-//! 5. Grants and memberships, which so precede no status or parent.
+//! 2. Deletions of documents that hold no kept document, and then moves in the rounds of a
+//!    [`MovePlan`]. Both repeat on the ledger's new state while that makes progress.
+//! 3. Grants and memberships, which so precede no parent and no narrower status.
+//! 4. Untrashes and resumptions, which so expose nothing that the file takes away.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use freshledger_protocol::{Identifier, ShardId};
+use freshledger_protocol::ShardId;
 use tokio::task::JoinSet;
 
-use crate::folders::{DividedRows, read_folders};
-use crate::hierarchy::Hierarchy;
+use crate::folders::{Effect, read_folders};
 use crate::leaf_ranges::LeafRange;
 use crate::move_plan::MovePlan;
 use crate::progress::RowOutcome;
-use crate::record::Record;
+use crate::record::{Record, RecordKey, Value};
 use crate::shard::{ImportContext, Pass, ShardImport};
-use crate::spill_queue::{Run, RunWriter};
+use crate::spill_queue::Run;
 use crate::validate::ValidatedFile;
 use crate::{ImportError, ShardClient, Summary};
+
+/// When a deferred row is handled. The variants are in that order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Skip,
+    Deletion,
+    /// The round, which is `u8::MAX` for a document that is not a folder.
+    Move(u8),
+    /// The predicted step of a deletion in a dry run, which cannot read the result of the moves.
+    LateDeletion,
+    Later,
+}
 
 /// Every `Vec<Run>` has one run for each shard.
 pub(crate) struct Passes<'a, C> {
@@ -39,100 +50,119 @@ impl<'a, C: ShardClient> Passes<'a, C> {
     }
 
     pub(crate) async fn write_file(mut self, file: ValidatedFile) -> Result<Summary, ImportError> {
-        let deferred_rows = self.run_pass(Pass::Headers, file.header_rows.clone()).await?;
-        if has_rows(&deferred_rows) {
-            self.write_deferred_rows(&file.hierarchy, &file.header_rows, deferred_rows).await?;
+        let mut rows = self.run_pass(Pass::Headers, file.header_rows.clone()).await?;
+        let is_active = |row: &Record| row.value == Some(Value::Active);
+        let activations = filter_runs(&rows, is_active)?;
+        rows = filter_runs(&rows, |row| !is_active(row))?;
+        let mut blocked_moves = HashSet::new();
+        while has_rows(&rows) {
+            blocked_moves.clear();
+            let steps = self.plan_steps(&file, &rows, &mut blocked_moves).await?;
+            let select_rows = |step| {
+                let shards = rows.iter().zip(&steps);
+                Vec::from_iter(
+                    shards
+                        .map(|(run, steps)| run.select_records(steps.iter().map(|it| *it == step))),
+                )
+            };
+            let mut due_steps = BTreeSet::from_iter(steps.iter().flatten().copied());
+            due_steps.remove(&Step::Later);
+            for &step in &due_steps {
+                match step {
+                    Step::Skip => {
+                        self.count_rows(&select_rows(step), RowOutcome::DocumentDeleted)?
+                    }
+                    _ => _ = self.run_pass(Pass::Deferred, select_rows(step)).await?,
+                }
+            }
+            rows = select_rows(Step::Later);
+            let is_waiting = |row: &Record| row.is_deletion() || blocked_moves.contains(&row.key);
+            let waiting_rows = filter_runs(&rows, is_waiting)?;
+            if self.context.is_dry_run || due_steps.is_empty() || !has_rows(&waiting_rows) {
+                self.count_rows(&waiting_rows, RowOutcome::Rejected)?;
+                // These rows repeat the ledger's parent, and renew its hints.
+                self.run_pass(Pass::Deferred, filter_runs(&rows, |row| !is_waiting(row))?).await?;
+                break;
+            }
         }
         self.run_pass(Pass::Entries, file.entry_rows).await?;
+        self.run_pass(Pass::Deferred, activations).await?;
         Ok(self.summary)
     }
 
-    async fn write_deferred_rows(
+    /// Reads the ledger's folders, and returns the step of each of `rows`. Adds the invalid moves to
+    /// `blocked_moves`.
+    async fn plan_steps(
         &mut self,
-        hierarchy: &Hierarchy,
-        header_rows: &[Run],
-        deferred_rows: Vec<Run>,
-    ) -> Result<(), ImportError> {
+        ValidatedFile { hierarchy, header_rows, .. }: &ValidatedFile,
+        rows: &[Run],
+        blocked_moves: &mut HashSet<RecordKey>,
+    ) -> Result<Vec<Vec<Step>>, ImportError> {
         let reader = self.client.get_reader();
-        let (folders, rows) = read_folders(&reader, hierarchy, header_rows, deferred_rows).await?;
-        let (moves, other_rows): (Vec<_>, Vec<_>) =
-            rows.into_iter().map(|DividedRows { moves, other_rows }| (moves, other_rows)).unzip();
-        let (has_moves, mut folder_moves) = (has_rows(&moves), Vec::new());
-        for mut rows in moves.iter().cloned() {
-            while let Some(row) = rows.read_record()? {
-                let is_folder = row.key.find_document().is_some_and(|it| folders.contains_key(&it));
-                folder_moves.extend(is_folder.then_some(row));
+        // A document whose move is blocked stays in its folder, which can make that folder's move invalid.
+        let (plan, mut steps) = loop {
+            let (folders, effects) =
+                read_folders(&reader, hierarchy, header_rows, rows, blocked_moves).await?;
+            let mut folder_moves = Vec::new();
+            for (run, effects) in rows.iter().zip(&effects) {
+                run.select_records(effects.iter().map(|it| *it == Effect::Move)).map_records(
+                    |row| {
+                        let is_folder =
+                            row.key.find_document().is_some_and(|it| folders.contains_key(&it));
+                        folder_moves.extend(is_folder.then_some(row));
+                    },
+                )?;
             }
+            folder_moves.sort_unstable_by_key(|row| row.position);
+            let mut plan = MovePlan::new(hierarchy, folders, &folder_moves);
+            let (blocked_count, mut steps) = (blocked_moves.len(), Vec::new());
+            for (run, effects) in rows.iter().zip(effects) {
+                let mut effects = effects.into_iter();
+                steps.push(run.map_records(|row| match effects.next() {
+                    Some(Effect::DocumentDeleted) => Step::Skip,
+                    Some(Effect::Move) => match plan.decide_round(&row) {
+                        Some(round) => Step::Move(round.try_into().unwrap_or(u8::MAX)),
+                        None => {
+                            blocked_moves.insert(row.key);
+                            Step::Later
+                        }
+                    },
+                    _ if row.is_deletion() => Step::Deletion,
+                    _ => Step::Later,
+                })?);
+            }
+            if blocked_moves.len() == blocked_count {
+                break (plan, steps);
+            }
+        };
+        let (needed_folders, kept_ancestors) =
+            (plan.collect_needed_folders(), plan.collect_kept_ancestors());
+        for (run, steps) in rows.iter().zip(&mut steps) {
+            let deletions = run.select_records(steps.iter().map(|it| *it == Step::Deletion));
+            let deletion_steps = deletions.map_records(|row| match row.key.find_document() {
+                Some(id) if !needed_folders.contains(&id) => Step::Deletion,
+                Some(id) if self.context.is_dry_run && !kept_ancestors.contains(&id) => {
+                    Step::LateDeletion
+                }
+                _ => Step::Later,
+            })?;
+            let slots = steps.iter_mut().filter(|it| **it == Step::Deletion);
+            slots.zip(deletion_steps).for_each(|(slot, step)| *slot = step);
         }
-        folder_moves.sort_unstable_by_key(|row| row.position);
-        let mut plan = MovePlan::new(hierarchy, folders, &folder_moves);
         self.context.hierarchy =
             Arc::new(hierarchy.read_final_hierarchy(&reader, plan.collect_parents()).await?);
-        self.write_moves(&mut plan, moves).await?;
-        self.run_pass(Pass::Deferred, filter_runs(&other_rows, |row| !row.is_deletion())?).await?;
-
-        let mut kept_ancestors = plan.collect_kept_ancestors();
-        let deletions = filter_runs(&other_rows, Record::is_deletion)?;
-        drop((plan, other_rows));
-        if has_moves && has_rows(&deletions) && !self.context.is_dry_run {
-            // A planned move may have been skipped or rejected, so only the ledger shows the result.
-            let (folders, _) =
-                read_folders(&reader, hierarchy, header_rows, deletions.clone()).await?;
-            kept_ancestors = MovePlan::new(hierarchy, folders, &[]).collect_kept_ancestors();
-        }
-        self.write_deletions(&deletions, &kept_ancestors).await
+        Ok(steps)
     }
 
-    async fn write_moves(
-        &mut self,
-        plan: &mut MovePlan<'_>,
-        moves: Vec<Run>,
-    ) -> Result<(), ImportError> {
-        let (mut folder_rounds, mut last_round) = (BTreeMap::new(), Vec::new());
-        let shard_count = moves.len();
-        for (shard_index, rows) in moves.into_iter().enumerate() {
-            last_round.push(rows.filter_records(|row| {
-                match plan.decide_round(row) {
-                    Some(usize::MAX) => return true,
-                    Some(round) => folder_rounds
-                        .entry(round)
-                        .or_insert_with(|| vec![Vec::new(); shard_count])[shard_index]
-                        .push(row.clone()),
-                    None => self.reject_row(row),
-                }
-                false
-            })?);
+    fn count_rows(&mut self, runs: &[Run], outcome: RowOutcome) -> Result<(), ImportError> {
+        for run in runs {
+            run.map_records(|row| self.summary.count_row(outcome, row.position))?;
+            self.context
+                .progress
+                .finished_row_count
+                .fetch_add(run.remaining_count(), Ordering::Relaxed);
         }
-        for round in folder_rounds.into_values() {
-            let runs = round.iter().map(|rows| {
-                let mut writer = RunWriter::new(None)?;
-                rows.iter().try_for_each(|row| writer.write_record(row))?;
-                writer.into_run()
-            });
-            self.run_pass(Pass::Deferred, runs.collect::<Result<_, _>>()?).await?;
-        }
-        self.run_pass(Pass::Deferred, last_round).await.map(drop)
-    }
-
-    async fn write_deletions(
-        &mut self,
-        deletions: &[Run],
-        kept_ancestors: &HashSet<Identifier>,
-    ) -> Result<(), ImportError> {
-        let accepted = filter_runs(deletions, |row| {
-            let is_rejected =
-                row.key.find_document().is_some_and(|it| kept_ancestors.contains(&it));
-            if is_rejected {
-                self.reject_row(row);
-            }
-            !is_rejected
-        })?;
-        self.run_pass(Pass::Deferred, accepted).await.map(drop)
-    }
-
-    fn reject_row(&mut self, row: &Record) {
-        self.summary.count_row(RowOutcome::Rejected, row.position);
-        self.context.progress.finished_row_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Writes all shards concurrently, and returns their deferred rows. A shard that fails does not
@@ -177,5 +207,7 @@ fn filter_runs(
     runs: &[Run],
     mut predicate: impl FnMut(&Record) -> bool,
 ) -> Result<Vec<Run>, ImportError> {
-    runs.iter().map(|run| run.clone().filter_records(&mut predicate)).collect()
+    let filter_run =
+        |run: &Run| Ok(run.select_records(run.map_records(|row| predicate(&row))?.into_iter()));
+    runs.iter().map(filter_run).collect()
 }

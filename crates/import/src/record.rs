@@ -107,7 +107,7 @@ pub(crate) fn split_assignment(assignment: Assignment<'_>) -> (Attribute, Option
 ///
 /// Keys sort by the object's digest, as the state tree does. So one object's rows are adjacent
 /// and share a write, and a node visits each state page once, however small its cache is.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordKey {
     digest_prefix: u64,
     encoding: Box<[u8]>,

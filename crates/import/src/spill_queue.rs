@@ -21,6 +21,8 @@ const WRITE_BUFFER_BYTES: usize = 64 << 10;
 pub(crate) struct Run {
     reader: BufReader<FileCursor>,
     remaining_count: u64,
+    /// Which records of the file are read, if not all, and the index of the next one.
+    selection: Option<(Arc<[bool]>, usize)>,
 }
 
 /// The clone reads the same remaining records.
@@ -28,7 +30,11 @@ impl Clone for Run {
     fn clone(&self) -> Self {
         let FileCursor { file, offset } = self.reader.get_ref();
         let (file, offset) = (Arc::clone(file), offset - self.reader.buffer().len() as u64);
-        Self { reader: BufReader::new(FileCursor { file, offset }), ..*self }
+        Self {
+            reader: BufReader::new(FileCursor { file, offset }),
+            selection: self.selection.clone(),
+            ..*self
+        }
     }
 }
 
@@ -42,21 +48,38 @@ impl Run {
             return Ok(None);
         }
         self.remaining_count -= 1;
-        Record::deserialize_reader(&mut self.reader).map(Some).map_err(ImportError::TemporaryFile)
-    }
-
-    /// Copies the remaining records for which `predicate` holds to a new file.
-    pub(crate) fn filter_records(
-        mut self,
-        mut predicate: impl FnMut(&Record) -> bool,
-    ) -> Result<Self, ImportError> {
-        let mut writer = RunWriter::new(None)?;
-        while let Some(record) = self.read_record()? {
-            if predicate(&record) {
-                writer.write_record(&record)?;
+        loop {
+            let record =
+                Record::deserialize_reader(&mut self.reader).map_err(ImportError::TemporaryFile)?;
+            let Some((flags, index)) = &mut self.selection else { return Ok(Some(record)) };
+            *index += 1;
+            if flags[*index - 1] {
+                return Ok(Some(record));
             }
         }
-        writer.into_run()
+    }
+
+    /// Returns the remaining records for which `flags`, one for each, are `true`. They share this file.
+    pub(crate) fn select_records(&self, mut flags: impl Iterator<Item = bool>) -> Self {
+        let flags: Arc<[bool]> = match &self.selection {
+            Some((own, index)) => {
+                own[*index..].iter().map(|it| *it && flags.next() == Some(true)).collect()
+            }
+            None => flags.collect(),
+        };
+        let remaining_count = flags.iter().filter(|it| **it).count() as u64;
+        Self { remaining_count, selection: Some((flags, 0)), ..self.clone() }
+    }
+
+    /// Returns the result of `convert` for each remaining record.
+    pub(crate) fn map_records<T>(
+        &self,
+        mut convert: impl FnMut(Record) -> T,
+    ) -> Result<Vec<T>, ImportError> {
+        let mut run = self.clone();
+        std::iter::from_fn(|| run.read_record().transpose())
+            .map(|it| it.map(&mut convert))
+            .collect()
     }
 }
 
@@ -102,7 +125,7 @@ impl RunWriter {
         let file =
             self.writer.into_inner().map_err(|e| ImportError::TemporaryFile(e.into_error()))?;
         let reader = BufReader::new(FileCursor { file, offset: self.offset });
-        Ok(Run { reader, remaining_count: self.record_count })
+        Ok(Run { reader, remaining_count: self.record_count, selection: None })
     }
 }
 

@@ -296,3 +296,47 @@ async fn deletion_in_flight_does_not_replace_a_concurrent_trash() {
     assert_eq!(deletion_count.load(Ordering::Relaxed), 1);
     assert_eq!(get_status(&cluster, "plan"), "trashed");
 }
+
+#[tokio::test]
+async fn untrash_follows_the_deletions_in_its_folder() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(
+        "grant team anyone viewer; set-parent old team; set-parent plan old; trash team; heads --save cursor",
+    );
+    write_tree(&cluster, "team,,active old,team,deleted plan,team,");
+    let client = InterceptingClient(cluster.open_client().await, |_, writes: Vec<Write>| {
+        let is_deletion =
+            has_assignment(&writes, |it| matches!(it, Assignment::Status(ObjectStatus::Deleted)));
+        std::future::ready(if is_deletion {
+            Err(Error::Unauthorized("injected".into()))
+        } else {
+            Ok(())
+        })
+    });
+    import_with_client(&cluster, &client).await.unwrap_err();
+    assert_eq!(cluster.check_access("old anyone"), "trashed");
+    cluster.run_successfully("import tree --since cursor");
+    assert_eq!(
+        ["old anyone", "plan anyone"].map(|it| cluster.check_access(it)),
+        ["deleted", "viewer"]
+    );
+}
+
+#[test]
+fn document_whose_move_is_rejected_counts_for_the_depth_of_its_folder() {
+    let cluster = TestCluster::start();
+    import_tree(&cluster, &(build_chain("f", 1..=15) + " child,folder,"), "", 0);
+    cluster.run_script("delete gone; grant child anyone owner; heads --save cursor");
+    let summary = import_tree(&cluster, "folder,f15, child,gone,", " --since cursor", 1);
+    assert_eq!(summary["rejected_lines"], json!([2, 3]));
+    assert_eq!(cluster.check_access("child anyone"), "owner");
+}
+
+#[test]
+fn move_that_a_deletion_makes_valid_is_applied() {
+    let cluster = TestCluster::start();
+    cluster.run_successfully("set-parent inner outer");
+    write_tree(&cluster, "inner,,deleted outer,inner,");
+    cluster.run_successfully("import tree");
+    assert_eq!(get_status(&cluster, "outer"), "deleted");
+}

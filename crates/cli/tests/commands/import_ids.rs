@@ -59,6 +59,9 @@ fn separator_in_an_id_does_not_split_a_table_without_a_header() {
     }
     import_text(&cluster, "plan,trashed\n", "--columns document,parent,status")
         .expect_error(2, "line 1: the row has fewer fields");
+    import_text(&cluster, "t|plan,root,x\n", "--columns document,parent --format csv")
+        .expect_error(2, "line 1: the separator may be");
+    import_text(&cluster, "root\t\\N\n", "--columns document,parent --format text").expect_code(0);
     assert_eq!(count_leaves(&cluster), 0);
     for (document, fields, options) in [
         ("17|plan", ",root", "--columns document,parent --format csv"),

@@ -28,11 +28,9 @@ pub(super) fn select_separator(
     }
     let (best_rank @ (is_complete, is_valid), _) =
         *ranks.iter().max().expect("there are separators");
-    // If the table lacks a column of `rules.columns`, any value after it would pass for a parent.
-    if is_valid
-        && !is_complete
-        && rules.columns.iter().any(|it| rules.find_column(it) == Some(PARENT))
-    {
+    // If the table has other columns than `rules.columns`, any text may pass for a parent.
+    let has_parent = rules.columns.iter().any(|it| rules.find_column(it) == Some(PARENT));
+    if is_valid && !is_complete && has_parent {
         let reason =
             format!("the row has fewer fields than the {} of --columns", rules.columns.len());
         return Err(ImportError::at_line(line_number, reason));
@@ -43,6 +41,11 @@ pub(super) fn select_separator(
         // Spreadsheets also write CSV with semicolons, but none writes it with vertical bars.
         (b",|", Some(TableFormat::Csv)) => Ok(b','),
         ([b'\t', ..], Some(TableFormat::Text)) => Ok(b'\t'),
+        (b"|", _) if is_valid && has_parent && line.split(',').count() > rules.columns.len() => {
+            let reason =
+                "the separator may be '|', or ',' with more fields than --columns; add a header";
+            Err(ImportError::at_line(line_number, reason))
+        }
         (&[first, second, ..], _) if is_valid => {
             let [first, second] = [first, second].map(char::from);
             let reason = format!(
@@ -68,6 +71,7 @@ fn has_all_columns(rules: &InputRules, line: &str, separator: u8) -> bool {
         (count_used_fields(fields)..=fields.len()).contains(&rules.columns.len())
     };
     if rules.format == Some(TableFormat::Text) {
+        let line = line.trim_end_matches('\n');
         let texts = decode_copy_text(line, char::from(separator)).unwrap_or_default();
         return is_complete(&Vec::from_iter(texts.iter().map(|text| Field::new_unquoted(text))));
     }
