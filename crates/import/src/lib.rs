@@ -4,7 +4,7 @@
 //! [`prepare_import`] validates and sorts the whole file. [`PreparedImport::write_rows`] then writes
 //! each row, unless the ledger's proven history shows a change that the row would undo. No local
 //! state is involved, so neither the machine nor the file's name or other rows matter.
-//! Memory holds only the parents: rows and log changes spill to temporary files under `TMPDIR`.
+//! Memory holds only the parents, and a few bytes for each status and parent: rows and log changes spill to temporary files under `TMPDIR`.
 
 mod account_throttle;
 mod error;

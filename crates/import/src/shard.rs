@@ -37,7 +37,7 @@ use crate::history::visit_histories;
 use crate::progress::RowOutcome;
 use crate::reads::ATTEMPT_COUNT_MAX;
 use crate::record::{Object, Record, RecordKey, Value, split_assignment};
-use crate::spill_queue::{Run, RunWriter, SpillQueue};
+use crate::spill_queue::{Run, SpillQueue};
 use crate::write_body::build_body;
 use crate::{ImportError, Progress, Summary};
 
@@ -75,6 +75,8 @@ impl ShardClient for Client {
 /// A row of the current batch, with what the log says about its key.
 struct PendingRow {
     row: Record,
+    /// The row's index in `deferred_flags`.
+    flag_index: usize,
     /// The leaf index and the value of the latest change that an import may narrow.
     imported_value: Option<(u64, Value)>,
     is_history_read: bool,
@@ -137,8 +139,8 @@ pub(crate) struct ShardImport<C> {
     deletion_key: Option<RecordKey>,
     /// The highest key of a fence so far. Later batches may have further rows of its object.
     fence_key: Option<RecordKey>,
-    /// Only in [`Pass::Headers`].
-    deferred_rows: Option<RunWriter>,
+    /// Whether each row so far is deferred. Only [`Pass::Headers`] fills it.
+    deferred_flags: Vec<bool>,
     summary: Summary,
     context: ImportContext,
 }
@@ -168,7 +170,7 @@ impl<C: ShardClient> ShardImport<C> {
             summary: Summary::default(),
             deletion_key: None,
             fence_key: None,
-            deferred_rows: None,
+            deferred_flags: Vec::new(),
             context,
         }
     }
@@ -178,8 +180,7 @@ impl<C: ShardClient> ShardImport<C> {
         mut self,
         mut rows: Run,
     ) -> Result<(Summary, Option<Run>), ImportError> {
-        self.deferred_rows =
-            (self.pass == Pass::Headers).then(|| RunWriter::new(None)).transpose()?;
+        let all_rows = rows.clone();
         let Range { start, end } = self.unscanned_range;
         if end - start <= rows.remaining_count() * SCANNED_LEAVES_PER_ROW_MAX {
             (self.checked_size, self.unscanned_range) = (start, start..start);
@@ -190,10 +191,8 @@ impl<C: ShardClient> ShardImport<C> {
         loop {
             self.fill_batch(&mut next_row, &mut rows)?;
             if self.batch.is_empty() {
-                return Ok((
-                    self.summary,
-                    self.deferred_rows.map(RunWriter::into_run).transpose()?,
-                ));
+                let select_rows = || all_rows.select_records(self.deferred_flags.into_iter());
+                return Ok((self.summary, (self.pass == Pass::Headers).then(select_rows)));
             }
             if permit.is_none()
                 && !self.context.is_dry_run
@@ -258,6 +257,7 @@ impl<C: ShardClient> ShardImport<C> {
                 is_unchanged: row.value.as_ref().is_some_and(Value::is_default)
                     && self.pass == Pass::Headers,
                 row,
+                flag_index: self.deferred_flags.len(),
                 imported_value: None,
                 is_history_read: false,
                 is_object_deleted,
@@ -267,6 +267,7 @@ impl<C: ShardClient> ShardImport<C> {
                 is_sent: false,
                 outcome: None,
             });
+            self.deferred_flags.extend((self.pass == Pass::Headers).then_some(false));
         }
         Ok(())
     }
@@ -289,7 +290,9 @@ impl<C: ShardClient> ShardImport<C> {
         }
         self.apply_changes()?;
         self.remove_finished_rows();
-        self.defer_rows()?;
+        if self.pass == Pass::Headers {
+            self.defer_rows();
+        }
         if self.batch.is_empty() {
             return Ok(());
         }
@@ -408,15 +411,16 @@ impl<C: ShardClient> ShardImport<C> {
         self.fence_key = self.fence_key.take().max(Some(key));
     }
 
-    /// Moves the rows whose order matters from the batch to `deferred_rows`.
-    fn defer_rows(&mut self) -> Result<(), ImportError> {
-        let Some(writer) = &mut self.deferred_rows else { return Ok(()) };
+    /// Removes the rows whose order matters from the batch, and marks them in `deferred_flags`.
+    fn defer_rows(&mut self) {
         let is_deferred = |pending: &mut PendingRow| match pending.row.value {
             Some(Value::Disabled) => false,
             Some(Value::Deleted) => pending.row.key.find_document().is_some(),
             _ => true,
         };
-        self.batch.extract_if(.., is_deferred).try_for_each(|it| writer.write_record(&it.row))
+        self.batch
+            .extract_if(.., is_deferred)
+            .for_each(|it| self.deferred_flags[it.flag_index] = true);
     }
 
     /// Gives each row the outcome that its write would have, unless that exceeds a limit.
