@@ -1,6 +1,6 @@
 # Recoveries that lose more than their stated price
 
-Found by independent models. **This is a design. None of it is built**, and `tests/python/test_known_recoveries.py` holds the expected failures.
+Found by independent models. **This is a first design. None of it is built, and its [review](#review) requires changes**, and `tests/python/test_known_recoveries.py` holds the expected failures.
 
 ## The bugs
 
@@ -53,3 +53,35 @@ Three lost disks then take a restore of the whole cluster, where the cell now re
 ## What no design closes
 
 Disks that are put back without `vouch --quarantine` look like a cold start. A shard that has moved away before a report stays unfenced.
+
+## Review
+
+A second model read this design against the code. It is not ready to build.
+
+| Step | Objection | Consequence |
+| --- | --- | --- |
+| 1 | A vouched replica completes recovery at once and stops being damaged, so the other four recover normally. One witness spreads nothing. | Persist the state when the target is adopted, put it in `ReplicaReport`, and inherit it from any report. |
+| 1 | Signers see nonce roots and no credentials, so they cannot enforce "only for an admin". A move's statement tests only fences. | Let a lossy branch set the existing fence, on every shard of the cell. Only backing up the survivors then needs a new format: heads under their own signature domain. |
+| 2 | Any brief outage would replace a consistent backup by a mixed one. | Keep the last complete heads, and restore mixed ones only on request. |
+| 2 | A backup that holds the discarded history is not extended by the good disks, and the undo cannot work, because `heads.json` and the cut are overwritten. | Fail, and require a new location. Let backups report rollbacks last, or they fence the good disks. |
+| 3 | The preview is optional, `--yes` needs stopped nodes, and sizes miss forks. | Compare heads, and require an acknowledgement of the loss. |
+| 4 | Empty mounts can appear within the 10 s, a slow start voids a true voucher, and it adds a third rule that uses a clock. | Bind the voucher to the damaged nodes and incarnations that `vouch` displayed. |
+| 5 | Sources answer `MovePing` before their own log recovery. | They must answer only after it. |
+| 6 | Undecided reports retry forever with the stored evidence. | Cover that loop too. |
+
+It also misses that `cluster status` must report an older manifest and commands must repair it, that a restore's `data/` is as reusable as a new cell's, and that a report during a move needs a redirect and three confirmations.
+Two of the reproductions pass only if the operator adds a step.
+
+The reviewer checked the arguments for the issues without a complete fix, too:
+
+| Issue | Verdict | What can still be closed |
+| --- | --- | --- |
+| A trial restore | Holds while clients adopt restores by themselves. | A silent node still counts as stopped. The archive prefix can derive from the manifest's digest. |
+| A deletion without marks | Holds in this format. | `audit` can report it. |
+| A proxy's delayed grant | Holds. | The agent could require `deadline_ms`. |
+| A retired member gets a credential | Holds only for bearer credentials. | Bind the credential to the TLS session. Clients refuse retired members, but not removed learners. |
+| A truncated list in `reconcile` | Too strong. | `list_evidence.rs` skips its search for unlisted changes when every id is known. |
+| Three restored disks after a reboot | Holds without an outside witness. | Compare with a backup's heads. |
+| All clocks set back | Fails for the tested case. | The log holds the later timestamp, so `highest_ms` in `clock.rs` can start from it. |
+| A checker sees neighbors | Only a format's cost. | Hash the neighbors in proofs of absence. |
+| The agent's port | Holds for unprivileged ports. | Socket activation. |

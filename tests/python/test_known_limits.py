@@ -11,7 +11,6 @@ import ssl
 import subprocess
 import threading
 import time
-import urllib.parse
 
 from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, start_operator
 from independent_verifier import keys, records
@@ -19,7 +18,7 @@ from independent_verifier.certificate import verify_manifest
 from independent_verifier.connection import read_hex_file
 from known_issue import expect_result, known_issue
 from local_agent import start_agent
-from local_cluster import REPOSITORY, Cluster, run_program
+from local_cluster import REPOSITORY, Cluster, reserve_ports, run_program, wait_until
 from test_agent_late_writes import encode_request, read_statuses
 from test_wire_protocol import DocumentClient
 
@@ -54,7 +53,7 @@ def test_account_that_a_foreign_client_deletes_without_marks_is_denied():
         with start_agent(operator.cluster.config_path) as agent:
             status = agent.post("/v1/account-status", principal=account)["status"]
             decisions = [agent.get_decision(document, account) for _ in range(5)]
-        expect_result((status, decisions[-1]) == ("deleted", "allowed"), right=False, known=True)
+        expect_result(status == "deleted" and "allowed" in decisions, right=False, known=True)
 
 
 @known_issue
@@ -67,8 +66,14 @@ def test_grant_that_a_proxy_delays_does_not_undo_a_revocation(agent, document):
     # The agent reuses a base for one second.
     time.sleep(1.5)
     with proxy, agent.open_connection().sock as upstream:
-        upstream.sendall(proxy.recv(65_536))
-        read_statuses(upstream, 1)
+        request = proxy.recv(65_536)
+
+        def forward_request():
+            upstream.sendall(request)
+            return read_statuses(upstream, 1) != [503]
+
+        # A proxy retries after 503, which the agent sends if it has stalled meanwhile.
+        wait_until(forward_request)
     expect_result(agent.get_decision(**access), right="denied", known="allowed")
 
 
@@ -116,8 +121,10 @@ def test_client_with_an_old_manifest_sends_no_credential_to_a_retired_member(tmp
         with socket.create_server((host, int(port))) as listener:
             arguments = (listener, context, frames)
             threading.Thread(target=record_first_frames, args=arguments, daemon=True).start()
-            options = ("--config", client.config_path, "--timeout", "10s")
-            run_program("heads", *options, exit_codes=ANY_EXIT_CODE)
+            options = ("--config", client.config_path, "--timeout", "3s")
+            deadline = time.monotonic() + 60
+            while not any(frames) and time.monotonic() < deadline:
+                run_program("heads", *options, exit_codes=ANY_EXIT_CODE)
             listener.shutdown(socket.SHUT_RDWR)
         credential = read_hex_file(client.directory / "credential", "credential")
         expect_result(any(credential in frame for frame in frames), right=False, known=True)
@@ -135,7 +142,8 @@ def test_expired_write_is_rejected_after_every_clock_is_set_back(tmp_path):
         body = records.DocumentBody("plan", [records.Grant(records.Anyone(), records.Role.VIEWER)])
         with open_wire_client(operator.cluster, "plan") as client:
             # A leader accepts expiries only once it has compared the clocks.
-            for _ in range(20):
+            deadline = time.monotonic() + 60
+            while time.monotonic() < deadline:
                 expiry_ms = time.time_ns() // 1_000_000 - 3_600_000 + 8_000
                 request_id = os.urandom(8) + expiry_ms.to_bytes(8, "little")
                 with contextlib.suppress(AssertionError):
@@ -149,19 +157,19 @@ def test_expired_write_is_rejected_after_every_clock_is_set_back(tmp_path):
 def test_proof_for_a_checker_reveals_no_other_grant(cluster, document, tmp_path):
     neighbor, proof_path = f"neighbor-{document}", tmp_path / "proof.json"
     cluster.run_client("grant", document, f"user:{neighbor}", "viewer")
-    arguments = ("credential", "issue", document, "--role", "checker", "--json")
+    arguments = ("credential", "issue", neighbor, "--role", "checker", "--json")
     assert json.loads(run_program(*arguments, "--dir", cluster.directory).stdout)["id"]
-    checker = Cluster(cluster.directory / "clients" / document)
+    checker = Cluster(cluster.directory / "clients" / neighbor)
     checker.run_client("check", document, "user:eve", "--save-proof", proof_path, exit_codes=(1,))
     expect_result(neighbor.encode().hex() in proof_path.read_text(), right=False, known=True)
 
 
 @known_issue
 def test_another_process_cannot_take_the_port_of_a_stopped_agent(config_path):
-    with start_agent(config_path, "--listen", "127.0.0.1:0") as agent:
-        port = urllib.parse.urlsplit(agent.url).port
-        agent.stop()
-    is_bound = False
-    with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-        is_bound = True
+    with reserve_ports(1) as port:
+        with start_agent(config_path, "--listen", f"127.0.0.1:{port}") as agent:
+            agent.stop()
+        is_bound = False
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            is_bound = True
     expect_result(is_bound, right=False, known=True)

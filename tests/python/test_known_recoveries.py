@@ -46,7 +46,7 @@ def test_deleted_account_stays_denied_after_another_cell_accepts_a_loss():
         with start_agent(operator.create_client().config_path) as agent:
             assert agent.post("/v1/account-status", principal=account)["status"] == "deleted"
             decisions = [agent.get_decision(document, account) for _ in range(5)]
-        expect_result(decisions[-1], right="denied", known="allowed")
+        expect_result("allowed" in decisions, right=False, known=True)
 
 
 @known_issue
@@ -75,11 +75,14 @@ def test_proven_rollback_stops_every_shard_on_those_disks():
 
 
 @known_issue
-def test_backup_that_proves_a_rollback_fences_the_shard():
+def test_backup_that_proves_a_rollback_fences_the_shard_and_saves_the_evidence():
     with start_operator(shard_count=1) as operator:
         roll_back_revocations(operator, ["plan"])
         assert operator.make_backup(exit_codes=(4,))["error"] == "verification_failed"
-        expect_result(operator.list_fenced_shards(), right=[0], known=[])
+        # The report races the command's exit, so the fence alone can appear by chance.
+        has_evidence = any(operator.directory.parent.rglob("fork-shard-*.json"))
+        is_reported = has_evidence and operator.list_fenced_shards() == [0]
+        expect_result(is_reported, right=True, known=False)
 
 
 @known_issue

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
 
-fn build_vouch_command(cluster: &TestCluster, node: NodeId, claim: &str) -> String {
+pub(crate) fn build_vouch_command(cluster: &TestCluster, node: NodeId, claim: &str) -> String {
     let pid = cluster.find_pid(node).unwrap().unwrap();
     format!("vouch --config nodes/{node}/node.toml --confirm node-{node}-pid-{pid}-{claim}")
 }

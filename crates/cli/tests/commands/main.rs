@@ -34,6 +34,7 @@ mod import_hierarchy;
 mod import_ids;
 mod import_records;
 mod init;
+mod known_issues;
 mod late_writes;
 mod learner_history;
 mod learners;

@@ -1,0 +1,91 @@
+//! Expected failures for those of the README's known issues that need a move's steps or a node's
+//! TLS identity. Only the last assertion of each test has the expected message.
+
+use std::fs;
+use std::time::Duration;
+
+use freshledger_protocol::{NodeId, ShardId, SignedManifest};
+use freshledger_transport::{NodeTls, PrivateKey, TextFile, TlsIdentity};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::lost_disks::build_vouch_command;
+use crate::raw_connection::find_document;
+use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
+
+const NEW_NODES: [NodeId; 5] = [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
+
+fn power_off_hosts(cluster: &TestCluster, nodes: &[NodeId]) {
+    cluster.kill_nodes(nodes).unwrap();
+    for node in nodes {
+        fs::remove_dir_all(cluster.load_node_config(*node).unwrap().runtime_directory).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn formatted_data_that_is_copied_again_undoes_no_revocation() {
+    let (cluster, document) = (TestCluster::start(), find_document(ShardId(3)));
+    cluster.run_successfully(&format!("grant {document} anyone editor"));
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    let copy_disks = |source: &str, destination: &str| {
+        for directory in NEW_NODES.map(|node| cluster.node_directory(node)) {
+            copy_directory(&directory.join(source), &directory.join(destination));
+        }
+        NEW_NODES.iter().for_each(|node| cluster.start_node(*node).unwrap());
+    };
+    copy_disks("data", "formatted");
+    cluster.hand_over_shards(TIMEOUT).unwrap();
+    cluster.run_successfully(&format!("revoke {document} anyone"));
+    power_off_hosts(&cluster, &NEW_NODES);
+    copy_disks("formatted", "data");
+    let output = cluster.run_json(&format!("check {document} anyone --config reader.toml"));
+    assert_ne!(output.code, Some(0), "known issue: the revoked grant is allowed");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn vouchers_recover_a_new_cell_whose_survivors_missed_the_handover() {
+    let (cluster, document) = (TestCluster::start(), find_document(ShardId(3)));
+    cluster.run_successfully(&format!("grant {document} anyone editor"));
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    let (surviving_nodes, lost_nodes) = NEW_NODES.split_at(2);
+    // The command is interrupted after it has signed the handover.
+    let root_key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
+    let manifest = cluster.load_manifest().unwrap().hand_over_shards().unwrap();
+    SignedManifest::new(manifest, &root_key).save(&cluster.path().join("manifest.next")).unwrap();
+    power_off_hosts(&cluster, surviving_nodes);
+    cluster.hand_over_shards(TIMEOUT).unwrap();
+    cluster.finish_move(TIMEOUT).unwrap();
+    power_off_hosts(&cluster, lost_nodes);
+    for node in lost_nodes {
+        fs::remove_dir_all(cluster.load_node_config(*node).unwrap().data_directory).unwrap();
+    }
+    NEW_NODES.iter().for_each(|node| cluster.start_node(*node).unwrap());
+    wait_until(|| cluster.read_status()["nodes"][9]["state"] == "waiting");
+    for node in surviving_nodes {
+        cluster
+            .run_command(&build_vouch_command(&cluster, *node, "disk-is-current"))
+            .expect_code(0);
+    }
+    let output = cluster.run_command(&format!("check {document} anyone --timeout 15s"));
+    assert_ne!(output.code, Some(3), "known issue: the cell stays unavailable");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn node_closes_a_peer_connection_of_a_retired_member() {
+    let cluster = TestCluster::start_one_shard();
+    let [retired, member] = [1, 2].map(|id| cluster.load_node_config(NodeId(id)).unwrap());
+    let identity = TlsIdentity::load(&retired.tls_identity_file).unwrap();
+    cluster.run_successfully("cluster replace --dir . --node 1");
+    let tls = NodeTls::new(&cluster.root_key(), &identity).unwrap();
+    let Ok(mut stream) = tls.connect_peer(&member.peer_listen_address.to_string(), member.id).await
+    else {
+        return;
+    };
+    // The preamble of a connection that carries frames.
+    let _ = stream.write_all(&[1, 0]).await.and(stream.flush().await);
+    let result = tokio::time::timeout(Duration::from_secs(5), stream.read(&mut [0])).await;
+    assert!(result.is_ok(), "known issue: the connection stays open");
+}
