@@ -14,10 +14,11 @@ That client reads the account once, in parallel with the document, and never ord
 ## Fix
 
 The client cannot be changed, and the node cannot know when its call began. Its answer is right if the account was active when each grant and membership was
-read. Only a complete account filter without a mark shows that in the document's shard. So for wire version 1, a node refuses
+read. Only a complete account filter without a mark shows that in the document's shard. So for wire version 1, a node refuses the read of an account's
+access or membership until the shard's filter is complete, and afterwards if the account is marked.
 
-- the read of an account's access until the shard's filter is complete, and
-- the read of its access or its membership if it is marked.
+The first version answered a membership without the filter, on the wrong guess that only a check of a document combines it with the account. An independent model
+showed that `group check` does so too, and reported a member who never was one.
 
 Both refusals say to upgrade. Refusing every check would be simpler, but a server that is restored from an old backup could then never work again.
 

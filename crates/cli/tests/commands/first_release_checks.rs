@@ -3,28 +3,42 @@
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{EntryPosition, ObjectKey, Read, ShardId};
 
-use crate::raw_connection::{NODE, RawConnection, build_request, find_document};
+use crate::raw_connection::{NODE, RawConnection, SHARD_COUNT, build_request, find_document};
 use crate::support::TestCluster;
 
 const SHARD: ShardId = ShardId(0);
 
-/// Returns the reason for which the node refuses to read the access of `principal`, if it does.
-async fn find_refusal(connection: &mut RawConnection, principal: &str) -> Option<String> {
-    let object = ObjectKey::for_document(&find_document(SHARD));
-    let position = EntryPosition::for_principal(&principal.parse().unwrap());
-    let reads = vec![Read::Access { object, position }];
-    let request = build_request(vec![ShardRequest { reads, ..ShardRequest::new(SHARD, 0) }]);
-    match connection.run_request(request).await {
+/// Returns the reason for which the node refuses `read`, if it does.
+async fn find_read_refusal(connection: &mut RawConnection, read: Read) -> Option<String> {
+    let shard = read.object().compute_shard(SHARD_COUNT);
+    let request = ShardRequest { reads: vec![read], ..ShardRequest::new(shard, 0) };
+    match connection.run_request(build_request(vec![request])).await {
         Response::Certified(_) => None,
         Response::Refused(_, Refusal::Invalid(reason)) => Some(reason),
-        response => panic!("unexpected response for {principal}: {response:?}"),
+        response => panic!("unexpected response for {read:?}: {response:?}"),
     }
+}
+
+/// The same for the access of `principal`. The node must treat its membership alike.
+async fn find_refusal(connection: &mut RawConnection, principal: &str) -> Option<String> {
+    let (id, position) =
+        (find_document(SHARD), EntryPosition::for_principal(&principal.parse().unwrap()));
+    let access = Read::Access { object: ObjectKey::for_document(&id), position };
+    let membership = Read::Entry { object: ObjectKey::for_group(&id), position };
+    let reason = find_read_refusal(connection, access).await;
+    assert_eq!(
+        find_read_refusal(connection, membership).await,
+        reason,
+        "membership of {principal}"
+    );
+    reason
 }
 
 /// The client may have read the account before its deletion, and would then allow it.
 #[tokio::test]
 async fn grant_after_a_deletion_is_never_shown_and_other_accounts_need_the_filter() {
-    let options = freshledger_cluster::InitOptions { shard_count: 4, ..Default::default() };
+    let options =
+        freshledger_cluster::InitOptions { shard_count: SHARD_COUNT, ..Default::default() };
     let (cluster, document) = (TestCluster::start_with_options(options), find_document(SHARD));
     cluster.run_script(&format!(
         "delete-account user:eve; grant {document} user:eve editor; grant {document} user:ann editor"

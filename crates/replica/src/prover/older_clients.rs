@@ -6,8 +6,7 @@
 //!
 //! Its check is right if the account was active when each grant and membership was read. A complete
 //! [account filter](freshledger_protocol::account_filter) without a mark shows that, and nothing else in
-//! the shard does. Every check begins with a [`Read::Access`], whose complete filter implies that all
-//! shards store marks. A read does not tell a link from an account, so both are treated alike.
+//! the shard does. That holds for its check of a membership too. A read does not tell a link from an account, so both are treated alike.
 
 use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
 use freshledger_protocol::account_filter::{Fingerprint, SuspensionNotice};
@@ -65,7 +64,7 @@ fn find_account_hazard(
         Some("the account is or was suspended; upgrade the client to the nodes' release")
     } else if is_marked(Fingerprint::for_account(&account), state, access)? {
         Some("the account may be deleted; upgrade the client to the nodes' release")
-    } else if matches!(read, Read::Access { .. }) && !has_complete_filter(state, access)? {
+    } else if !has_complete_filter(state, access)? {
         Some(
             "a check of this client could miss an account's deletion; \
             upgrade the client to the nodes' release, or run `cluster activate-filter`",
