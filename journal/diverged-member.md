@@ -16,18 +16,20 @@ tell which of the two is wrong.
 
 That signer now asks all members to exchange their log roots for 1.2 s, with [the learners' comparison](learner-lost-history.md). A replica that three members contradict at one
 of its indexes logs that its own disk is corrupt, stops counting as active, and hands over its leadership. Two wrong disks are both stopped. The verdict lasts until the process ends,
-and the next differing head renews it. Nothing is deleted.
+and the next start renews it. Nothing is deleted.
 
-A healthy cell sends nothing new. The request is a new peer message in a frame of its own, which a member of 0.2.0 drops, so the rule needs three upgraded peers.
+At first only a differing head began an exchange. An independent model showed that a discarded batch has more leaves in fewer entries, so that no two heads ever have one
+size, and the bug returned. A node now also asks whenever a replica becomes active after a restart. A healthy cell sends nothing new at other times. The request is a new peer message in a frame of its own, which a member of 0.2.0 drops, so the rule needs three upgraded peers.
 
 ## What remains
 
 - If the discarded log is the longer one, Raft takes it for an extension, and the good replicas apply its last entries before any head is compared. Only a hash chain over Raft's
   entries prevents that. It changes the WAL and every append, and was not attempted. `a_longer_discarded_log_does_not_extend_the_current_one` shows it, and is expected to fail.
-- The comparison starts only when a certification round shows two heads of one size. Before that, the diverged member is active and can be copied.
-- A stopped member still votes, and still serves a snapshot if the leader cannot. A node that copies it is stopped in turn, but only after the next differing head.
+- The comparison follows the activation, so the diverged member is active for a few heartbeats, and longer if it cannot reach three active peers during the exchange.
+- A stopped member still votes, and still serves a snapshot if the leader cannot. A node that copies it is stopped in turn, just after it has become active.
 
 ## Tests
 
-`members_that_three_others_contradict_stop_leading_and_counting_as_active` corrupts one and two members in the simulator. With the finder's script, node 1 is now `catching_up` and
+`members_that_three_others_contradict_stop_leading_and_counting_as_active` corrupts one and two members in the simulator, and
+`a_discarded_disk_is_found_after_its_start_and_is_not_copied` needs no request. With the finder's script, node 1 is now `catching_up` and
 leads nothing, and the grant stays denied after both rebuilds. That script is not among the tests, because the terms of its two histories depend on timing.

@@ -3,11 +3,11 @@
 //! Raft takes entries with one index and term for equal, which fails for a disk from a discarded history.
 //! Such a replica signs nothing that others sign, but as a leader it gives its history to every rebuilt node.
 //!
-//! A signer that sees two heads of one size cannot tell which is wrong. It asks all members to exchange
-//! their log roots, so a healthy cell sends nothing. A replica that three contradict stops counting as
-//! active and hands over its leadership, until its process ends.
+//! A node asks all members to exchange their log roots when a replica becomes active after a restart, and
+//! when it sees two heads of one size. A replica that three contradict stops counting as active and hands
+//! over its leadership, until its process ends.
 
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, ShardMask};
 
 use super::learners::{LearnerMessage, decode_frame};
 use super::tuning::ELECTION_TICKS;
@@ -21,6 +21,10 @@ pub(super) struct RootExchange {
     /// The differing heads that certification had counted at the last heartbeat, and now.
     requested_count: u64,
     divergence_count: u64,
+    /// As of the last heartbeat.
+    active_shards: ShardMask,
+    /// The request is repeated until this tick, because a frame may be lost.
+    request_end_tick: u64,
     end_tick: u64,
 }
 
@@ -31,10 +35,21 @@ impl Consensus {
 
     /// Runs once in each heartbeat interval.
     pub(super) fn exchange_log_roots(&mut self) {
+        let shards = self.context.cell.shards.iter();
+        let active_shards: ShardMask = shards.filter(|shard| self.is_active(*shard)).collect();
+        // A node's first process has no earlier history.
+        let has_restarted = self.get_incarnation().counter() > 1;
         let (exchange, tick) = (&mut self.root_exchange, self.context.tick);
-        let mut messages = Vec::new();
-        if exchange.requested_count != exchange.divergence_count {
+        let activated_shards =
+            active_shards - std::mem::replace(&mut exchange.active_shards, active_shards);
+        if exchange.requested_count != exchange.divergence_count
+            || has_restarted && !activated_shards.is_empty()
+        {
             exchange.requested_count = exchange.divergence_count;
+            exchange.request_end_tick = tick + EXCHANGE_TICKS;
+        }
+        let mut messages = Vec::new();
+        if tick < exchange.request_end_tick {
             exchange.end_tick = tick + EXCHANGE_TICKS;
             messages.push(LearnerMessage::LogRootRequest);
         }

@@ -9,7 +9,7 @@ use freshledger_protocol::{
 
 use super::host::{Disk, Host};
 use crate::consensus::frame::{Frame, PeerMessage};
-use crate::consensus::{Consensus, Startup, Tuning, format_record};
+use crate::consensus::{Consensus, Startup, Tuning, format_record, is_learner_frame};
 use crate::{RaftIndex, Time};
 
 pub(super) const NODES: [u32; 5] = [1, 2, 3, 4, 5];
@@ -318,8 +318,21 @@ impl Cluster {
             self.host_mut(node).machines[shard.index()] = machine;
         }
         for (to, bytes) in self.host_mut(node).run_until_idle() {
+            if is_learner_frame(&bytes) {
+                self.deliver_root_frame(node, to.0, &bytes);
+                continue;
+            }
             self.route_frame(node, to.0, decode(&bytes).unwrap());
             self.trace.push(bytes);
+        }
+    }
+
+    /// An exchange of log roots has no latency, and is routed like a ping.
+    fn deliver_root_frame(&mut self, from: u32, to: u32, bytes: &[u8]) {
+        let route = (self.router)(from, to, &PeerMessage::Ping { tick: 0 });
+        let is_delivered = route == Route::Deliver && !self.host(to).is_paused;
+        if let Some(driver) = self.host_mut(to).driver.as_mut().filter(|_| is_delivered) {
+            driver.handle_root_frame(NodeId(from), bytes).unwrap();
         }
     }
 

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use freshledger_merkle::log::hash_leaf;
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{Command, Epoch, FormatVersion, Head, NodeId, ShardId, decode};
+use freshledger_protocol::{Command, Epoch, FormatVersion, Hash, Head, NodeId, ShardId, decode};
 
 use crate::consensus::{Consensus, WalReplay};
 use crate::{CommittedEntry, EntryData, Mark, Output, RaftPosition, ShardVersion};
@@ -13,6 +14,8 @@ use crate::{CommittedEntry, EntryData, Mark, Output, RaftPosition, ShardVersion}
 pub(super) struct Machine {
     pub(super) position: RaftPosition,
     pub(super) commands: Vec<Vec<u8>>,
+    /// A hash chain over `commands`.
+    log_root: Hash,
     pub(super) format_version: FormatVersion,
     /// The timestamp of the newest entry.
     pub(super) timestamp_ms: u64,
@@ -23,7 +26,8 @@ pub(super) struct Machine {
 impl Machine {
     pub(super) fn to_version(&self, shard: ShardId) -> Arc<ShardVersion> {
         let size = self.commands.len() as u64;
-        let head = Head { shard, epoch: Epoch(1), size, log_root: [0; 32], state_root: [0; 32] };
+        let head =
+            Head { shard, epoch: Epoch(1), size, log_root: self.log_root, state_root: [0; 32] };
         Arc::new(ShardVersion {
             position: self.position,
             head,
@@ -45,7 +49,10 @@ impl Machine {
             match decode(&command) {
                 Ok(Command::Upgrade(version)) => self.format_version = version,
                 Ok(Command::IgnoreSendTimes) => self.ignores_send_times = true,
-                _ => self.commands.push(command),
+                _ => {
+                    self.log_root = hash_leaf(&[&self.log_root[..], &command].concat());
+                    self.commands.push(command);
+                }
             }
         }
     }
