@@ -14,11 +14,14 @@ That client reads the account once, in parallel with the document, and never ord
 ## Fix
 
 The client cannot be changed, and the node cannot know when its call began. Its answer is right if the account was active when each grant and membership was
-read. Only a complete account filter without a mark shows that in the document's shard. So for wire version 1, a node refuses the read of an account's
+read. In another shard than the account's, only a complete account filter without a mark shows that. So for wire version 1, a node refuses the read of an account's
 access or membership until the shard's filter is complete, and afterwards if the account is marked.
 
 The first version answered a membership without the filter, on the wrong guess that only a check of a document combines it with the account. An independent model
 showed that `group check` does so too, and reported a member who never was one.
+
+It needs no filter if the same request reads the header of the account from this shard, and that is active. At first that case was refused too, which broke
+`older_client_is_told_to_upgrade_only_for_a_new_record`.
 
 Both refusals say to upgrade. Refusing every check would be simpler, but a server that is restored from an old backup could then never work again.
 
@@ -29,7 +32,7 @@ account beside a later grant to `anyone`, which is this bug. It now requires the
 
 ## Cost
 
-- Without the filter, that client can check no account, and no link, because a read does not tell the two apart. A cluster of format 1 cannot have the filter, so an upgrade without
+- Without the filter, that client can check no account outside its document's shard, and no link, because a read does not tell the two apart. A cluster of format 1 cannot have the filter, so an upgrade without
   failed checks must go through 0.2.0.
 - With it, a deleted account gets an error instead of a denial. A refusal covers a shard's whole request, and that client retries its reads together, so the checks that share it fail too.
 - The client has to trust its node for this.

@@ -34,6 +34,26 @@ async fn find_refusal(connection: &mut RawConnection, principal: &str) -> Option
     reason
 }
 
+/// The header may be that of another check, so its read does not excuse a deleted account.
+#[tokio::test]
+async fn read_of_the_account_in_the_same_shard_needs_no_filter_while_it_is_active() {
+    let (cluster, object) =
+        (TestCluster::start_one_shard(), ObjectKey::for_document(&find_document(SHARD)));
+    cluster.run_successfully("delete-account user:eve");
+    let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
+    for (user, is_answered) in [("user:ann", true), ("user:eve", false)] {
+        let principal = user.parse().unwrap();
+        let access = Read::Access { object, position: EntryPosition::for_principal(&principal) };
+        let reads = vec![access, Read::Header { object: ObjectKey::for_account(&principal) }];
+        let request = build_request(vec![ShardRequest { reads, ..ShardRequest::new(SHARD, 0) }]);
+        match connection.run_request(request).await {
+            Response::Certified(_) if is_answered => {}
+            Response::Refused(_, Refusal::Invalid(_)) if !is_answered => {}
+            response => panic!("unexpected response for {user}: {response:?}"),
+        }
+    }
+}
+
 /// The client may have read the account before its deletion, and would then allow it.
 #[tokio::test]
 async fn grant_after_a_deletion_is_never_shown_and_other_accounts_need_the_filter() {

@@ -5,14 +5,15 @@
 //! with a status from before a deletion or a suspension. Only the refusal prevents that.
 //!
 //! Its check is right if the account was active when each grant and membership was read. A complete
-//! [account filter](freshledger_protocol::account_filter) without a mark shows that, and nothing else in
-//! the shard does. That holds for its check of a membership too. A read does not tell a link from an account, so both are treated alike.
+//! [account filter](freshledger_protocol::account_filter) without a mark shows that, and so does the
+//! account's header in its own shard. That holds for its check of a membership too. A read does not tell a link from an account, so both are treated alike.
 
 use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
 use freshledger_protocol::account_filter::{Fingerprint, SuspensionNotice};
 use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest, WIRE_VERSION_MIN};
 use freshledger_protocol::{
-    Entry, EntryPosition, FormatVersion, Header, Leaf, LeafContent, ObjectKey, Read, decode,
+    Entry, EntryPosition, FormatVersion, Header, Leaf, LeafContent, ObjectKey, ObjectStatus, Read,
+    decode,
 };
 
 use super::hints::{has_complete_filter, is_marked};
@@ -35,7 +36,7 @@ pub fn find_upgrade_refusal(
         }
     }
     for read in request.reads.iter().filter(|_| wire_version == WIRE_VERSION_MIN) {
-        if let Some(reason) = find_account_hazard(read, state, access)? {
+        if let Some(reason) = find_account_hazard(read, &request.reads, state, access)? {
             return Ok(Some(Refusal::Invalid(reason.to_owned())));
         }
     }
@@ -46,9 +47,11 @@ pub fn find_upgrade_refusal(
     Ok(is_unreadable.then(|| Refusal::Invalid(reason.to_owned())))
 }
 
-/// Returns why a client of wire version 1 could misread the answer to `read`, if it could.
+/// Returns why a client of wire version 1 could misread the answer to `read`, one of
+/// `request_reads`, if it could.
 fn find_account_hazard(
     read: &Read,
+    request_reads: &[Read],
     state: &StateTree,
     access: PageAccess,
 ) -> Result<Option<&'static str>, PageError> {
@@ -64,7 +67,9 @@ fn find_account_hazard(
         Some("the account is or was suspended; upgrade the client to the nodes' release")
     } else if is_marked(Fingerprint::for_account(&account), state, access)? {
         Some("the account may be deleted; upgrade the client to the nodes' release")
-    } else if !has_complete_filter(state, access)? {
+    } else if !has_complete_filter(state, access)?
+        && !is_active_in_shard(account, request_reads, state, access)?
+    {
         Some(
             "a check of this client could miss an account's deletion; \
             upgrade the client to the nodes' release, or run `cluster activate-filter`",
@@ -72,6 +77,22 @@ fn find_account_hazard(
     } else {
         None
     })
+}
+
+/// Returns whether `account` is active in `state`. A read of its header among `reads` shows that it
+/// belongs to this shard.
+fn is_active_in_shard(
+    account: ObjectKey,
+    reads: &[Read],
+    state: &StateTree,
+    access: PageAccess,
+) -> Result<bool, PageError> {
+    if !reads.contains(&Read::Header { object: account }) {
+        return Ok(false);
+    }
+    let header = state.get_with_access(&account.to_header_key(), access)?;
+    Ok(header
+        .is_none_or(|it| decode::<Header>(&it).is_ok_and(|it| it.status == ObjectStatus::Active)))
 }
 
 fn is_newer_leaf(bytes: &[u8]) -> bool {
