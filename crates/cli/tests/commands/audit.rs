@@ -22,7 +22,9 @@ const SEGMENT_HEADER_BYTES: usize = 16;
 #[track_caller]
 fn expect_finding(output: Output) -> Value {
     let report = output.expect_json(4);
-    let [finding] = &report["findings"].as_array().unwrap()[..] else { panic!("{report}") };
+    let [finding] = report["findings"].as_array().map_or(&[][..], Vec::as_slice) else {
+        panic!("{report}")
+    };
     assert_eq!(report["valid"], false);
     json!([finding["kind"], finding["shard"], finding["index"]])
 }
@@ -154,9 +156,8 @@ fn forge_answers(
         let nonce_root = response.certificate.nonce_root;
         response.certificate.heads_root = heads_root;
         for signer in &mut response.certificate.signatures {
-            let shard_mask = signer.shard_mask;
-            let statement =
-                RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time: None };
+            let (shard_mask, time) = (signer.shard_mask, signer.time);
+            let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time };
             signer.signature = keys[signer.node.0 as usize - 1].sign(&statement);
         }
     });
