@@ -176,8 +176,7 @@ async fn older_client_is_told_to_upgrade_only_for_a_new_record() {
     cluster.run_script(
         "grant plain anyone viewer; trash other --actor user:ann; set-parent child plain; \
          set-parent former plain; clear-parent former; grant expiring anyone viewer --expires 1d; \
-         group add group:staff user:ann --expires 1d; suspend-account user:bob; \
-         cluster activate-filter --dir .; check expiring anyone --node 1",
+         group add group:staff user:ann --expires 1d; suspend-account user:bob; check expiring anyone --node 1",
     );
     let head_request = ShardRequest::new(ShardId(0), 0);
     let build_reads = |reads: &[_]| ShardRequest { reads: reads.to_vec(), ..head_request.clone() };
