@@ -9,9 +9,12 @@ write was rejected and the second saved, so both documents denied everyone.
 
 The client validated each move as if the earlier ones were applied, and then sent all of them independently.
 
-It now also follows the parents that earlier moves would remove. If a move could form a cycle through one, it waits until the rest of
-the batch has ended, and is validated again. So do later writes to that document and moves below it. Refusing such a move would have
+It now also follows the parents that earlier moves would remove. If a move could form a cycle through one, it waits until the writes
+to its possible ancestors have ended, and is validated again. So do later writes to that document and moves below it. Refusing such a move would have
 broken every batch that swaps two folders. A chain that is too long only because an earlier move failed is not detected.
+
+My first version waited for the whole batch. An independent model showed that one item for a stopped cell then kept a deferred
+revocation from being sent: `test_dependent_move_waits_for_no_item_of_the_stopped_cell`.
 
 `test_move_that_depends_on_an_earlier_one_waits_for_it` shows it. The cost is one more validation and write for each level of dependence.
 

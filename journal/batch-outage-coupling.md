@@ -4,7 +4,7 @@ Found by an independent model. Each case had two cells, one of them down.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| A revocation failed beside one on an id in NFD, or beside a short link's role change. | The reads that precede a batch waited for the whole timeout. | They get half of it, and a failed one fails only its item. |
+| A revocation failed beside one on an id in NFD, or beside a short link's role change. | The reads that precede a batch waited for the whole timeout. | They get half of it before the other items are sent. |
 | A resumption failed beside a suspension. | All writes to accounts shared one preparation. | They are grouped by the cells that they need. One account's writes stay in one group. |
 | One check made 3,000 others of its batch time out. | Each round waited a quarter of the remaining time for the same dead read. | A job that has outlasted one wait, and newer ones on its shard, hold no further round. |
 | A new client failed checks of unmarked accounts, and a restore 87 of 200. | The first step reads the account's header, or its mark on any shard, and failed with that read. | At each quarter of the timeout, a first step that lacks only that read is repeated with the document's own filter. |
@@ -14,9 +14,19 @@ The last two fixes apply only to a cell to which a connect has failed. In an ove
 A cell that accepts connections but certifies nothing therefore still fails those calls. A listing that does need the
 stopped cell still ends all of `/v1/acls`.
 
+## Regressions of the first fix
+
+Independent models found two:
+
+- A batch with a new short link saved its other items whenever that link's read timed out, even with a short deadline on a healthy
+  cluster. Invalid input must fail a whole batch, but while the link's cell is down nobody can tell whether it is invalid. Now only
+  a cell without a reachable node lets the batch go on, and then only its narrowings. Any other failed read fails the batch.
+- An item failed at half of the timeout if its cell stalled for that long. Its reads are now repeated after the others have been sent,
+  unless a later item has written its object.
+
 ## Tests
 
-`tests/python/test_agent_outages.py`, of which all but the test of a suspended account fail with release 0b3306c, and
+`tests/python/test_agent_outages.py`, of which the tests of checks, listings and mixed batches fail without their fixes, and
 `one_stalled_check_delays_only_one_round_of_its_batch`.
 
 ## Cost

@@ -33,6 +33,9 @@ Each rule takes the clock that errs on its safe side (`clock_reading.rs`, `api/w
 
 A simulated runtime has no `get_wall_time`, so the simulators run as before, and do not exercise these rules.
 
+An independent model found that my first version of 2 ended every reissue of a slow host in a cell below format version 3, and after
+each step back of its wall clock. The conversion now takes any receipt, and the later of both clocks' results.
+
 ## What remains
 
 If both clocks stop before the base is fetched, and the caller's disconnect is lost as well, the first attempt succeeds on a base

@@ -88,9 +88,33 @@ def test_items_for_the_stopped_cell_fail_no_other_write_of_their_batch(outage):
         build_write(local, revocation),
         {"kind": "resume_account", "account": resumed},
         build_write(decomposed, revocation),
-        build_write(remote, build_grant("link:short")),
         {"kind": "suspend_account", "account": suspended},
     ]
+    link_writes = [
+        build_write(local, revocation),
+        build_write(local, build_grant("anyone")),
+        build_write(remote, build_grant("link:short")),
+    ]
     with start_agent(cluster.config_path, timeout=TIMEOUT) as agent:
+        for batch, saved_count in [(writes, 2), (link_writes, 1)]:
+            results = agent.post("/v1/writes", 503, writes=batch)["results"]
+            expected = [None] * saved_count + ["unavailable"] * 2
+            assert [result.get("error") for result in results] == expected
+        assert agent.get_decision(local, "anyone") == "denied"
+
+
+def test_dependent_move_waits_for_no_item_of_the_stopped_cell(outage):
+    cluster, manifest = outage
+    outer, inner = find_documents(manifest.cells[0], "folder", 2)
+    (remote,) = find_documents(manifest.cells[1], "remote", 1)
+    revocation = {"action": "revoke", "principal": "user:ann"}
+    writes = [
+        build_write(inner, {"action": "clear_parent"}),
+        build_write(outer, {"action": "set_parent", "parent": inner}),
+        build_write(outer, revocation),
+        build_write(remote, revocation),
+    ]
+    with start_agent(cluster.config_path, timeout=TIMEOUT) as agent:
+        agent.post("/v1/set-parent", document=inner, parent=outer)
         results = agent.post("/v1/writes", 503, writes=writes)["results"]
-    assert [result.get("error") for result in results] == [None, None] + ["unavailable"] * 3
+    assert [result.get("error") for result in results] == [None] * 3 + ["unavailable"]

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_client::{Client, Receipt, TargetStatus, WriteRequest, validate_account_id};
+use freshledger_client::{
+    Client, Error, Receipt, TargetStatus, Unavailable, WriteRequest, validate_account_id,
+};
 use freshledger_protocol::{
     DocumentChange, GroupChange, InputError, Principal, ShardId, WriteBody,
 };
@@ -109,9 +111,16 @@ pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> Api
     }
     let is_narrowing = requests.iter().all(|request| request.body().is_only_narrowing());
     let client = writer.build_client(input.deadline_ms, input.actor, is_narrowing)?;
-    refuse_new_short_links(&client, input.deadline_ms, &requests).await?;
-    let receipts = client.write_many(requests).await;
-    let outputs = receipts.into_iter().map(|receipt| Ok(WriteOutput::from(receipt?)));
+    let outage = refuse_new_short_links(&client, input.deadline_ms, &requests).await?;
+    let errors = Vec::from_iter(
+        requests.iter().map(|it| outage.clone().filter(|_| !it.body().is_only_narrowing())),
+    );
+    let sent = requests.into_iter().zip(&errors).filter(|(_, error)| error.is_none());
+    let mut receipts = client.write_many(sent.map(|(it, _)| it).collect()).await.into_iter();
+    let outputs = errors.into_iter().map(|error| {
+        let result = error.map_or_else(|| receipts.next().expect("each write has a result"), Err);
+        Ok(WriteOutput::from(result?))
+    });
     Ok(build_batch_response(writer.state, &Vec::from_iter(outputs)))
 }
 
@@ -199,12 +208,15 @@ fn build_batch_item(write: WriteInput, has_exact_ids: bool) -> Result<WriteReque
 }
 
 /// A short token is invalid input unless its link has a grant, which takes a read to find out. The
-/// client proves that again for each attempt, so a read that fails is left to its item.
+/// client proves that again for each attempt.
+///
+/// Returns the error of a read whose cell has no reachable node. That outage must not stop the
+/// batch's narrowings. Any other failed read fails the batch.
 async fn refuse_new_short_links(
     client: &Client,
     deadline: Deadline,
     requests: &[WriteRequest],
-) -> Result<(), ApiError> {
+) -> Result<Option<Error>, ApiError> {
     let (mut reads, mut errors_if_absent) = (Vec::new(), Vec::new());
     for (index, request) in requests.iter().enumerate() {
         for condition in request.body().list_conditions().filter(|it| !it.link.is_listed()) {
@@ -212,15 +224,24 @@ async fn refuse_new_short_links(
             errors_if_absent.push(build_item_error(index, condition.error_if_absent));
         }
     }
-    // An unavailable shard must leave time for the writes that do not need it.
     let remaining = deadline.to_instant()?.map(|deadline| deadline - Instant::now());
     let reader = client.with_timeout(remaining.unwrap_or(Duration::MAX).min(client.timeout()) / 2);
-    for (result, error) in reader.read_many(&reads).await.into_iter().zip(errors_if_absent) {
-        if result.is_ok_and(|read| read.entries().is_empty()) {
-            return Err(error);
+    let is_outage =
+        |error: &Error| matches!(error, Error::Unavailable(Unavailable::NoConnection(..)));
+    let mut results = reader.read_many(&reads).await;
+    if results.iter().any(|result| result.as_ref().is_err_and(|error| !is_outage(error))) {
+        results = reader.read_many(&reads).await;
+    }
+    let mut outage = None;
+    for (result, error_if_absent) in results.into_iter().zip(errors_if_absent) {
+        match result {
+            Ok(read) if read.entries().is_empty() => return Err(error_if_absent),
+            Ok(_) => {}
+            Err(error) if is_outage(&error) => outage = Some(error),
+            Err(error) => return Err(error.into()),
         }
     }
-    Ok(())
+    Ok(outage)
 }
 
 fn build_item_error(index: usize, error: InputError) -> ApiError {

@@ -18,6 +18,7 @@ mod stray_ids;
 mod summaries;
 mod target;
 mod write_base;
+mod write_batches;
 mod write_conditions;
 mod write_pipeline;
 mod write_retries;

@@ -27,8 +27,10 @@ type FormerParents = BTreeMap<Identifier, Vec<Identifier>>;
 pub(super) struct MoveValidation {
     /// The index and the error of each request that must not be sent.
     pub(super) errors: Vec<(usize, Error)>,
-    /// The requests to validate again once the others have ended. The first move is never one.
+    /// The requests to validate again once the earlier moves have ended. The first move is never one.
     pub(super) deferred_indexes: BTreeSet<usize>,
+    /// The documents whose writes can change the validity of those requests.
+    pub(super) awaited_folders: Vec<ObjectKey>,
 }
 
 impl CallContext<'_> {
@@ -88,6 +90,9 @@ impl CallContext<'_> {
             {
                 former_parents.entry(document.clone()).or_default().push(former);
             }
+        }
+        if !validation.deferred_indexes.is_empty() {
+            validation.awaited_folders.extend(folders.keys().map(ObjectKey::for_document));
         }
         for parent in requests.iter_mut().filter_map(WriteRequest::find_new_parent_mut) {
             let chain = list_chain(&parents, &parent.document);

@@ -13,7 +13,7 @@ use freshledger_verifier::{
     HistorySearch, PendingWrite, WriteDecision, WriteProof, WriteReceipt, WriteRequest,
 };
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, join, join_all};
+use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -21,7 +21,7 @@ use super::parents::find_move;
 use super::stray_ids::{StrayId, list_stray_ids};
 use super::write_conditions::ConditionResults;
 use super::write_times::TimeSource;
-use super::{Receipt, TargetStatus, unwrap_results, unwrap_single};
+use super::{Receipt, TargetStatus, unwrap_single};
 use crate::backoff::Backoff;
 use crate::call::CallContext;
 use crate::clock_reading::ClockReading;
@@ -107,69 +107,6 @@ impl<'a> WritePipeline<'a> {
             false => self.write_to_shard(shard, [write].into()).await,
         };
         unwrap_single(results).1
-    }
-
-    async fn send_many(self, mut requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {
-        let mut results = vec![None; requests.len()];
-        let (mut account_writes, mut writes) = (Vec::new(), Vec::with_capacity(requests.len()));
-        let context = self.halve_timeout();
-        let reading_requests = requests.iter_mut().enumerate().filter(|(_, request)| {
-            request.has_relative_expiry() || self.find_stray_ids(request).is_some()
-        });
-        let preparations = reading_requests.map(|(index, request)| async move {
-            let preparation = async {
-                if request.has_relative_expiry() {
-                    context.correct_relative_expiries(request).await?;
-                }
-                context.check_stray_ids(self.find_stray_ids(request).unwrap_or_default()).await
-            };
-            Some((index, preparation.await.err()?))
-        });
-        let mut errors =
-            BTreeMap::from_iter(join_all(Vec::from_iter(preparations)).await.into_iter().flatten());
-        let moves = self.halve_timeout().validate_moves(&mut requests).await;
-        errors.extend(moves.errors);
-        let (mut deferred_indexes, mut deferred) = (Vec::new(), Vec::new());
-        for (index, request) in requests.into_iter().enumerate() {
-            match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
-                Ok(_) if moves.deferred_indexes.contains(&index) => {
-                    deferred_indexes.push(index);
-                    deferred.push(request);
-                }
-                Ok(shard) if is_account_write(request.body()) => {
-                    account_writes.push((shard, self.begin_write(index, request)))
-                }
-                Ok(shard) => writes.push((shard, self.begin_write(index, request))),
-                Err(error) => results[index] = Some(Err(error)),
-            }
-        }
-        let (written, accounts) =
-            join(self.write_to_shards(writes), self.change_accounts(account_writes)).await;
-        for (index, result) in written.into_iter().chain(accounts) {
-            results[index] = Some(result);
-        }
-        if !deferred.is_empty() {
-            let deferred_results = self.send_deferred(deferred).await;
-            for (index, result) in deferred_indexes.into_iter().zip(deferred_results) {
-                results[index] = Some(result);
-            }
-        }
-        unwrap_results(results)
-    }
-
-    /// A named future type, without which the recursion could not be proven to be `Send`.
-    fn send_deferred(
-        self,
-        requests: Vec<WriteRequest>,
-    ) -> BoxFuture<'a, Vec<Result<Receipt, Error>>> {
-        self.send_many(requests).boxed()
-    }
-
-    /// Returns the context for reads that precede a batch's writes. An unavailable shard must leave
-    /// time for the writes that do not need it.
-    fn halve_timeout(self) -> CallContext<'a> {
-        let half_timeout = (self.context.deadline - self.context.runtime.get_time()) / 2;
-        CallContext { deadline: self.context.deadline - half_timeout, ..self.context }
     }
 
     pub(super) fn begin_write(self, index: usize, mut request: WriteRequest) -> PendingWrite {
@@ -445,7 +382,7 @@ fn has_expired(proof: &ProofResult) -> bool {
         if !receipt.is_unexpired())
 }
 
-fn is_account_write(body: &WriteBody) -> bool {
+pub(super) fn is_account_write(body: &WriteBody) -> bool {
     matches!(body, WriteBody::ResumeAccount(_)) || body.find_disabled_account().is_some()
 }
 

@@ -27,9 +27,12 @@ impl ReceiptTime {
         sample
     }
 
-    /// Returns the latest time that the ledger's clock can show when the wall clock shows `time`.
-    fn find_ledger_time(&self, time: SystemTime) -> Option<u64> {
-        let age = time.duration_since(self.attempt.start.wall_time?).unwrap_or_default();
+    /// Returns the latest time that the ledger's clock can show at a deadline, which is given on both
+    /// of the host's clocks. The wall clock alone may have been set back since the receipt.
+    fn find_ledger_time(&self, deadline: Instant, wall_deadline: SystemTime) -> Option<u64> {
+        let ClockReading { instant, wall_time } = self.attempt.start;
+        let age =
+            wall_deadline.duration_since(wall_time?).unwrap_or_default().max(deadline - instant);
         self.timestamp_ms.checked_add(age.as_millis().try_into().ok()?)
     }
 }
@@ -73,11 +76,16 @@ impl WritePipeline<'_> {
     }
 
     /// Returns the deadline from [`Client::with_deadline`](crate::Client::with_deadline) as a leaf
-    /// timestamp. Without a receipt from the cell, it assumes that both clocks agree.
+    /// timestamp. Without any receipt, it assumes that both clocks agree.
     pub(super) fn find_ledger_deadline(self, shard: ShardId) -> Option<u64> {
         let (state, deadline) = (self.context.state, self.client.get_wall_deadline()?);
-        match &state.trust.lock().cell_samples[state.get_cell_index(shard)] {
-            Some(sample) => sample.find_ledger_time(deadline),
+        let trust = state.trust.lock();
+        // A cell below format version 3 has no sample of its own.
+        match trust.cell_samples[state.get_cell_index(shard)]
+            .as_ref()
+            .or(trust.time_sample.as_ref())
+        {
+            Some(sample) => sample.find_ledger_time(self.context.deadline, deadline),
             None => Some(UnixTime::from(deadline).0),
         }
     }

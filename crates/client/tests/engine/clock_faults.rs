@@ -64,6 +64,17 @@ fn rejection_that_is_stamped_after_the_deadline_is_not_reissued() {
 }
 
 #[test]
+fn wall_clock_that_was_set_back_stops_no_reissue() {
+    let mut harness = build_harness();
+    harness.advance_ms(500);
+    harness.runtime.shift_wall_time(-10_000);
+    let result = start_grant(&mut harness);
+    revoke_user(&mut harness, 1);
+    assert_eq!(harness.answer_requests().len(), 2);
+    result.take().unwrap().unwrap();
+}
+
+#[test]
 fn expiry_of_a_reissue_precedes_the_deadline_after_a_suspend() {
     let mut harness = build_harness();
     let (_result, request) = (start_grant(&mut harness), harness.take_request());

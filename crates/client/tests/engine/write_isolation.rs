@@ -53,6 +53,18 @@ fn actor_below_format_version_3_fails_no_concurrent_revocation() {
 }
 
 #[test]
+fn item_whose_read_outlasts_half_of_the_timeout_is_still_sent() {
+    let mut harness = Harness::new(0);
+    let changes = vec![DocumentChange::Revoke("user:3 ".parse().unwrap())];
+    let requests = vec![WriteBody::Document { document: build_id(0), changes }.into()];
+    let results = harness.start_call(async |client| client.write_many(requests).await);
+    harness.advance_ms(TIMEOUT_MS * 6 / 10);
+    refuse_writes(&mut harness, &Refusal::NotActive, |_| false);
+    let results = results.take().unwrap();
+    assert!(results[0].is_ok(), "{results:?}");
+}
+
+#[test]
 fn read_of_the_account_filter_is_refused_before_it_joins_a_request() {
     let (mut harness, object) = (Harness::new(0), ObjectKey::for_account_filter());
     let result = harness.start_call(async move |client| client.read(Read::Header { object }).await);

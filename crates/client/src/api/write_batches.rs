@@ -1,0 +1,126 @@
+//! The reads that precede a batch's writes, and the items that must wait for others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshledger_protocol::{ObjectKey, ShardId};
+use freshledger_verifier::{PendingWrite, WriteRequest};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, join_all, join3};
+
+use super::write_pipeline::{IndexedResult, WritePipeline, is_account_write};
+use super::{Receipt, unwrap_results};
+use crate::Error;
+use crate::call::CallContext;
+
+impl<'a> WritePipeline<'a> {
+    pub(super) async fn send_many(
+        self,
+        mut requests: Vec<WriteRequest>,
+    ) -> Vec<Result<Receipt, Error>> {
+        let mut results = vec![None; requests.len()];
+        let (mut errors, mut deferred_indexes) = self.prepare_requests(&mut requests).await;
+        let moves = self.halve_timeout().validate_moves(&mut requests).await;
+        errors.extend(moves.errors);
+        deferred_indexes.extend(moves.deferred_indexes);
+        // A deferred item waits only for writes to its own object, and to possible ancestors.
+        let deferred_keys = deferred_indexes.iter().map(|&it| compute_key(&requests[it]));
+        let awaited_objects = BTreeSet::from_iter(deferred_keys.chain(moves.awaited_folders));
+        let (mut account_writes, mut writes) = (Vec::new(), Vec::with_capacity(requests.len()));
+        let (mut awaited_writes, mut deferred) = (Vec::new(), Vec::new());
+        for (index, request) in requests.into_iter().enumerate() {
+            match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
+                Ok(_) if deferred_indexes.contains(&index) => deferred.push((index, request)),
+                Ok(shard) => {
+                    let is_awaited = !awaited_objects.is_empty()
+                        && awaited_objects.contains(&compute_key(&request));
+                    let group = match is_account_write(request.body()) {
+                        true => &mut account_writes,
+                        false if is_awaited => &mut awaited_writes,
+                        false => &mut writes,
+                    };
+                    group.push((shard, self.begin_write(index, request)));
+                }
+                Err(error) => results[index] = Some(Err(error)),
+            }
+        }
+        let (written, accounts, ordered) = join3(
+            self.write_to_shards(writes),
+            self.change_accounts(account_writes),
+            self.send_deferred(awaited_writes, deferred),
+        )
+        .await;
+        for (index, result) in written.into_iter().chain(accounts).chain(ordered) {
+            results[index] = Some(result);
+        }
+        unwrap_results(results)
+    }
+
+    /// Corrects relative expiries and tests stray ids. Returns the errors by index, and the indexes
+    /// of the requests whose reads are to be repeated in the rest of the timeout.
+    async fn prepare_requests(
+        self,
+        requests: &mut [WriteRequest],
+    ) -> (BTreeMap<usize, Error>, BTreeSet<usize>) {
+        let context = self.halve_timeout();
+        let reading_requests = requests.iter_mut().enumerate().filter(|(_, request)| {
+            request.has_relative_expiry() || self.find_stray_ids(request).is_some()
+        });
+        let preparations = reading_requests.map(|(index, request)| async move {
+            let preparation = async {
+                if request.has_relative_expiry() {
+                    context.correct_relative_expiries(request).await?;
+                }
+                context.check_stray_ids(self.find_stray_ids(request).unwrap_or_default()).await
+            };
+            Some((index, preparation.await.err()?))
+        });
+        let mut errors =
+            BTreeMap::from_iter(join_all(Vec::from_iter(preparations)).await.into_iter().flatten());
+        let (mut late_indexes, mut written_objects) = (BTreeSet::new(), BTreeSet::new());
+        if (context.deadline..self.context.deadline).contains(&context.runtime.get_time()) {
+            for (index, request) in requests.iter().enumerate().rev() {
+                match errors.get(&index) {
+                    None => _ = written_objects.insert(compute_key(request)),
+                    // It must not follow a later write to its object.
+                    Some(Error::Unavailable(_))
+                        if !written_objects.contains(&compute_key(request)) =>
+                    {
+                        errors.remove(&index);
+                        late_indexes.insert(index);
+                    }
+                    Some(_) => {}
+                }
+            }
+        }
+        (errors, late_indexes)
+    }
+
+    /// Sends `awaited_writes`, and then `deferred` as a new batch. The future's type is named, because
+    /// the recursion could otherwise not be proven to be `Send`.
+    fn send_deferred(
+        self,
+        awaited_writes: Vec<(ShardId, PendingWrite)>,
+        deferred: Vec<(usize, WriteRequest)>,
+    ) -> BoxFuture<'a, Vec<IndexedResult>> {
+        async move {
+            let mut results = self.write_to_shards(awaited_writes).await;
+            if !deferred.is_empty() {
+                let (indexes, requests): (Vec<_>, Vec<_>) = deferred.into_iter().unzip();
+                results.extend(indexes.into_iter().zip(self.send_many(requests).await));
+            }
+            results
+        }
+        .boxed()
+    }
+
+    /// Returns the context for reads that precede a batch's writes. An unavailable shard must leave
+    /// time for the writes that do not need it.
+    fn halve_timeout(self) -> CallContext<'a> {
+        let half_timeout = (self.context.deadline - self.context.runtime.get_time()) / 2;
+        CallContext { deadline: self.context.deadline - half_timeout, ..self.context }
+    }
+}
+
+fn compute_key(request: &WriteRequest) -> ObjectKey {
+    request.body().compute_object_key()
+}
