@@ -24,6 +24,8 @@ Independent models found two:
 - An item failed at half of the timeout if its cell stalled for that long. Its reads are now repeated after the others have been sent,
   unless a later item has written its object.
 
+They also found that the fallback to the filter was off for a client that had last seen it incomplete. It now always tries.
+
 ## Tests
 
 `tests/python/test_agent_outages.py`, of which the tests of checks, listings and mixed batches fail without their fixes, and

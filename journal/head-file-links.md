@@ -39,4 +39,6 @@ fail without the fix. In `head_merges.rs`, the case that skipped the proof now r
 
 Processes that share a file fetch one consistency proof in each flush for each shard that another has advanced. I did not measure
 that. A client cannot follow a restore from an outdated cluster directory until its head file is renamed and its manifest file
-replaced. No format changes.
+replaced. An independent model showed the same for a client that has adopted a manifest which only one node held, and which the
+operator then abandoned. Release 0b3306c recovered from that by itself. Telling it from a retirement that took effect needs a
+certified head of that epoch, and a client with only a manifest file has none, so it stays on the safe side. No format changes.

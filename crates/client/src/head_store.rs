@@ -315,7 +315,7 @@ impl HeadStore {
 
 fn describe_manifest_conflict(head_file: &Path) -> FileError {
     let reason = "its manifest and this client's have different histories of members; \
-                  rename the file only if the ledger was restored from a backup";
+                  rename the file only after a restore from a backup or an abandoned replacement";
     FileError::new(head_file, reason)
 }
 

@@ -315,12 +315,9 @@ impl<'a> CheckCall<'a> {
     }
 
     /// Repeats each first step that lacks only a read of its account from an unreachable cell, with
-    /// the filter of the document's shard instead.
+    /// the filter of the document's shard instead. That may have become complete since the last read.
     fn avoid_unreachable_accounts(&mut self) {
         let context = self.reads.call.context;
-        if context.state.is_filter_complete() == Some(false) {
-            return;
-        }
         for (check_index, state) in self.checks.iter_mut().enumerate() {
             if let CheckState::Running(running @ RunningCheck { step_index: 0, .. }) = state
                 && let [Some(_), None, ..] = running.reads[..]
