@@ -52,4 +52,7 @@ Release 0.2.0 ignores the cut.
 
 ## Left
 
+The mirror case of the third fetch is open, and has an expected failure. If the heads hold a move into a folder, and only the cut holds that folder's earlier untrash, the document is `trashed` although it never was.
+The restore cannot apply the untrash, which may follow the cut's instant. It could put the folder below the cycle, but must then also report its old parent. That was not tried.
+
 A fenced shard stays at an earlier backup, so no single instant covers it. The restore names it, and only the guide's last step makes it consistent.

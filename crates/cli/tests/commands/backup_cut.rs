@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use freshledger_audit::RangeReader;
-use freshledger_client::{SavedHeads, load_cursor};
+use freshledger_client::{SavedHeads, load_cursor, save_cursor};
 use freshledger_cluster::InitOptions;
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{NodeId, ShardId, ShardMask, encode};
@@ -38,7 +38,7 @@ fn parse_reported_time(report: &Value) -> SystemTime {
 /// For each shard, the number of leaves up to a backup's second fetch, and all leaves of its cut.
 type CutLeaves = BTreeMap<ShardId, (u64, Vec<Vec<u8>>)>;
 
-/// Stores the cut that the only backup would have, had all later writes preceded its second fetch.
+/// Stores the cut that the backup would have, had all later writes preceded its second fetch.
 async fn extend_cut(cluster: &TestCluster, edit_leaves: impl FnOnce(&mut CutLeaves)) {
     let heads_path = cluster.path().join("backup/heads.json");
     let heads = load_cursor(&heads_path, &cluster.root_key()).unwrap();
@@ -55,7 +55,9 @@ async fn extend_cut(cluster: &TestCluster, edit_leaves: impl FnOnce(&mut CutLeav
     edit_leaves(&mut leaves);
     let mut bytes = encode(&(*b"FLDGCUT1", 1u64, ShardMask::EMPTY, later_heads.to_json(), leaves));
     bytes.extend(hash_leaf(&bytes));
-    fs::write(find_cut_path(cluster), bytes).unwrap();
+    let roots = Vec::from_iter(heads.heads().iter().flat_map(|head| head.log_root));
+    let name = format!("{}.cut", hex::encode(hash_leaf(&roots)));
+    fs::write(heads_path.with_file_name(name), bytes).unwrap();
 }
 
 #[test]
@@ -200,4 +202,26 @@ fn backup_without_a_cut_reports_the_time_of_its_oldest_shard() {
     fs::remove_file(cut_path).unwrap();
     let report = cluster.run_command(PREVIEW).expect_json(2);
     assert!(report["has_cut"] == false && parse_reported_time(&report) < times[0], "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn restore_trashes_no_document_that_entered_its_parent_after_the_untrash() {
+    let cluster = TestCluster::start();
+    let [parent, child] = [0, 1].map(|shard| find_document(ShardId(shard)));
+    let heads_path = cluster.path().join("backup/heads.json");
+    let scripts =
+        [format!("trash {parent}"), format!("untrash {parent}; set-parent {child} {parent}")];
+    let [earlier, later] = scripts.map(|script| {
+        cluster.run_script(&format!("{script}; {BACKUP}"));
+        load_cursor(&heads_path, &cluster.root_key()).unwrap()
+    });
+    // The parent's shard answered the first fetch before the untrash, and the child's after the move.
+    let heads = earlier.heads()[..1].iter().chain(&later.heads()[1..]).cloned();
+    save_cursor(&heads_path, &SavedHeads::new(later.manifest().clone(), heads)).unwrap();
+    extend_cut(&cluster, |_| {}).await;
+    lose_all_disks(&cluster);
+    assert_eq!(restore_and_start(&cluster)["has_cut"], true);
+    let decision = cluster.check_access(&format!("{child} anyone --config reader.toml"));
+    assert_ne!(decision, "trashed", "known issue: the document was never trashed");
 }
