@@ -138,8 +138,8 @@ fn commands_sync_each_rename_and_removal_in_the_directory() {
     }
 }
 
-#[test]
-fn restore_that_fails_after_its_commit_is_finished_by_repeating_it() {
+/// Returns a stopped cluster with learner 6, whose restore has saved only the directory's manifest.
+fn fail_restore_after_commit() -> TestCluster {
     let cluster = TestCluster::start_one_shard();
     cluster.run_script("cluster add-learner --dir . --cell 0; grant plan user:alice editor");
     cluster.run_successfully(crate::backup::BACKUP);
@@ -150,9 +150,36 @@ fn restore_that_fails_after_its_commit_is_finished_by_repeating_it() {
     cluster
         .run_command("cluster restore --dir . --from backup --yes")
         .expect_error(2, "6/manifest");
-    let manifest = cluster.read_file("manifest");
     fs::remove_dir(learner_path).unwrap();
+    cluster
+}
+
+#[test]
+fn restore_that_fails_after_its_commit_is_finished_by_repeating_it() {
+    let cluster = fail_restore_after_commit();
+    let first = cluster.load_manifest().unwrap();
     crate::backup::restore_and_start(&cluster);
-    assert_eq!(cluster.read_file("manifest"), manifest);
+    // The first run's members may have been deployed, so their ids, keys and epoch are spent.
+    let manifest = cluster.load_manifest().unwrap();
+    assert!(manifest.cells[0].epoch > first.cells[0].epoch);
+    for member in first.members() {
+        assert!(
+            manifest.members().all(|it| it.id != member.id && it.public_key != member.public_key)
+        );
+    }
     assert_eq!(cluster.check_access("plan user:alice --node 6 --config reader.toml"), "editor");
+}
+
+#[test]
+fn repeated_restore_rebuilds_the_data_that_was_moved_away_after_its_commit() {
+    let cluster = fail_restore_after_commit();
+    for member in cluster.load_manifest().unwrap().members() {
+        fs::remove_dir_all(cluster.node_directory(member.id).join("data")).unwrap();
+    }
+    cluster.run_successfully("cluster restore --dir . --from backup --yes");
+    for member in cluster.load_manifest().unwrap().members() {
+        assert!(cluster.node_directory(member.id).join("data").exists(), "node {}", member.id);
+    }
+    cluster.start_stopped_nodes().unwrap();
+    assert_eq!(cluster.check_access("plan user:alice"), "editor");
 }
