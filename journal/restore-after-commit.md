@@ -1,5 +1,7 @@
 # A restore that was killed after its commit could not be repeated
 
+[Resumed restores](resumed-restore.md) replaces this fix: the repeated command now starts another generation.
+
 Found by an independent model.
 
 ## How it showed

@@ -1,15 +1,15 @@
 //! Replaces every member of a stopped cluster by one that holds a backup.
 //!
 //! Saving the directory's manifest commits a restore. No client or member holds the new manifest
-//! before that, so an interrupted restore can be repeated. After the commit, a marker file lets the
-//! repeated command finish the same generation.
+//! before that, so an interrupted restore can be repeated. After the commit, the new members may
+//! have been deployed, so the repeated command starts yet another generation.
 
 use std::fs;
 use std::path::PathBuf;
 
 use freshledger_client::{ClientConfig, TrustedManifest, load_cursor};
 use freshledger_protocol::{
-    Head, InputError, Manifest, Member, MovePhase, NodeId, NodeLocation, SignedManifest, encode,
+    Head, InputError, Manifest, MovePhase, NodeId, NodeLocation, SignedManifest, encode,
 };
 use freshledger_server::NodeConfig;
 use freshledger_transport::{FileAccess, PrivateKey, TextFile, write_file_atomically};
@@ -23,7 +23,7 @@ use crate::files::{
 };
 use crate::lifecycle::require_loopback;
 use crate::new_settings::find_archive_location;
-use crate::node_files::{DATA_DIRECTORY, NewNode, SIGNING_KEY_FILE};
+use crate::node_files::{DATA_DIRECTORY, NewNode};
 use crate::{ClusterDirectory, ClusterError};
 
 /// Exists from just before the commit until the nodes' and clients' directories have the manifest.
@@ -52,10 +52,9 @@ impl ClusterDirectory {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let previous = self.select_newest_manifest(backup)?;
         self.require_stopped(&previous)?;
-        if self.is_committed(&previous, backup)? {
-            return self.finish_commit(&previous, backup);
+        if !self.is_committed(&previous, backup)? {
+            self.require_empty_data(&previous)?;
         }
-        self.require_empty_data(&previous)?;
         self.start_generation(&previous, backup)
     }
 
@@ -103,20 +102,16 @@ impl ClusterDirectory {
     }
 
     /// Returns whether an interrupted restore of `backup` has committed `manifest`, and none of its
-    /// members has been started or deployed since.
+    /// members has run here since. Their data directories here then hold only `backup`.
     fn is_committed(
         &self,
         manifest: &TrustedManifest,
         backup: &VerifiedBackup,
     ) -> Result<bool, ClusterError> {
         let path = self.path.join(MARKER_FILE);
-        let is_unused = |member: &Member| {
-            !self.has_hosted_node(member.id)
-                && self.node_directory(member.id).join(SIGNING_KEY_FILE).exists()
-        };
         Ok(is_present(&path)?
             && fs::read(&path).with_path(&path)? == build_marker(manifest, backup)
-            && manifest.members().all(is_unused))
+            && manifest.members().all(|member| !self.has_hosted_node(member.id)))
     }
 
     /// The backup's manifest is the newest if this directory is itself an old copy.
@@ -234,7 +229,7 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    /// Performs the idempotent steps that follow the commit of `manifest`.
+    /// Performs the steps that follow the commit of `manifest`.
     fn finish_commit(
         &self,
         manifest: &TrustedManifest,

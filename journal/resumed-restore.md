@@ -1,0 +1,33 @@
+# A resumed restore reused keys, or had no data
+
+Found by an independent model. Both were regressions of [the fix for an interrupted restore](restore-after-commit.md).
+
+## How it showed
+
+`cluster restore --yes` was killed after its commit.
+
+- Its members were deployed, took a write and were lost. A second restore of the same backup gave out the same keys and epoch, so a
+  client that had seen the write fenced the shard.
+- The operator moved the data directories away, as the guide says. The repeated command exited with 0, and its members had no data.
+
+## Cause
+
+The repeated command finished the committed generation if no member had run from the cluster directory and the keys were still there.
+That proves neither that no copy has run elsewhere, nor that the data exists.
+
+## Fix
+
+The repeated command always starts another generation, with new ids, keys and epoch. The marker now only excuses the unused data of the
+interrupted run from the check for empty data directories. That data is not deleted.
+
+## Tests
+
+`restore_that_fails_after_its_commit_is_finished_by_repeating_it` and
+`repeated_restore_rebuilds_the_data_that_was_moved_away_after_its_commit` in `crates/cli/tests/commands/durable_changes.rs` failed before
+the fix. The first had required the same manifest, which was the bug.
+
+## Cost and limits
+
+The repetition builds the data again. By reading, it refuses a loopback node's own `data_directory` until that is emptied. Also by
+reading, a restore that is killed *before* its commit is repeated with new keys but the same ids and epoch, as in 0.2.0, so the
+directories of such a run must not be deployed.
