@@ -191,6 +191,13 @@ impl NodeReport {
                 "its disk is not proven current; it waits for nodes {}",
                 peers.join(", ")
             )),
+            _ if self.role == NodeRole::Learner && status.manifest_version < manifest.version => {
+                Some(format!(
+                    "it holds manifest version {} of {}; if that persists, copy this directory's \
+                     manifest to it and restart it",
+                    status.manifest_version, manifest.version
+                ))
+            }
             _ if self.is_copying => Some(format!(
                 "{} of {} shards are copied; old log segments to copy: {}",
                 status.replicas.iter().filter(|it| it.state >= ReplicaState::CatchingUp).count(),
