@@ -1,5 +1,7 @@
 # New nodes inherited an archive that the members did not use
 
+[An old topology file](archive-in-topology.md) replaces the decision to take a topology's location as intended.
+
 Found by an independent model, with only documented steps.
 
 ## How it showed

@@ -37,10 +37,8 @@ impl ClusterDirectory {
         let grown = next.hand_over_shards()?;
         count_zone_nodes(grown.members().map(|member| member.zone.as_str()))?;
         validate_hosts(&grown.cells, |member| member >= first_id)?;
-        let (root, settings) = (
-            self.load_root_private_key()?,
-            self.inherit_cell_settings(manifest, topology.settings)?,
-        );
+        let (root, settings) =
+            (self.load_root_private_key()?, self.inherit_cell_settings(manifest, topology)?);
         let next = SignedManifest::new(next, &root.to_signing_key());
         for node in &nodes {
             self.write_node_files(node, &root, &next, &settings)?;
@@ -90,7 +88,7 @@ impl ClusterDirectory {
                 .and_then(|config| Some(config.runtime_directory.parent()?.to_owned()));
             nodes.push(node);
         }
-        Ok(Topology { nodes, settings: toml::Table::new() })
+        Ok(Topology { nodes, ..Topology::default() })
     }
 
     /// Fails if another node has used the directories or the ports of `node`.
@@ -142,7 +140,7 @@ fn select_new_nodes(topology: &Topology, cells: &[Cell]) -> Result<Topology, Inp
             format!("it has {} nodes that are not members; expected {CELL_SIZE}", nodes.len());
         return Err(InputError::new("topology", reason));
     }
-    Ok(Topology { nodes, settings: topology.settings.clone() })
+    Ok(Topology { nodes, ..topology.clone() })
 }
 
 /// Returns whether `topology` adds exactly the newest cell of `manifest` to the earlier ones.

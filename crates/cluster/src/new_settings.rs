@@ -17,7 +17,7 @@ use freshledger_transport::FileError;
 
 use crate::files::is_present;
 use crate::quorum::list_member_ids;
-use crate::{ClusterDirectory, ClusterError, NodeReport};
+use crate::{ClusterDirectory, ClusterError, NodeReport, Topology};
 
 const GENERATION_PREFIX: &str = "generation-";
 
@@ -39,8 +39,14 @@ impl ClusterDirectory {
         nodes.extend((!nodes.contains(&node)).then_some(node));
         let (running, digest) =
             (self.confirm_archives(manifest, &nodes)?, digest_archive(&settings)?);
-        let shared_digest =
-            running.values().next().filter(|it| running.values().all(|other| other == *it));
+        // The copies stand in for members that are down, or whose release reports no archive.
+        let mut copies = Vec::new();
+        for peer in nodes.iter().filter(|id| is_configured && !running.contains_key(id)) {
+            if is_present(&self.node_config_path(*peer))? {
+                copies.push(digest_archive(&self.load_current_settings(manifest, *peer)?)?);
+            }
+        }
+        let shared_digest = find_shared_digest(&running, &copies, &digest);
         let is_confirmed = match running.get(&node).or(shared_digest) {
             Some(expected) => digest == *expected,
             // The members have archives of their own, and no peer's will do.
@@ -52,12 +58,13 @@ impl ClusterDirectory {
         Ok(settings)
     }
 
-    /// Adds the settings of the newest member whose configuration is here, unless `settings` has them.
+    /// Adds the settings of the newest member whose configuration is here, unless `topology` has them.
     pub(crate) fn inherit_cell_settings(
         &self,
         manifest: &TrustedManifest,
-        mut settings: toml::Table,
+        topology: Topology,
     ) -> Result<toml::Table, ClusterError> {
+        let Topology { mut settings, allows_other_archive, .. } = topology;
         let members = self.list_configured_members(manifest)?;
         let member = members.last().copied();
         let running =
@@ -95,12 +102,18 @@ impl ClusterDirectory {
             digests.insert(digest_archive(&self.load_current_settings(manifest, member)?)?);
         }
         digests.remove(&digest_archive(&settings)?);
-        if !has_archive && !digests.is_empty() {
-            let reason = "the members' node.toml files here name no common archive; name one in \
-                          [settings.storage.archive], and change it for each new node before its start";
-            return Err(InputError::new("topology", reason).into());
+        if digests.is_empty() || (has_archive && allows_other_archive) {
+            return Ok(settings);
         }
-        Ok(settings)
+        let reason = if has_archive {
+            "not all members use the archive in [settings.storage.archive], so it may be from before \
+             a move; remove that table, or pass --other-archive if its location will stay"
+        } else {
+            "the members' node.toml files here name no common archive; name one in \
+             [settings.storage.archive], pass --other-archive, and change it for each new node \
+             before its start"
+        };
+        Err(InputError::new("topology", reason).into())
     }
 
     /// Returns the archive digest of each of `nodes` that reports one. Fails if the configuration of
@@ -163,6 +176,17 @@ impl ClusterDirectory {
     }
 }
 
+/// Returns the digest of the archive that all `running` nodes use, unless one of `copies` names a
+/// third archive. A copy with the `inherited` digest proves nothing, since both may predate a move.
+fn find_shared_digest<'a>(
+    running: &'a BTreeMap<NodeId, String>,
+    copies: &[String],
+    inherited: &str,
+) -> Option<&'a String> {
+    let mut digests = running.values().chain(copies.iter().filter(|it| *it != inherited));
+    running.values().next().filter(|first| digests.all(|other| other == *first))
+}
+
 fn digest_archive(settings: &toml::Table) -> Result<String, InputError> {
     let storage = settings.get("storage").cloned().map(toml::Value::try_into).transpose();
     let storage = storage
@@ -209,6 +233,19 @@ pub(crate) fn find_archive_location(settings: &mut toml::Table) -> Option<&mut S
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn archive_of_the_only_upgraded_member_is_not_shared_if_its_peers_have_their_own() {
+        let running = BTreeMap::from([(NodeId(1), "a".to_owned())]);
+        for (copies, expected) in [
+            (["b", "c", "d", "e"], None),
+            (["b", "a", "a", "a"], Some("a")),
+            (["b", "b", "b", "b"], Some("a")),
+        ] {
+            let digest = find_shared_digest(&running, &copies.map(String::from), "b");
+            assert_eq!(digest.map(String::as_str), expected, "{copies:?}");
+        }
+    }
 
     #[test]
     fn earlier_generation_of_an_s3_archive_is_replaced_and_another_archive_is_kept() {

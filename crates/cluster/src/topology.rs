@@ -13,7 +13,7 @@ use crate::{Address, ClusterError};
 const LOOPBACK_ZONES: [&str; 3] = ["a", "b", "c"];
 
 /// The hosts and zones of a cluster. Nodes get ids from 1, in order.
-#[derive(Debug, Clone, Deserialize)]
+#[derive(Debug, Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Topology {
     /// The nodes; five for each cell.
@@ -21,6 +21,10 @@ pub struct Topology {
     /// Tables that are copied into every node's configuration, such as `storage`.
     #[serde(default)]
     pub settings: toml::Table,
+    /// Whether a new cell may get an archive from `settings` that not all members use. No file can
+    /// set it, because the file may be older than a move of the archive.
+    #[serde(skip)]
+    pub allows_other_archive: bool,
 }
 
 /// One `[[nodes]]` entry of a topology file.
@@ -97,7 +101,7 @@ impl Topology {
             let address = Address::on_loopback(base_port + index as u16);
             TopologyNode { cell: Some(cell), ..TopologyNode::new(address, zone) }
         };
-        Ok(Self { nodes: (0..node_count).map(build_node).collect(), settings: toml::Table::new() })
+        Ok(Self { nodes: (0..node_count).map(build_node).collect(), ..Self::default() })
     }
 
     /// Decides every node's cell and ports. The manifest's validation checks the result.
@@ -259,7 +263,7 @@ mod tests {
             TopologyNode::new(address, &zone.to_string())
         };
         let nodes = zones.chars().enumerate().map(build_node).collect();
-        Topology { nodes, settings: toml::Table::new() }
+        Topology { nodes, ..Topology::default() }
     }
 
     fn list_cell_zones(topology: &Topology) -> Vec<String> {

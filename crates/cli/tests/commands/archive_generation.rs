@@ -14,6 +14,13 @@ fn read_archive_location(cluster: &TestCluster, node: u32) -> String {
     location.unwrap_or_default().trim_matches('"').to_owned()
 }
 
+/// Returns the `[[nodes]]` entries of one cell, with the first five of `ports`.
+fn format_nodes(ports: impl Iterator<Item = u16>) -> String {
+    let format_node =
+        |(zone, port)| format!("[[nodes]]\naddress = '127.0.0.1:{port}'\nzone = '{zone}'\n");
+    "aabbc".chars().zip(ports).map(format_node).collect()
+}
+
 #[test]
 fn new_nodes_do_not_use_the_archive_of_the_lost_history() {
     let (archive, ports) = (tempfile::tempdir().unwrap(), PortReservation::new(30).unwrap());
@@ -33,12 +40,10 @@ fn new_nodes_do_not_use_the_archive_of_the_lost_history() {
         (format!("{original}/"), current.clone()),
         (format!("{original}/other"), format!("{original}/other")),
     ] {
-        let nodes = "aabbc".chars().zip(&mut first_ports).map(|(zone, port)| {
-            format!("[[nodes]]\naddress = '127.0.0.1:{port}'\nzone = '{zone}'\n")
-        });
         let settings = format!("[settings.storage.archive]\ndirectory = '{given}'");
-        cluster.write_file("cell.toml", String::from_iter(nodes) + &settings);
-        let topology = Topology::load(&cluster.path().join("cell.toml")).unwrap();
+        cluster.write_file("cell.toml", format_nodes(&mut first_ports) + &settings);
+        let mut topology = Topology::load(&cluster.path().join("cell.toml")).unwrap();
+        topology.allows_other_archive = expected != current;
         for member in cluster.begin_move(Some(&topology), TIMEOUT).unwrap().1.members {
             assert_eq!(read_archive_location(&cluster, member.id.0), expected);
         }
@@ -97,4 +102,23 @@ fn new_members_do_not_share_the_archive_that_one_member_has_for_itself() {
     cluster.run_json("cluster replace --dir . --node 2").expect_error(2, "nodes/2/node.toml");
     cluster.run_successfully("cluster replace --dir . --node 1");
     assert_eq!(read_archive_location(&cluster, 6), get_archive(1).to_str().unwrap());
+}
+
+#[test]
+fn new_cell_gets_another_archive_than_the_members_only_if_that_is_confirmed() {
+    let cluster = TestCluster::create(InitOptions { shard_count: 2, ..InitOptions::default() });
+    let [old, new] = ["old", "new"].map(|name| cluster.path().join(name));
+    (1..=5).for_each(|node| set_archive(&cluster, node, &new));
+    cluster.start_stopped_nodes().unwrap();
+    // The topology file was written before the archive moved from `old` to `new`.
+    let ports = PortReservation::new(15).unwrap();
+    let nodes = format_nodes((ports.base_port()..).step_by(3));
+    fs::create_dir(&old).unwrap();
+    let settings = format!("[settings.storage.archive]\ndirectory = {old:?}");
+    cluster.write_file("cell.toml", nodes + &settings);
+    let command = "cluster add-cell --dir . --topology cell.toml";
+    cluster.run_json(command).expect_error(2, "--other-archive");
+    assert!(!cluster.node_directory(NodeId(6)).exists());
+    cluster.run_successfully(&format!("{command} --other-archive"));
+    assert_eq!(read_archive_location(&cluster, 6), old.to_str().unwrap());
 }

@@ -20,6 +20,9 @@ pub(crate) struct AddCellArguments {
     /// A TOML file with the five new nodes, which may also list members [default: on loopback]
     #[arg(long, value_name = "FILE")]
     topology: Option<PathBuf>,
+    /// Accept an archive in the topology file that not all members use
+    #[arg(long, requires = "topology")]
+    other_archive: bool,
     /// The number of cells afterward; with it, a repeated command never adds a second cell
     #[arg(long, value_name = "COUNT", conflicts_with = "topology")]
     cells: Option<usize>,
@@ -32,12 +35,13 @@ pub(crate) struct AddCellArguments {
 }
 
 pub(super) fn add_cell(arguments: AddCellArguments) -> anyhow::Result<Report> {
-    let AddCellArguments { directory, topology, cells, cancel, timeout } = arguments;
+    let AddCellArguments { directory, topology, other_archive, cells, cancel, timeout } = arguments;
     let cluster = directory.open_cluster()?;
     if cancel {
         return cancel_move(&cluster, timeout);
     }
     let topology = topology.as_deref().map(Topology::load).transpose()?;
+    let topology = topology.map(|it| Topology { allows_other_archive: other_archive, ..it });
     if cluster.load_manifest()?.moves.is_empty() {
         print_diagnostic(
             "Warning: clients of release 0.1.0 are refused once the copy begins, and permanently \
