@@ -20,14 +20,16 @@ That proves neither that no copy has run elsewhere, nor that the data exists.
 The repeated command always starts another generation, with new ids, keys and epoch. The marker now only excuses the unused data of the
 interrupted run from the check for empty data directories. That data is not deleted.
 
+A restore that is killed *before* its commit is repeated with the same ids and epoch, and its members' directories could be complete too.
+They now get their `manifest` only after the commit, so none can start.
+
 ## Tests
 
 `restore_that_fails_after_its_commit_is_finished_by_repeating_it` and
 `repeated_restore_rebuilds_the_data_that_was_moved_away_after_its_commit` in `crates/cli/tests/commands/durable_changes.rs` failed before
 the fix. The first had required the same manifest, which was the bug.
+`members_of_a_restore_that_fails_before_its_commit_have_no_manifest_to_start_with` also failed before its fix.
 
 ## Cost and limits
 
-The repetition builds the data again. By reading, it refuses a loopback node's own `data_directory` until that is emptied. Also by
-reading, a restore that is killed *before* its commit is repeated with new keys but the same ids and epoch, as in 0.2.0, so the
-directories of such a run must not be deployed.
+The repetition builds the data again. By reading, it refuses a loopback node's own `data_directory` until that is emptied.

@@ -183,3 +183,21 @@ fn repeated_restore_rebuilds_the_data_that_was_moved_away_after_its_commit() {
     cluster.start_stopped_nodes().unwrap();
     assert_eq!(cluster.check_access("plan user:alice"), "editor");
 }
+
+#[test]
+fn members_of_a_restore_that_fails_before_its_commit_have_no_manifest_to_start_with() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully(crate::backup::BACKUP);
+    crate::backup::lose_all_disks(&cluster);
+    // The old keys are deleted after the new members' data is built, and before the commit.
+    let key_path = cluster.path().join("nodes/5/signing.key");
+    fs::remove_file(&key_path).and_then(|()| fs::create_dir(&key_path)).unwrap();
+    let output = cluster.run_command("cluster restore --dir . --from backup --yes");
+    output.expect_error(2, "5/signing.key");
+    for directory in (6..=10).map(|node| cluster.path().join(format!("nodes/{node}"))) {
+        assert!(directory.join("data").exists(), "{directory:?}");
+        assert!(!directory.join("manifest").exists(), "{directory:?}");
+    }
+    fs::remove_dir(key_path).unwrap();
+    crate::backup::restore_and_start(&cluster);
+}

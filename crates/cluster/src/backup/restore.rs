@@ -210,6 +210,8 @@ impl ClusterDirectory {
         let mut settings = self.load_node_settings(*retired)?;
         append_archive_generation(&mut settings, manifest_version);
         let mut config = self.write_node_files(node, root, manifest, &settings)?;
+        // Until the commit, a repeated restore reuses this epoch, so the node must not be able to start.
+        remove_file_durably(&self.node_directory(node.id).join(MANIFEST_FILE))?;
         if !node.placement.address.is_loopback() {
             config.data_directory = own_directory;
         }
