@@ -112,7 +112,7 @@ fn status_names_a_learner_with_an_abandoned_manifest_and_the_current_one_repairs
 fn client_with_an_abandoned_manifest_follows_the_current_one() {
     let cluster = abandon_replacement();
     cluster.write_file("clients/reader/manifest", cluster.read_file("abandoned"));
-    let output = cluster.run_json("check plan user:alice --config reader.toml --timeout 3s");
+    let output = cluster.run_command("check plan user:alice --config reader.toml --json");
     assert!(!output.stdout.contains("manifest is outdated"), "known issue: {output:?}");
     output.expect_json(0);
 }

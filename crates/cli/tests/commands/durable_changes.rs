@@ -176,7 +176,7 @@ fn repeated_restore_rebuilds_the_data_that_was_moved_away_after_its_commit() {
     for member in cluster.load_manifest().unwrap().members() {
         fs::remove_dir_all(cluster.node_directory(member.id).join("data")).unwrap();
     }
-    cluster.run_successfully("cluster restore --dir . --from backup --yes");
+    cluster.run_command("cluster restore --dir . --from backup --yes").expect_code(0);
     for member in cluster.load_manifest().unwrap().members() {
         assert!(cluster.node_directory(member.id).join("data").exists(), "node {}", member.id);
     }
