@@ -39,7 +39,7 @@ struct ReconcileOutput {
     principals: Option<PrincipalChanges>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cursor: Option<Cursor>,
-    /// Why `cursor` is still the request's `since`.
+    /// Why `cursor` is still `since`. With `documents_only`, why the caller must keep `since`.
     #[serde(skip_serializing_if = "Option::is_none")]
     cursor_not_advanced: Option<String>,
 }
@@ -87,10 +87,9 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
         output.cursor_not_advanced =
             reconciliation.check_completeness().err().map(|cause| cause.to_string());
     } else if since.is_some() {
-        // The caller stores the first request's cursor unless this one fails.
-        reconciliation.check_unknown_ids().await?.map_err(|cause| {
-            InputError::new("documents", format!("{cause}; correct it, or set assume_complete"))
-        })?;
+        // The unlisted document may be in another request, so this list is not invalid input.
+        output.cursor_not_advanced =
+            reconciliation.check_unknown_ids().await?.err().map(|cause| cause.to_string());
     }
     Ok(build_success(&output))
 }
