@@ -3,7 +3,7 @@
 from local_agent import Agent
 
 
-def test_damaged_id_in_a_later_part_fails_its_request(agent: Agent, document: str) -> None:
+def test_damaged_id_in_a_later_part_is_reported(agent: Agent, document: str) -> None:
     first, second, changed = (f"{document}-{name}" for name in ("first", "second", "007"))
     for name in (first, second, changed):
         agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
@@ -13,7 +13,9 @@ def test_damaged_id_in_a_later_part_fails_its_request(agent: Agent, document: st
 
     later = {"since": since, "documents_only": True}
     damaged = later | {"documents": [second, f"{document}-7"]}
-    assert agent.send_request("POST", "/v1/reconcile", damaged).status == 400
+    assert changed in agent.post("/v1/reconcile", **damaged)["cursor_not_advanced"]
+    assert "cursor_not_advanced" not in agent.post("/v1/reconcile", **damaged, assume_complete=True)
     assert agent.post("/v1/reconcile", **damaged, assume_complete=True)["unknown_count"] == 1
     for documents, expected in [([], []), ([second], []), (["id", second, changed], [changed])]:
-        assert agent.post("/v1/reconcile", **later, documents=documents)["changed"] == expected
+        result = agent.post("/v1/reconcile", **later, documents=documents)
+        assert (result["changed"], result.get("cursor_not_advanced")) == (expected, None)
