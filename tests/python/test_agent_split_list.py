@@ -19,3 +19,16 @@ def test_damaged_id_in_a_later_part_is_reported(agent: Agent, document: str) -> 
     for documents, expected in [([], []), ([second], []), (["id", second, changed], [changed])]:
         result = agent.post("/v1/reconcile", **later, documents=documents)
         assert (result["changed"], result.get("cursor_not_advanced")) == (expected, None)
+
+
+def test_later_part_with_an_unknown_id_returns_its_lists(agent: Agent, document: str) -> None:
+    plan, salaries, draft = (f"{document}-{name}" for name in ("plan", "salaries", "draft"))
+    for name in (plan, salaries):
+        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
+    since = agent.post("/v1/heads")["cursor"]
+    agent.post("/v1/revoke", document=plan, principal="user:ann")
+    agent.post("/v1/delete", document=salaries)
+    assert agent.post("/v1/reconcile", documents=[plan], since=since)["changed"] == [plan]
+    later = {"since": since, "documents_only": True}
+    result = agent.post("/v1/reconcile", **later, documents=[salaries, draft])
+    assert (result["deleted"], result["unknown_count"]) == ([salaries], 1)
