@@ -1,5 +1,7 @@
 # An import deleted live documents, dropped rows and wrote cycles
 
+[import-intermediate-access.md](import-intermediate-access.md) changes which deletions precede the moves.
+
 Found by an independent model, on real processes, with no fault but a killed import.
 
 ## How it showed, and why

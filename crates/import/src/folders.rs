@@ -20,6 +20,7 @@ const SHARD_BATCH_DOCUMENT_COUNT: usize = 512;
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Children {
     pub(crate) has_kept: bool,
+    pub(crate) has_moved: bool,
     pub(crate) has_unmoved: bool,
     pub(crate) has_unmoved_kept: bool,
 }
@@ -27,6 +28,7 @@ pub(crate) struct Children {
 impl Children {
     fn merge(&mut self, other: Self) {
         self.has_kept |= other.has_kept;
+        self.has_moved |= other.has_moved;
         self.has_unmoved |= other.has_unmoved;
         self.has_unmoved_kept |= other.has_unmoved_kept;
     }
@@ -141,6 +143,7 @@ async fn read_parents(
             if let Some(parent) = parent {
                 parents.entry(parent.clone()).or_default().merge(Children {
                     has_kept: is_kept,
+                    has_moved: is_moved,
                     has_unmoved: !is_moved,
                     has_unmoved_kept: is_kept && !is_moved,
                 });

@@ -23,9 +23,11 @@ pub(crate) struct MovePlan<'a> {
     heights: HashMap<Identifier, usize>,
     /// The folders that have a kept descendant before any move.
     initial_kept_ancestors: HashSet<Identifier>,
+    /// The folders that have a kept or moved descendant before any move.
+    initial_needed_folders: HashSet<Identifier>,
     /// The folders that have a kept child after the moves.
     kept_parents: HashSet<Identifier>,
-    /// The new parents of the accepted moves.
+    /// The new parents of the accepted moves of kept documents and of `initial_needed_folders`.
     targets: HashSet<Identifier>,
     /// The round of each accepted move of a folder, from 0.
     rounds: HashMap<Identifier, usize>,
@@ -42,6 +44,10 @@ impl<'a> MovePlan<'a> {
             hierarchy,
             heights: compute_heights(&folders, &pending),
             initial_kept_ancestors: collect_chains(&folders, list_folders(|it| it.has_kept)),
+            initial_needed_folders: collect_chains(
+                &folders,
+                list_folders(|it| it.has_kept || it.has_moved),
+            ),
             kept_parents: list_folders(|it| it.has_unmoved_kept).cloned().collect(),
             targets: HashSet::new(),
             rounds: HashMap::new(),
@@ -91,7 +97,8 @@ impl<'a> MovePlan<'a> {
         if is_kept && !self.kept_parents.contains(parent) {
             self.kept_parents.insert(parent.clone());
         }
-        if !self.targets.contains(parent) {
+        let is_needed = is_kept || self.initial_needed_folders.contains(document);
+        if is_needed && !self.targets.contains(parent) {
             self.targets.insert(parent.clone());
         }
         true
@@ -112,10 +119,11 @@ impl<'a> MovePlan<'a> {
         collect_chains(&self.folders, self.kept_parents.iter())
     }
 
-    /// Returns the folders that must not be deleted before the moves.
+    /// Returns the folders that must not be deleted before the moves: that would delete a kept
+    /// document, or one that a later move makes active again.
     pub(crate) fn collect_needed_folders(&self) -> HashSet<Identifier> {
         let mut folders = collect_chains(&self.folders, self.targets.iter());
-        folders.extend(self.initial_kept_ancestors.iter().cloned());
+        folders.extend(self.initial_needed_folders.iter().cloned());
         folders
     }
 
@@ -143,7 +151,7 @@ fn list_chain<'a>(
 }
 
 /// Returns `ids` and all their ancestors.
-fn collect_chains<'a>(
+pub(crate) fn collect_chains<'a>(
     folders: &Folders,
     ids: impl Iterator<Item = &'a Identifier>,
 ) -> HashSet<Identifier> {

@@ -2,10 +2,11 @@
 //!
 //! 1. Trashes, suspensions and deletions of accounts. This pass defers the other statuses and the
 //!    parents, unless the log shows that they must be skipped.
-//! 2. Deletions of documents that hold no kept document, and then moves in the rounds of a
-//!    [`MovePlan`]. Both repeat on the ledger's new state while that makes progress.
+//! 2. Deletions of documents that hold no kept or moved document, and then moves in the rounds of
+//!    a [`MovePlan`]. Both repeat on the ledger's new state while that makes progress.
 //! 3. Grants and memberships, which so precede no parent and no narrower status.
-//! 4. Untrashes and resumptions, which so expose nothing that the file takes away.
+//! 4. Untrashes and resumptions, which so expose nothing that the file takes away. An untrash
+//!    of or above a document with a rejected move or deletion is rejected too.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::folders::{Effect, read_folders};
 use crate::leaf_ranges::LeafRange;
-use crate::move_plan::MovePlan;
+use crate::move_plan::{MovePlan, collect_chains};
 use crate::progress::RowOutcome;
 use crate::record::{Record, RecordKey, Value};
 use crate::shard::{ImportContext, Pass, ShardImport};
@@ -52,7 +53,7 @@ impl<'a, C: ShardClient> Passes<'a, C> {
     pub(crate) async fn write_file(mut self, file: ValidatedFile) -> Result<Summary, ImportError> {
         let mut rows = self.run_pass(Pass::Headers, file.header_rows.clone()).await?;
         let is_active = |row: &Record| row.value == Some(Value::Active);
-        let activations = filter_runs(&rows, is_active)?;
+        let mut activations = filter_runs(&rows, is_active)?;
         rows = filter_runs(&rows, |row| !is_active(row))?;
         let mut blocked_moves = HashSet::new();
         while has_rows(&rows) {
@@ -80,6 +81,7 @@ impl<'a, C: ShardClient> Passes<'a, C> {
             let waiting_rows = filter_runs(&rows, is_waiting)?;
             if self.context.is_dry_run || due_steps.is_empty() || !has_rows(&waiting_rows) {
                 self.count_rows(&waiting_rows, RowOutcome::Rejected)?;
+                activations = self.reject_untrashes(&file, &waiting_rows, activations).await?;
                 // These rows repeat the ledger's parent, and renew its hints.
                 self.run_pass(Pass::Deferred, filter_runs(&rows, |row| !is_waiting(row))?).await?;
                 break;
@@ -152,6 +154,32 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         self.context.hierarchy =
             Arc::new(hierarchy.read_final_hierarchy(&reader, plan.collect_parents()).await?);
         Ok(steps)
+    }
+
+    /// Rejects the `activations` of the documents in `rejected_rows` and of their ancestors in the
+    /// ledger, which would expose what the file deletes or moves away. Returns the other `activations`.
+    async fn reject_untrashes(
+        &mut self,
+        file: &ValidatedFile,
+        rejected_rows: &[Run],
+        activations: Vec<Run>,
+    ) -> Result<Vec<Run>, ImportError> {
+        if !has_rows(rejected_rows) || !has_rows(&activations) {
+            return Ok(activations);
+        }
+        let (reader, no_rows) = (self.client.get_reader(), filter_runs(rejected_rows, |_| false)?);
+        let (folders, _) =
+            read_folders(&reader, &file.hierarchy, rejected_rows, &no_rows, &HashSet::new())
+                .await?;
+        let parents = folders.iter().filter(|(_, it)| it.children.has_unmoved).map(|(id, _)| id);
+        let mut documents = collect_chains(&folders, parents);
+        for run in rejected_rows {
+            run.map_records(|row| documents.extend(row.key.find_document()))?;
+        }
+        let is_rejected =
+            |row: &Record| row.key.find_document().is_some_and(|it| documents.contains(&it));
+        self.count_rows(&filter_runs(&activations, is_rejected)?, RowOutcome::Rejected)?;
+        filter_runs(&activations, |row| !is_rejected(row))
     }
 
     fn count_rows(&mut self, runs: &[Run], outcome: RowOutcome) -> Result<(), ImportError> {

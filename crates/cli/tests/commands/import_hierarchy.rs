@@ -340,3 +340,86 @@ fn move_that_a_deletion_makes_valid_is_applied() {
     cluster.run_successfully("import tree");
     assert_eq!(get_status(&cluster, "outer"), "deleted");
 }
+
+/// Imports `rows` with `--since`, and returns the results of `check` before each batch and after the
+/// last one, without consecutive duplicates.
+async fn list_access_changes(cluster: &TestCluster, rows: &str, check: &str) -> Vec<String> {
+    cluster.run_successfully("heads --save cursor");
+    write_tree(cluster, rows);
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let client = InterceptingClient(cluster.open_client().await, move |_, _| {
+        let (resume_sender, resume_receiver) = tokio::sync::oneshot::channel::<()>();
+        sender.send(resume_sender).unwrap();
+        async move {
+            resume_receiver.await.unwrap();
+            Ok(())
+        }
+    });
+    let mut results = Vec::new();
+    let import = async move { import_with_client(cluster, &client).await.unwrap() };
+    tokio::join!(import, async {
+        while let Some(resume_sender) = receiver.recv().await {
+            results.push(cluster.check_access(check));
+            resume_sender.send(()).unwrap();
+        }
+    });
+    results.push(cluster.check_access(check));
+    results.dedup();
+    results
+}
+
+#[tokio::test]
+async fn move_between_deleted_folders_does_not_undo_a_deletion() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(
+        "grant root anyone viewer; set-parent old root; set-parent new root; set-parent inner old; \
+         set-parent child inner; set-parent kept new",
+    );
+    // `kept` must leave `new` first, which delays that deletion.
+    let rows = "old,,deleted new,,deleted child,new, kept,root,";
+    assert_eq!(list_access_changes(&cluster, rows, "child anyone").await, ["viewer", "deleted"]);
+}
+
+#[tokio::test]
+async fn move_into_a_deleted_folder_does_not_inherit_its_grants() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant shared anyone viewer; set-parent child private");
+    let rows = "shared,,deleted child,shared,";
+    assert_eq!(list_access_changes(&cluster, rows, "child anyone").await, ["denied", "deleted"]);
+}
+
+#[tokio::test]
+async fn folder_that_moves_into_a_deleted_one_deletes_no_child_that_leaves_it() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant child anyone viewer; set-parent child folder; set-parent kept new");
+    let rows = "old,,deleted new,,deleted folder,old, child,new, kept,root,";
+    assert_eq!(list_access_changes(&cluster, rows, "child anyone").await, ["viewer", "deleted"]);
+}
+
+#[test]
+fn untrash_is_rejected_above_a_rejected_deletion_or_move() {
+    let cluster = TestCluster::start_one_shard();
+    let rows = "a,,trashed inner,a, secret,inner, note,secret, b,,trashed moved,b, c,,trashed \
+                d,,trashed private,,deleted";
+    import_tree(&cluster, rows, "", 0);
+    cluster.run_script(
+        "grant a anyone viewer; grant b anyone viewer; grant c anyone viewer; grant d anyone viewer; \
+         heads --save cursor",
+    );
+    let rows = [
+        json!({ "document": "a", "status": "active" }),
+        json!({ "document": "secret", "status": "deleted" }),
+        json!({ "document": "note", "status": "active" }),
+        json!({ "document": "b", "status": "active" }),
+        json!({ "document": "moved", "parent": "private" }),
+        json!({ "document": "c", "status": "active" }),
+        json!({ "document": "c", "parent": "private" }),
+        json!({ "document": "d", "status": "active" }),
+    ];
+    cluster.write_file("rows", rows.map(|row| format!("{row}\n")).concat());
+    let summary = cluster.run_json("import rows --since cursor").expect_json(1);
+    let results =
+        ["secret", "moved", "c", "d"].map(|it| cluster.check_access(&format!("{it} anyone")));
+    assert_eq!(results, ["trashed", "trashed", "trashed", "viewer"]);
+    assert_eq!(summary["rejected_lines"], json!([1, 2, 4, 5, 6, 7]));
+}
