@@ -29,3 +29,9 @@ unverified with exit code 3. Missing newest segments keep exit code 0, and are c
 
 One more read for each segment, and a wait of up to 30 s for each shard with an unfinished upload. Nodes ignore appended bytes, so an operator must
 remove them. No format or protocol changes.
+
+## What an independent model found in that fix
+
+An archive that had lost all leaves and its first two indexes gave exit code 0, although later indexes existed. The audit looked only for the next segment's
+index. It now looks for any later one, which costs one request for each complete segment after the last archived one.
+`any_later_index_shows_that_a_segment_is_missing` failed before. Damage after a missing segment is still not examined, and gives exit code 3.

@@ -68,7 +68,10 @@ impl ShardReplay<'_> {
                 // A node keeps its newest segments, and a backfill archives older ones after newer ones.
                 // Only an index shows that an upload began, and a node finishes one before the next.
                 let has_index = |it| archive.has_segment_index(it).map_err(AuditError::Archive);
-                let has_later = segments.last() > Some(&segment) || has_index(segment + 1)?;
+                let mut has_later = segments.last() > Some(&segment);
+                for later_segment in segment + 1..=sealed_count {
+                    has_later = has_later || has_index(later_segment)?;
+                }
                 let is_begun = has_index(segment)?;
                 if !(is_begun && self.wait_for_leaves(&archive, segment)?) {
                     if is_begun && has_later {

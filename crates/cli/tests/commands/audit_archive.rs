@@ -83,3 +83,19 @@ fn findings_outrank_a_head_file_that_cannot_be_stored() {
     let report = output.expect_error(4, "heads cannot be stored").expect_json(4);
     assert_eq!(report["findings"][0]["index"], 0);
 }
+
+#[test]
+fn any_later_index_shows_that_a_segment_is_missing() {
+    let cluster = start_cluster("local_leaves_mib = 0");
+    import_documents(&cluster, 202_000);
+    let data_directory = get_data_directory(&cluster, NodeId(1));
+    wait_until(|| !data_directory.join("shards/00/log/000000000002.leaves").exists());
+    cluster.stop_node(NodeId(1)).unwrap();
+    let shard_directory = get_archived_path(&cluster, NodeId(1)).parent().unwrap().to_owned();
+    for name in [&LEAVES[..], &INDEXES, &["000000000002.leaves"]].concat() {
+        fs::remove_file(shard_directory.join(name)).unwrap();
+    }
+    copy_directory(&data_directory.join("archive"), &cluster.path().join("copy"));
+    let (code, report) = audit_copy(&cluster, "");
+    assert_eq!((code, &report["shards"][0]["missing_segment"]), (Some(3), &json!(0)));
+}
