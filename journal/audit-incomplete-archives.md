@@ -34,4 +34,8 @@ remove them. No format or protocol changes.
 
 An archive that had lost all leaves and its first two indexes gave exit code 0, although later indexes existed. The audit looked only for the next segment's
 index. It now looks for any later one, which costs one request for each complete segment after the last archived one.
-`any_later_index_shows_that_a_segment_is_missing` failed before. Damage after a missing segment is still not examined, and gives exit code 3.
+`any_later_index_shows_that_a_segment_is_missing` failed before.
+
+An altered segment after a missing one gave exit code 3, whereas 0.2.0 gave 4 for the gap. Such segments are now compared with their own indexes, which
+the last case of `audit_tells_a_damaged_archive_from_an_incomplete_one` shows; it failed before. Each audit reads them again until the gap is filled. They are not compared
+with a certified root, so an altered leaf whose index is missing or was rewritten to match still gives exit code 3.

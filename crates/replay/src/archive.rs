@@ -83,6 +83,9 @@ impl ShardReplay<'_> {
                             description,
                         ));
                     }
+                    for &later_segment in segments.range(segment + 1..sealed_count) {
+                        self.check_segment_files(&archive, later_segment)?;
+                    }
                     missing_segment = (is_begun || has_later).then_some(segment);
                     break;
                 }
@@ -105,6 +108,18 @@ impl ShardReplay<'_> {
             unverified_leaf_count: (sealed_count * SEGMENT_LEAF_COUNT)
                 .saturating_sub(verified_size),
             missing_segment,
+        })
+    }
+
+    /// Compares the leaves of `segment` with its own index. After a missing segment, there is no frontier
+    /// with which to compare them with a certified root.
+    fn check_segment_files(&self, archive: &Archive, segment: u64) -> Result<(), ShardError> {
+        let defect = match scan_archived_segment(archive, segment, |_, _| {}) {
+            Err(error @ StorageError::Corrupt { .. }) => Some(format!("is corrupt: {error}")),
+            result => result.map_err(AuditError::Archive)?.map(String::from),
+        };
+        defect.map_or(Ok(()), |defect| {
+            Err(self.build_segment_finding(segment, FindingKind::Altered, &defect))
         })
     }
 

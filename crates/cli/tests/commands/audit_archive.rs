@@ -66,6 +66,17 @@ fn audit_tells_a_damaged_archive_from_an_incomplete_one() {
         removed_names.iter().for_each(|name| fs::remove_file(shard_directory.join(name)).unwrap());
         assert_eq!(summarize_audit(), expected, "{removed_names:?}");
     }
+
+    // A missing segment does not hide an altered one after it.
+    reset_copy();
+    for name in [LEAVES[0], INDEXES[0]] {
+        fs::remove_file(shard_directory.join(name)).unwrap();
+    }
+    let path = shard_directory.join(LEAVES[1]);
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(summarize_audit(), json!([4, "altered", 65_536, 0]));
 }
 
 #[test]
