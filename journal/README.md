@@ -163,3 +163,66 @@ The earlier designs:
 - [loopback-tail](loopback-tail.md): a load process shared its CPU with the disk's interrupts.
 - [backup](backup.md): the backup's format, a generation that the root key signs, and heads that are not from one instant.
 - [benchmark-method](benchmark-method.md): avoiding bias in the load generator.
+
+## Bugs of release 0.2.0
+
+One bug in each file: how it showed, its cause, the fix, its test and its cost.
+
+- [abandoned-manifest-holders](abandoned-manifest-holders.md): learners and clients keep an abandoned manifest.
+- [agent-statuses](agent-statuses.md): responses of the agent that contradicted its manual.
+- [archive-in-topology](archive-in-topology.md): an old topology file gave a new cell an abandoned archive.
+- [archive-of-new-nodes](archive-of-new-nodes.md): a new cell used the archive of the lost history.
+- [audit-forgotten-fork](audit-forgotten-fork.md): a client kept answering after `verify_saved_heads` had proven a rollback.
+- [audit-incomplete-archives](audit-incomplete-archives.md): `audit --archive` was wrong both ways.
+- [backup-cut](backup-cut.md): a restore allowed what the ledger never allowed.
+- [backup-replacement](backup-replacement.md): a backup went back, went elsewhere, or was readable by everyone.
+- [batch-move-cycle](batch-move-cycle.md): one batch formed a cycle, and the example hid its effect.
+- [batch-outage-coupling](batch-outage-coupling.md): one stopped cell failed items that did not need it.
+- [blocked-replacement](blocked-replacement.md): a signed replacement that no node accepted blocked all others.
+- [certificate-reload](certificate-reload.md): a renewed certificate was not loaded after one error.
+- [check-batch-deadline](check-batch-deadline.md): a batch of checks that never returned.
+- [client-clock-faults](client-clock-faults.md): late grants through a client's stopped or jumping clock.
+- [diverged-member](diverged-member.md): a diverged member that led, and was copied.
+- [duration-overflow](duration-overflow.md): a duration that aborted the agent.
+- [first-release-checks](first-release-checks.md): a client of the first release that allowed a deleted account.
+- [head-file-links](head-file-links.md): head files that lost heads or hid a fork.
+- [head-file-outage](head-file-outage.md): a shared head file during one cell's outage.
+- [help-exit-code](help-exit-code.md): an id that starts with `-h` exited with 0.
+- [idle-connections](idle-connections.md): idle connections kept a node out of its cell, or stopped it.
+- [import-account-batches](import-account-batches.md): an import of many suspensions never completed.
+- [import-after-revoke-all](import-after-revoke-all.md): a paused import survived `revoke-all`.
+- [import-intermediate-access](import-intermediate-access.md): an import allowed what neither the earlier state nor the file allowed.
+- [import-moves-and-deletions](import-moves-and-deletions.md): an import deleted live documents, dropped rows and wrote cycles.
+- [import-other-ids](import-other-ids.md): an import wrote to other ids than its file named.
+- [import-stopped-cell](import-stopped-cell.md): one stopped cell failed every import.
+- [inherited-archive](inherited-archive.md): new nodes inherited an archive that the members did not use.
+- [isolated-members](isolated-members.md): `cluster restart` stopped a cell whose members could not serve.
+- [late-failures](late-failures.md): a saved write was reported as failed.
+- [learner-credential](learner-credential.md): a connection to a learner kept a rotated credential.
+- [learner-lost-history](learner-lost-history.md): a learner that kept a lost history.
+- [lossy-recoveries](lossy-recoveries.md): recoveries that lose more than their stated price.
+- [older-client-refusals](older-client-refusals.md): an older client's checks that fail together.
+- [outdated-cluster-directory](outdated-cluster-directory.md): commands trusted their directory.
+- [own-archive-during-upgrade](own-archive-during-upgrade.md): a member with its own archive could not be replaced during an upgrade.
+- [proof-after-expiry](proof-after-expiry.md): a check with a proof allowed an expired grant.
+- [read-errors](read-errors.md): a read error is neither corruption nor absence.
+- [reconcile-omissions](reconcile-omissions.md): `reconcile` omitted changes, and advanced its cursor.
+- [refused-write-kinds](refused-write-kinds.md): a refused write failed the revocations in its request.
+- [relative-expiry-clock](relative-expiry-clock.md): a fast clock prolonged a relative expiry.
+- [replayed-read-index](replayed-read-index.md): a replayed ReadIndex that confirmed a newer one.
+- [restore-after-commit](restore-after-commit.md): a restore that was killed after its commit could not be repeated.
+- [resumed-restore](resumed-restore.md): a resumed restore reused keys, or had no data.
+- [retried-writes](retried-writes.md): a retried `Write` applied twice, or reported no effect.
+- [s3-statuses](s3-statuses.md): S3 statuses that were misread.
+- [seeds-beside-retired-member](seeds-beside-retired-member.md): a returned retired member trapped clients that had seeds.
+- [segments-by-hash](segments-by-hash.md): a segment counts as held only by its hash.
+- [silent-archive](silent-archive.md): a node whose object store does not answer.
+- [snapshot-checkpoint-races](snapshot-checkpoint-races.md): checkpoints beside a snapshot.
+- [stale-learner](stale-learner.md): a learner that missed five replacements never caught up.
+- [stopped-clocks](stopped-clocks.md): a paused leader that accepted an expired grant.
+- [stopped-lease](stopped-lease.md): a lease that outlasted a pause.
+- [stray-grants-and-folders](stray-grants-and-folders.md): narrowings that stray characters still made miss.
+- [undurable-manifests](undurable-manifests.md): manifests and lists of learners were acknowledged before they were durable.
+- [unrepaired-damage](unrepaired-damage.md): damage that went unrepaired, or stopped the node.
+- [unsent-answers](unsent-answers.md): answers that wait for a slow reader.
+- [write-after-caller-left](write-after-caller-left.md): writes that were sent after their caller had left.

@@ -41,3 +41,12 @@ The present one gives a client its heads, writes the document through another cl
 `cluster up` failed in 3 of 34 concurrent runs of the Python tests. They chose ports that were free at one instant, some inside the blocks that Rust tests
 had reserved, and passed them as `--base-port`. The command chooses no port itself, so a collision is a fault of the tests. They now take part in the same reservation.
 We did not reproduce those failures.
+
+## The six herds beside a slow node
+
+Five of them failed in one run of `.ci/run`, each waiting for a grant that is applied by its send time. Other work had the host at a load of about 250, and healthy nodes' syncs waited 275 to 350 ms. That grant must be stamped within 400 ms of its send.
+The same binary passed all six on a quieter host. On two cores beside twelve busy loops, `slow-disk` took 52 s with release 0.2.0 and 56 s with the fixes. The tests are unchanged. `.ci/run` now finishes its linters and broken variants before the Rust tests, so that no compiler runs beside the clusters.
+
+## A forged signature without its time
+
+`audit_exposes_a_state_that_lacks_a_move_an_expiry_or_a_suspension` failed in 14 of 36 runs. A relative expiry now asks for the signers' time, and the node that served it then times all its rounds. That was the proxy's upstream in two runs of five, and the proxy signed a statement without the time. It now keeps the signer's time.
