@@ -1,5 +1,7 @@
 # A node whose object store does not answer
 
+[slow-archive.md](slow-archive.md) replaces the constant timeout, and removes its cost.
+
 Found by an independent model, on real processes. With the S3 requests of one node unanswered, `history`, first backups and
 checks from an old head timed out through that node, although four others could answer. With 503 instead, the clients moved on.
 

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use object_store::aws::AmazonS3Builder;
@@ -29,7 +31,7 @@ const DOWNLOAD_PART_BYTES: u64 = 4 << 20;
 const RETRY_COUNT_MAX: usize = 2;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client waits for a range, and must get a refusal in time to ask another node. Each MiB of the
-/// range adds a second.
+/// range adds a second. A slow store gets twice its measured latency instead.
 const RANGE_TIMEOUT_MIN: Duration = Duration::from_secs(3);
 /// A concurrent write was in progress, so nothing is known about the object.
 const STATUS_CONFLICT: u16 = 409;
@@ -42,6 +44,8 @@ pub(super) struct S3Store {
     runtime: Handle,
     /// Set once the store has refused a conditional write of an existing object.
     conditional_write_refusal: OnceLock<()>,
+    /// The peak duration of successful range reads. Each faster one lowers it by up to an eighth.
+    range_latency_ms: Arc<AtomicU64>,
 }
 
 impl S3Store {
@@ -75,8 +79,22 @@ impl S3Store {
             builder = builder.with_config(key, value);
         }
         let client = Arc::new(builder.with_bucket_name(bucket).build()?);
-        let store = Self { client, runtime, conditional_write_refusal: OnceLock::new() };
+        let store = Self {
+            client,
+            runtime,
+            conditional_write_refusal: OnceLock::new(),
+            range_latency_ms: Arc::default(),
+        };
         Ok((store, ObjectPath::parse(prefix).map_err(io::Error::other)?))
+    }
+
+    /// Updates `range_latency_ms` if the read succeeds.
+    async fn fetch_range(self, path: ObjectPath, range: Range<u64>) -> object_store::Result<Bytes> {
+        let start = Instant::now();
+        let bytes = self.client.get_range(&path, range).await?;
+        let decayed_ms = self.range_latency_ms.load(Relaxed) * 7 / 8;
+        self.range_latency_ms.store(decayed_ms.max(start.elapsed().as_millis() as u64), Relaxed);
+        Ok(bytes)
     }
 
     fn upload_parts(&self, path: &ObjectPath, mut source: impl Read) -> io::Result<()> {
@@ -130,10 +148,15 @@ impl Store for S3Store {
     }
 
     fn read_range(&self, path: &ObjectPath, range: Range<u64>) -> io::Result<Bytes> {
-        let timeout = RANGE_TIMEOUT_MIN + Duration::from_secs((range.end - range.start) >> 20);
-        let request =
-            async { tokio::time::timeout(timeout, self.client.get_range(path, range)).await };
-        match self.runtime.block_on(request)? {
+        let latency = Duration::from_millis(self.range_latency_ms.load(Relaxed));
+        let timeout = (RANGE_TIMEOUT_MIN + Duration::from_secs((range.end - range.start) >> 20))
+            .max(2 * latency);
+        // The task outlives `timeout`, because only its result tells a slow store from a silent one.
+        let task = self.runtime.spawn(self.clone().fetch_range(path.clone(), range));
+        let result = self.runtime.block_on(async { tokio::time::timeout(timeout, task).await });
+        match result.inspect_err(
+            |_| tracing::warn!(%path, ?timeout, "a range read of the archive timed out"),
+        )?? {
             Err(error) if find_status(&error) == Some(STATUS_RANGE_NOT_SATISFIABLE) => {
                 Ok(Bytes::new())
             }
@@ -251,6 +274,10 @@ mod tests {
     use super::*;
 
     fn read_test_range(listener: &TcpListener) -> io::Result<Bytes> {
+        create_range_reader(listener)()
+    }
+
+    fn create_range_reader(listener: &TcpListener) -> impl Fn() -> io::Result<Bytes> + use<> {
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let options = [
             ("endpoint", &*endpoint),
@@ -262,7 +289,28 @@ mod tests {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let (store, path) =
             S3Store::open("s3://bucket/object", &options, runtime.handle().clone()).unwrap();
-        store.read_range(&path, 8..16)
+        move || {
+            let _guard = runtime.enter();
+            store.read_range(&path, 8..16)
+        }
+    }
+
+    #[test]
+    fn range_from_a_slow_store_succeeds_on_a_retry() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let read_range = create_range_reader(&listener);
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().map(Result::unwrap) {
+                std::thread::spawn(move || {
+                    BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+                    std::thread::sleep(RANGE_TIMEOUT_MIN + Duration::from_secs(1));
+                    let response = "HTTP/1.1 206 Partial Content\r\nconnection: close\r\n\
+                        content-length: 8\r\ncontent-range: bytes 8-15/16\r\n\r\ncontents";
+                    _ = stream.write_all(response.as_bytes());
+                });
+            }
+        });
+        assert_eq!((0..5).find_map(|_| read_range().ok()).unwrap(), "contents");
     }
 
     #[test]
