@@ -1,5 +1,7 @@
 # Damage that went unrepaired, or stopped the node
 
+[wal-volume.md](wal-volume.md) replaces how the volume of `wal` counts.
+
 Found by an independent model, on real processes or by reading.
 
 | How it showed | Cause | Fix |

@@ -205,3 +205,46 @@ fn nearly_full_volume_of_the_wal_refuses_growth() {
         wait_until(|| read_size() == Some(100 << 20));
     });
 }
+
+/// Starts a cluster whose first node has its WAL on a file system of `size_mib`.
+fn start_with_wal_volume(size_mib: u32) -> SmallDisk {
+    let settings = "[storage]\ncheckpoint_interval_seconds = 1\ndisk_reserve_mib = 32";
+    let settings = settings.parse().unwrap();
+    let cluster =
+        TestCluster::create(InitOptions { shard_count: 1, settings, ..InitOptions::default() });
+    cluster.start_stopped_nodes().unwrap();
+    cluster.stop_node(NODE).unwrap();
+    let directory = get_data_directory(&cluster, NODE).join("wal");
+    let copy = cluster.path().join("copy");
+    copy_directory(&directory, &copy);
+    run_program("mount", &["-t", "tmpfs", "-o", &format!("size={size_mib}m"), "tmpfs"], &directory);
+    run_program("cp", &["-aT", copy.to_str().unwrap()], &directory);
+    cluster.start_stopped_nodes().unwrap();
+    SmallDisk { cluster, directory }
+}
+
+#[test]
+#[ignore = "needs user namespaces, to mount a small file system"]
+fn nearly_full_volume_of_the_wal_blocks_no_revocation_or_checkpoint() {
+    run_in_mount_namespace(|| {
+        let disk = start_with_wal_volume(100);
+        let cluster = &disk.cluster;
+        cluster.run_successfully("grant plan user:alice editor --node 1");
+        disk.fill_disk(7 << 20);
+        wait_until_growth_is_refused(cluster, NODE, true);
+        cluster.run_successfully("revoke plan user:alice");
+        assert_eq!(cluster.check_access("plan user:alice --node 1"), "denied");
+        wait_until(|| fetch_node_metric(cluster, NODE, "cache_dirty_bytes") == Some(0));
+    });
+}
+
+#[test]
+#[ignore = "needs user namespaces, to mount a small file system"]
+fn segments_of_the_wal_do_not_count_against_the_reserve() {
+    run_in_mount_namespace(|| {
+        // The active segment and one spare leave less than `disk_reserve_mib` free.
+        let disk = start_with_wal_volume(36);
+        wait_until_growth_is_refused(&disk.cluster, NODE, false);
+        disk.cluster.run_successfully("grant plan user:alice editor --node 1");
+    });
+}

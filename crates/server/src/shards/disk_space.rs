@@ -25,6 +25,9 @@ const ENTRY_MARGIN_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
 const SAMPLE_ERROR_BYTES: u64 = 1 << 30;
 /// The parts of a data directory that grow, each of which may be on a volume of its own.
 const WATCHED_DIRECTORIES: [&str; 3] = ["", "wal", "shards"];
+/// The parts whose free space can delay a write. `wal` is excluded, because its segments are only
+/// recycled while checkpoints and the WAL's thread run.
+const STATE_DIRECTORIES: [&str; 2] = ["", "shards"];
 /// How long the node saves space after a transfer has run out of it, or has run alone for that reason.
 const SHORTAGE_DURATION: Duration = Duration::from_secs(60);
 
@@ -53,7 +56,9 @@ impl DiskSpace {
         Self {
             directory: directory.to_owned(),
             reserve_bytes,
-            is_nearly_full: (read_free_bytes(directory) < reserve_bytes).into(),
+            is_nearly_full: (read_free_bytes(directory) < reserve_bytes
+                || is_wal_volume_nearly_full(directory, reserve_bytes))
+            .into(),
             sampled_free_bytes: read_free_bytes(directory).into(),
             snapshot_count: AtomicU64::new(0),
             checkpoint_bytes: AtomicU64::new(0),
@@ -108,7 +113,8 @@ impl DiskSpace {
         release_ballast_if_full(directory);
         let free_bytes = read_free_bytes(directory);
         self.sampled_free_bytes.store(free_bytes, Relaxed);
-        let is_full = free_bytes < reserve_bytes + dirty_bytes;
+        let is_full = free_bytes < reserve_bytes + dirty_bytes
+            || is_wal_volume_nearly_full(directory, *reserve_bytes);
         if is_nearly_full.swap(is_full, Relaxed) != is_full {
             tracing::warn!(free_bytes, is_nearly_full = is_full, "the state of the disk changed");
         }
@@ -146,7 +152,21 @@ pub(crate) fn read_fullest_volume(data_directory: &Path) -> Option<StatVfs> {
 }
 
 fn read_free_bytes(data_directory: &Path) -> u64 {
-    get_free_bytes(read_fullest_volume(data_directory))
+    let volumes = STATE_DIRECTORIES.iter().map(|it| read_volume(&data_directory.join(it)));
+    volumes.map(get_free_bytes).fold(u64::MAX, u64::min)
+}
+
+/// Returns whether the WAL can use less than `reserve_bytes`, including the segments it recycles.
+fn is_wal_volume_nearly_full(data_directory: &Path, reserve_bytes: u64) -> bool {
+    let directory = data_directory.join("wal");
+    let free_bytes = get_free_bytes(read_volume(&directory));
+    if free_bytes >= reserve_bytes {
+        return false;
+    }
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let segments = entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "wal"));
+    let segment_bytes: u64 = segments.filter_map(|it| Some(it.metadata().ok()?.len())).sum();
+    free_bytes + segment_bytes < reserve_bytes
 }
 
 fn read_volume(directory: &Path) -> Option<StatVfs> {
