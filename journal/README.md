@@ -217,6 +217,7 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [seeds-beside-retired-member](seeds-beside-retired-member.md): a returned retired member trapped clients that had seeds.
 - [segments-by-hash](segments-by-hash.md): a segment counts as held only by its hash.
 - [silent-archive](silent-archive.md): a node whose object store does not answer.
+- [slow-archive](slow-archive.md): a slow object store failed every read.
 - [snapshot-checkpoint-races](snapshot-checkpoint-races.md): checkpoints beside a snapshot.
 - [stale-learner](stale-learner.md): a learner that missed five replacements never caught up.
 - [stopped-clocks](stopped-clocks.md): a paused leader that accepted an expired grant.
@@ -225,4 +226,5 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [undurable-manifests](undurable-manifests.md): manifests and lists of learners were acknowledged before they were durable.
 - [unrepaired-damage](unrepaired-damage.md): damage that went unrepaired, or stopped the node.
 - [unsent-answers](unsent-answers.md): answers that wait for a slow reader.
+- [wal-volume](wal-volume.md): a WAL on a volume of its own stopped revocations and grants.
 - [write-after-caller-left](write-after-caller-left.md): writes that were sent after their caller had left.

@@ -45,7 +45,7 @@ We did not reproduce those failures.
 ## The six herds beside a slow node
 
 Five of them failed in one run of `.ci/run`, each waiting for a grant that is applied by its send time. Other work had the host at a load of about 250, and healthy nodes' syncs waited 275 to 350 ms. That grant must be stamped within 400 ms of its send.
-The same binary passed all six on a quieter host. On two cores beside twelve busy loops, `slow-disk` took 52 s with release 0.2.0 and 56 s with the fixes. The tests are unchanged. `.ci/run` now finishes its linters and broken variants before the Rust tests, so that no compiler runs beside the clusters.
+The same binary passed all six on a quieter host. On two cores beside twelve busy loops, `slow-disk` took 52 and 75 s with release 0.2.0, and 56 and 66 s with the fixes. The tests are unchanged. `.ci/run` now finishes its linters and broken variants before the Rust tests, so that no compiler runs beside the clusters.
 
 ## A forged signature without its time
 
