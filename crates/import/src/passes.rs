@@ -134,6 +134,9 @@ impl<'a, C: ShardClient> Passes<'a, C> {
                 })?);
             }
             if blocked_moves.len() == blocked_count {
+                blocked_moves.extend(list_exposing_moves(&plan, rows, &steps)?);
+            }
+            if blocked_moves.len() == blocked_count {
                 break (plan, steps);
             }
         };
@@ -225,6 +228,30 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         }
         Ok(deferred_rows)
     }
+}
+
+/// Lists the accepted moves that rely on a deletion which `plan` rejects.
+fn list_exposing_moves(
+    plan: &MovePlan,
+    rows: &[Run],
+    steps: &[Vec<Step>],
+) -> Result<Vec<RecordKey>, ImportError> {
+    let (kept_ancestors, mut undeleted_folders) = (plan.collect_kept_ancestors(), HashSet::new());
+    for (run, steps) in rows.iter().zip(steps) {
+        run.select_records(steps.iter().map(|it| *it == Step::Deletion)).map_records(|row| {
+            undeleted_folders
+                .extend(row.key.find_document().filter(|it| kept_ancestors.contains(it)));
+        })?;
+    }
+    let mut keys = Vec::new();
+    if !undeleted_folders.is_empty() {
+        let is_exposing = plan.build_exposure_test(undeleted_folders);
+        for (run, steps) in rows.iter().zip(steps) {
+            let moves = run.select_records(steps.iter().map(|it| matches!(it, Step::Move(_))));
+            moves.map_records(|row| keys.extend(is_exposing(&row).then_some(row.key)))?;
+        }
+    }
+    Ok(keys)
 }
 
 fn has_rows(runs: &[Run]) -> bool {

@@ -423,3 +423,27 @@ fn untrash_is_rejected_above_a_rejected_deletion_or_move() {
     assert_eq!(results, ["trashed", "trashed", "trashed", "viewer"]);
     assert_eq!(summary["rejected_lines"], json!([1, 2, 4, 5, 6, 7]));
 }
+
+#[test]
+fn move_that_relies_on_a_rejected_deletion_is_rejected() {
+    let cluster = TestCluster::start_one_shard();
+    let rows = "bin,shared, kept,bin, salaries,private, archive,,trashed middle,archive, \
+                secret,middle, note,secret, other,private,";
+    import_tree(&cluster, rows, "", 0);
+    cluster.run_script("grant shared anyone viewer; heads --save cursor");
+    let rows = [
+        json!({ "document": "bin", "status": "deleted" }),
+        json!({ "document": "salaries", "parent": "bin" }),
+        json!({ "document": "secret", "status": "deleted" }),
+        json!({ "document": "middle", "parent": "shared" }),
+        json!({ "document": "kept", "status": "active" }),
+        json!({ "document": "note", "status": "active" }),
+        json!({ "document": "other", "parent": "shared" }),
+    ];
+    cluster.write_file("rows", rows.map(|row| format!("{row}\n")).concat());
+    let summary = cluster.run_json("import rows --since cursor").expect_json(1);
+    let results = ["salaries", "secret", "kept", "other"]
+        .map(|document| cluster.check_access(&format!("{document} anyone")));
+    assert_eq!(results, ["denied", "trashed", "viewer", "viewer"]);
+    assert_eq!(summary["rejected_lines"], json!([1, 2, 3, 4]));
+}
