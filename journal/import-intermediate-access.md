@@ -8,11 +8,12 @@ Found by an independent model, on real processes, after the fix in [import-moves
 | Private documents were allowed after their move into a shared folder, until the file's deletion of that folder. | Every new parent was deleted after the moves. | It is deleted first, unless a kept or moved document would be below it. |
 | Without a kill, a trashed document became allowed, although the file deleted it or moved it away. | That row was rejected, and the untrash of its folder was still written. | The untrashes of such a document and of its ancestors in the ledger are rejected too. |
 | Without a kill, a denied or trashed document that the file deleted became allowed. The next tester found this. | The deletion was rejected, and the moves that relied on it were still written. | A move of or above such a folder is rejected too, and so is the move into it of a document that was to be deleted with it. |
+| That fix made documents `deleted` and then allowed for good. The tester after it found this. | Their blocked move let the old folder be deleted, and the next plan accepted the move. | The blocked move of a document that the file deletes stays blocked. |
 
 ## Tests
 
 In `crates/cli/tests/commands/import_hierarchy.rs`, `move_between_deleted_folders_does_not_undo_a_deletion`, `move_into_a_deleted_folder_does_not_inherit_its_grants`
-and `untrash_is_rejected_above_a_rejected_deletion_or_move` failed before their fixes. So did `move_that_relies_on_a_rejected_deletion_is_rejected`. The first two check access before every batch.
+and `untrash_is_rejected_above_a_rejected_deletion_or_move` failed before their fixes. So did `move_that_relies_on_a_rejected_deletion_is_rejected` and `rejected_move_does_not_apply_after_the_deletion_of_its_old_parent`. The first two check access before every batch.
 `folder_that_moves_into_a_deleted_one_deletes_no_child_that_leaves_it` passed before too, and guards the condition of the second fix.
 
 ## Still open
@@ -24,6 +25,9 @@ An unfinished import can still allow more than both states. No fix was attempted
 - A document moves into a folder whose deletion waits for other moves.
 
 `tests/python/test_known_import.py` has expected failures for the first two.
+
+A finished import with a rejected move or deletion can do so too, where 0.2.0 deleted the document: by a new grant on its parent, an untrash below it, or a move of its old folder.
+Each guard so far has covered one more path from a rejected row. Refusing the whole file before the first write would cover all, but I did not try it, because the other rows are promised to apply.
 
 ## Cost
 

@@ -100,3 +100,21 @@ def test_first_cursor_of_a_split_list_hides_no_change(agent: Agent, document: st
     agent.post("/v1/reconcile", documents=[f"{document}-7"], since=since, documents_only=True)
     result = agent.post("/v1/reconcile", documents=[changed], since=cursor)
     expect_result(result["changed"], right=[changed], known=[])
+
+
+@known_issue
+def test_grant_does_not_reach_a_document_whose_deletion_is_rejected() -> None:
+    with start_cluster(shard_count=1) as cluster:
+        cluster.run_client("set-parent", "secret", "project")
+        cluster.run_client("set-parent", "note", "secret")
+        cursor_path, rows_path = cluster.directory / "cursor", cluster.directory / "rows.jsonl"
+        cluster.run_client("heads", "--save", cursor_path)
+        rows = [
+            {"document": "secret", "status": "deleted"},
+            {"document": "note", "status": "active"},
+            {"document": "project", "principal": "anyone", "role": "viewer"},
+        ]
+        rows_path.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
+        cluster.run_client("import", rows_path, "--since", cursor_path, exit_codes=(1, 2))
+        result = cluster.run_client("check", "secret", "anyone", exit_codes=(0, 1))
+        expect_result(result["decision"], right="denied", known="allowed")

@@ -447,3 +447,22 @@ fn move_that_relies_on_a_rejected_deletion_is_rejected() {
     assert_eq!(results, ["denied", "trashed", "viewer", "viewer"]);
     assert_eq!(summary["rejected_lines"], json!([1, 2, 3, 4]));
 }
+
+#[test]
+fn rejected_move_does_not_apply_after_the_deletion_of_its_old_parent() {
+    let cluster = TestCluster::start_one_shard();
+    import_tree(&cluster, "kept,project, draft,old,", "", 0);
+    cluster.run_script("grant project anyone viewer; heads --save cursor");
+    let rows = [
+        json!({ "document": "old", "status": "deleted" }),
+        json!({ "document": "bin", "status": "deleted" }),
+        json!({ "document": "project", "parent": "bin" }),
+        json!({ "document": "draft", "parent": "project" }),
+        json!({ "document": "kept", "status": "active" }),
+    ];
+    cluster.write_file("rows", rows.map(|row| format!("{row}\n")).concat());
+    cluster.run_json("import rows --since cursor").expect_code(1);
+    let results =
+        ["draft", "kept"].map(|document| cluster.check_access(&format!("{document} anyone")));
+    assert_eq!(results, ["deleted", "viewer"]);
+}
