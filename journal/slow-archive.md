@@ -9,3 +9,5 @@ silent store would then hold clients for 30 s again.
 
 `range_from_a_slow_store_succeeds_on_a_retry` failed with the constant timeout. The cost is that a node refuses its first reads from
 a slow store, and that a store which goes from slow to silent keeps the longer limit.
+
+A new tester, also an independent model, found that the raised limit falls only with successful reads. After a stall of 20 s and 30 idle seconds, one unanswered request failed `history`, as any does in 0.2.0. Letting the measurement expire was not tried.

@@ -16,3 +16,6 @@ before the fix. Both need user namespaces.
 
 The cost: a node exits if a separate WAL volume cannot hold the next segment, as the release does. A WAL volume smaller than
 `disk_reserve_mib` refuses growth. The disk metrics still show the fullest volume, with spare segments as used space.
+
+A new tester, also an independent model, filled WAL volumes of 260 MiB with grants, after which three nodes could not start, as in 0.2.0. Live segments count as free, so the WAL's own growth refuses no grant.
+Volumes of 1 GiB passed. Counting only the spare segments was not tried.
