@@ -119,22 +119,6 @@ impl<'a> MovePlan<'a> {
         collect_chains(&self.folders, self.kept_parents.iter())
     }
 
-    /// Returns a test for the moves that rely on the deletion of one of `undeleted_folders`, and would
-    /// otherwise expose what the file deletes: those of or above such a folder, and those of a
-    /// document that is to be deleted with it.
-    pub(crate) fn build_exposure_test(
-        &self,
-        undeleted_folders: HashSet<Identifier>,
-    ) -> impl Fn(&Record) -> bool {
-        let ancestors = collect_chains(&self.folders, undeleted_folders.iter());
-        move |row| {
-            let (document, parent) = split_move(row);
-            ancestors.contains(&document)
-                || !self.hierarchy.is_kept(parent)
-                    && list_chain(&self.folders, parent).any(|id| undeleted_folders.contains(id))
-        }
-    }
-
     /// Returns the folders that must not be deleted before the moves: that would delete a kept
     /// document, or one that a later move makes active again.
     pub(crate) fn collect_needed_folders(&self) -> HashSet<Identifier> {

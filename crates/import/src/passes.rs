@@ -43,20 +43,11 @@ pub(crate) struct Passes<'a, C> {
     leaf_ranges: Vec<LeafRange>,
     context: ImportContext,
     summary: Summary,
-    /// The blocked moves of documents that the file deletes. Their old folders may be deleted
-    /// meanwhile, so a later move could make them active again.
-    abandoned_moves: HashSet<RecordKey>,
 }
 
 impl<'a, C: ShardClient> Passes<'a, C> {
     pub(crate) fn new(client: &'a C, leaf_ranges: Vec<LeafRange>, context: ImportContext) -> Self {
-        Self {
-            client,
-            leaf_ranges,
-            context,
-            summary: Summary::default(),
-            abandoned_moves: HashSet::new(),
-        }
+        Self { client, leaf_ranges, context, summary: Summary::default() }
     }
 
     pub(crate) async fn write_file(mut self, file: ValidatedFile) -> Result<Summary, ImportError> {
@@ -66,7 +57,7 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         rows = filter_runs(&rows, |row| !is_active(row))?;
         let mut blocked_moves = HashSet::new();
         while has_rows(&rows) {
-            blocked_moves.clone_from(&self.abandoned_moves);
+            blocked_moves.clear();
             let steps = self.plan_steps(&file, &rows, &mut blocked_moves).await?;
             let select_rows = |step| {
                 let shards = rows.iter().zip(&steps);
@@ -141,14 +132,6 @@ impl<'a, C: ShardClient> Passes<'a, C> {
                     _ if row.is_deletion() => Step::Deletion,
                     _ => Step::Later,
                 })?);
-            }
-            if blocked_moves.len() == blocked_count {
-                for row in list_exposing_moves(&plan, rows, &steps)? {
-                    if !hierarchy.is_kept(row.find_parent()) {
-                        self.abandoned_moves.insert(row.key.clone());
-                    }
-                    blocked_moves.insert(row.key);
-                }
             }
             if blocked_moves.len() == blocked_count {
                 break (plan, steps);
@@ -242,30 +225,6 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         }
         Ok(deferred_rows)
     }
-}
-
-/// Lists the accepted moves that rely on a deletion which `plan` rejects.
-fn list_exposing_moves(
-    plan: &MovePlan,
-    rows: &[Run],
-    steps: &[Vec<Step>],
-) -> Result<Vec<Record>, ImportError> {
-    let (kept_ancestors, mut undeleted_folders) = (plan.collect_kept_ancestors(), HashSet::new());
-    for (run, steps) in rows.iter().zip(steps) {
-        run.select_records(steps.iter().map(|it| *it == Step::Deletion)).map_records(|row| {
-            undeleted_folders
-                .extend(row.key.find_document().filter(|it| kept_ancestors.contains(it)));
-        })?;
-    }
-    let mut exposing_moves = Vec::new();
-    if !undeleted_folders.is_empty() {
-        let is_exposing = plan.build_exposure_test(undeleted_folders);
-        for (run, steps) in rows.iter().zip(steps) {
-            let moves = run.select_records(steps.iter().map(|it| matches!(it, Step::Move(_))));
-            moves.map_records(|row| exposing_moves.extend(is_exposing(&row).then_some(row)))?;
-        }
-    }
-    Ok(exposing_moves)
 }
 
 fn has_rows(runs: &[Run]) -> bool {
