@@ -128,9 +128,8 @@ fn readers_and_checkpoints_run_beside_the_editor() {
 #[cfg(target_os = "linux")]
 #[test]
 fn space_of_a_replaced_tree_is_released_once_no_version_uses_it() {
-    use std::os::unix::fs::MetadataExt;
     let (directory, _, mut store, empty) = create_store(0);
-    let count_blocks = || directory.path().join("pages").metadata().unwrap().blocks();
+    let count_blocks = || count_data_blocks(&directory.path().join("pages"));
     let old = write_records(&empty, 0..20_000, 1);
     store.save_checkpoint(&old, b"old").unwrap();
     let tree_block_count = count_blocks();

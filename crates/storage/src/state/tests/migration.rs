@@ -104,9 +104,8 @@ fn migration_beside_writes_resumes_after_a_power_loss_at_any_step() {
 #[cfg(target_os = "linux")]
 #[test]
 fn space_of_plain_pages_is_released_even_in_short_runs() {
-    use std::os::unix::fs::MetadataExt;
     let (directory, expected) = create_plain_store(1500);
-    let count_blocks = || directory.path().join("pages").metadata().unwrap().blocks();
+    let count_blocks = || count_data_blocks(&directory.path().join("pages"));
     let plain_block_count = count_blocks();
     let (mut store, tree, _) = StateStore::open(directory.path(), &PageCache::new(0)).unwrap();
     // These pages stand for the new ones that a long migration scatters over the file.

@@ -40,6 +40,22 @@ fn count_encoded_bytes(tree: &StateTree) -> u64 {
     pages.iter().map(|page| u64::from(page.summary().encoded_bytes)).sum()
 }
 
+/// Returns the 512-byte blocks of `path` outside its holes. `st_blocks` also counts the file system's
+/// index of the file, whose size depends on the fragmentation of the volume.
+#[cfg(target_os = "linux")]
+fn count_data_blocks(path: &Path) -> u64 {
+    use rustix::fs::{SeekFrom, seek};
+    let (file, mut end, mut data_bytes) = (std::fs::File::open(path).unwrap(), 0, 0);
+    loop {
+        let start = match seek(&file, SeekFrom::Data(end)) {
+            Err(rustix::io::Errno::NXIO) => return data_bytes / 512,
+            result => result.unwrap(),
+        };
+        end = seek(&file, SeekFrom::Hole(start)).unwrap();
+        data_bytes += end - start;
+    }
+}
+
 fn create_store(budget_bytes: u64) -> (TempDir, Arc<PageCache>, StateStore, StateTree) {
     let (directory, cache) = (tempfile::tempdir().unwrap(), PageCache::new(budget_bytes));
     let (store, tree) = StateStore::create(directory.path(), &cache, b"created").unwrap();
