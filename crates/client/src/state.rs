@@ -7,13 +7,15 @@ use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
     CredentialRole, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential, SignedManifest,
 };
-use freshledger_verifier::{FilterCache, HeadTracker, SavedHeads, SignatureCache, TrustedManifest};
+use freshledger_verifier::{
+    FilterCache, ForkEvidence, HeadTracker, SavedHeads, SignatureCache, TrustedManifest,
+};
 use parking_lot::Mutex;
 
 use crate::api::ReceiptTime;
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
-use crate::fork_report_state::ForkReports;
+use crate::fork_report_state::{ForkReports, ReportedHeads};
 use crate::parent_hints::ParentHints;
 use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};
@@ -164,6 +166,10 @@ impl ClientState {
             tracing::warn!(version, "ignoring a manifest with another history of members");
         }
         Ok(manifest)
+    }
+
+    pub(crate) fn schedule_fork_report(&self, evidence: &Arc<ForkEvidence>, heads: ReportedHeads) {
+        self.fork_reports.schedule_report(&self.trust.lock().tracker, evidence, heads);
     }
 
     /// Checks the credential locally. A node's refusal would leave a write's outcome unknown, and fail

@@ -47,6 +47,18 @@ impl ForkEvidence {
         &self.kind
     }
 
+    /// Returns the head that the cell's log lacked when the conflict was found: the earlier one, or
+    /// the one that a node's proof has shown to be no prefix.
+    pub fn get_missing_head(&self) -> &TrustedHead {
+        let HeadPair { smaller, larger } = &self.heads;
+        match self.kind {
+            ForkKind::Rollback => larger,
+            ForkKind::ConflictingHeads if larger.epoch < smaller.epoch => larger,
+            // Two heads of one size are in the order in which they were accepted.
+            ForkKind::ConflictingHeads | ForkKind::DivergentPrefix { .. } => smaller,
+        }
+    }
+
     /// Returns whether the newer of the heads' manifests has retired every member that the shard has
     /// in the older one, as after a restore from a backup. A move of the shard retires none.
     pub fn has_disjoint_members(&self) -> bool {

@@ -6,25 +6,27 @@ use std::sync::atomic::Ordering;
 use freshledger_protocol::InputError;
 use freshledger_verifier::{ForkEvidence, VerifyError};
 
+use crate::fork_report_state::ReportedHeads;
 use crate::tokio_runtime::report_fork;
 use crate::{Client, Error, ForkReport};
 
 impl Client {
     /// Gives `evidence` to all members of its shard's cell, which fence the shard if it is true.
     ///
-    /// The client does this by itself for each fork in [`Self::list_background_errors`].
+    /// The client does this by itself for each fork in [`Self::list_background_errors`]. This call
+    /// sends both heads, so it also fences a cell that has since returned to the other history.
     pub async fn report_fork(&self, evidence: &ForkEvidence) -> Result<ForkReport, Error> {
         self.validate_evidence(evidence)?;
-        report_fork(self.begin_call().state, evidence, self.timeout()).await
+        report_fork(self.begin_call().state, evidence, ReportedHeads::Both, self.timeout()).await
     }
 
     /// Treats `evidence` like a fork that this client has detected: its calls for that shard fail
     /// from now on, and it reports the fork.
     pub fn record_fork(&self, evidence: Arc<ForkEvidence>) -> Result<(), Error> {
         self.validate_evidence(&evidence)?;
-        let (state, shard) = (self.begin_call().state, evidence.heads().larger().shard);
-        _ = state.trust.lock().tracker.record_fork::<()>(Err(VerifyError::Fork(evidence)));
-        state.fork_reports.schedule_report(shard);
+        let (state, error) = (self.begin_call().state, VerifyError::Fork(Arc::clone(&evidence)));
+        _ = state.trust.lock().tracker.record_fork::<()>(Err(error));
+        state.schedule_fork_report(&evidence, ReportedHeads::Both);
         Ok(())
     }
 

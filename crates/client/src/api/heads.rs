@@ -12,6 +12,7 @@ use freshledger_verifier::{
 };
 
 use crate::call::{Call, CallContext};
+use crate::fork_report_state::ReportedHeads;
 use crate::job::{ShardResults, Work};
 use crate::{Client, Error, Unavailable};
 
@@ -38,7 +39,7 @@ impl<'a> CallContext<'a> {
     ) -> Result<SavedHeads, Error> {
         let unlinked = self.state.trust.lock().tracker.record_fork(unlinked);
         if let Err(VerifyError::Fork(evidence)) = &unlinked {
-            self.state.fork_reports.schedule_report(evidence.heads().larger().shard);
+            self.state.schedule_fork_report(evidence, ReportedHeads::Both);
         }
         let unlinked = unlinked?;
         let mut call = Call::new(self);

@@ -22,6 +22,7 @@ use super::tuning::{
     BATCH_COST_MAX, BATCH_DELAY, FENCED_RETRIES_MAX, INITIAL_BULK_CREDIT, INITIAL_CREDIT,
     QUEUED_JOBS_MAX, RETRY_BACKOFF, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
 };
+use crate::fork_report_state::ReportedHeads;
 use crate::job::{Job, Work};
 use crate::{Error, Unavailable};
 
@@ -295,7 +296,12 @@ impl CellClient {
             VerifyError::Fork(evidence) => {
                 tracing::error!(%evidence, "certified heads conflict");
                 let shard = evidence.heads().smaller().shard;
-                context.state.fork_reports.schedule_report(shard);
+                // The heads of a link can both be old, and one node's proof does not speak for its cell.
+                let heads = match jobs[0].work {
+                    Work::ProveConsistency(..) => ReportedHeads::Both,
+                    _ => ReportedHeads::Missing,
+                };
+                context.state.schedule_fork_report(evidence, heads);
                 jobs.extract_if(.., |job| job.shard == shard)
                     .for_each(|job| context.fail_job(&job, error.clone()));
                 // Other shards of the response may be intact. If they are not, each retry finds a fork.

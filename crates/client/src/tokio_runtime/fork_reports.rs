@@ -6,14 +6,15 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::wire::{Request, Response};
-use freshledger_protocol::{FENCE_WITNESS_COUNT, Member, ShardId};
-use freshledger_verifier::{ForkEvidence, InvalidProof, TrustedHead};
+use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::{Member, ShardId};
+use freshledger_verifier::{ForkEvidence, InvalidProof, TrustedHead, TrustedManifest};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use super::discovery::send_request;
 use crate::backoff::Backoff;
+use crate::fork_report_state::ReportedHeads;
 use crate::state::ClientState;
 use crate::{Error, ForkReport, Unavailable};
 
@@ -33,13 +34,12 @@ pub(crate) async fn report_forks_persistently(state: Arc<ClientState>) {
     }
 }
 
-/// Reports the tracker's undecided forks, one at a time. Returns whether none is left.
+/// Reports the undecided forks, one at a time. Returns whether none is left.
 pub(crate) async fn report_recorded_forks(state: &ClientState, timeout: Duration) -> bool {
     let mut is_complete = true;
     for shard in (0..state.shard_count).map(ShardId) {
-        let Some(evidence) = state.trust.lock().tracker.find_fork(shard) else { continue };
-        let is_decided = state.fork_reports.is_decided(&evidence);
-        if !is_decided && let Err(error) = report_fork(state, &evidence, timeout).await {
+        let Some((evidence, heads)) = state.fork_reports.begin_attempt(shard) else { continue };
+        if let Err(error) = report_fork(state, &evidence, heads, timeout).await {
             tracing::warn!(%evidence, %error, "cannot report the evidence to the cell");
             is_complete = false;
         }
@@ -47,23 +47,55 @@ pub(crate) async fn report_recorded_forks(state: &ClientState, timeout: Duration
     is_complete
 }
 
+/// Reports to the shard's cell, and to its next cell if the shard has moved.
 pub(crate) async fn report_fork(
     state: &ClientState,
     evidence: &ForkEvidence,
+    heads: ReportedHeads,
     timeout: Duration,
 ) -> Result<ForkReport, Error> {
     if state.fork_reports.is_disabled.load(Ordering::Relaxed) {
         return Ok(ForkReport::Disabled);
     }
-    let (manifest, shard) = (state.get_manifest(), evidence.heads().larger().shard);
+    let shard = evidence.heads().larger().shard;
+    loop {
+        let manifest = state.get_manifest();
+        let result = report_to_cell(state, &manifest, evidence, heads, timeout).await;
+        let is_moved =
+            state.get_manifest().find_shard_cell(shard) != manifest.find_shard_cell(shard);
+        // A shard moves only to a later cell, so the loop ends.
+        if !is_moved {
+            return result.inspect(|&report| state.fork_reports.record_decision(evidence, report));
+        }
+    }
+}
+
+async fn report_to_cell(
+    state: &ClientState,
+    manifest: &TrustedManifest,
+    evidence: &ForkEvidence,
+    heads: ReportedHeads,
+    timeout: Duration,
+) -> Result<ForkReport, Error> {
+    let shard = evidence.heads().larger().shard;
+    let heads = match heads {
+        ReportedHeads::Both => vec![evidence.heads().larger(), evidence.heads().smaller()],
+        ReportedHeads::Missing => vec![evidence.get_missing_head()],
+    };
     let mut results = FuturesUnordered::new();
     let cells = manifest.cells.iter().filter(|cell| cell.shards.contains(shard));
     for member in cells.flat_map(|cell| &cell.members) {
-        results.push(send_heads(state, member, evidence, timeout));
+        results.push(async {
+            let result = send_heads(state, member, &heads, timeout).await;
+            if let Err(error) = &result {
+                follow_refusal(state, member, error, timeout).await;
+            }
+            result
+        });
     }
     let (mut conflict_count, mut consistent_count, mut retired_count) = (0, 0, 0);
     let mut failure = Error::from(Unavailable::Timeout(shard));
-    // Three fenced members leave no quorum, whether or not the others have heard of them.
+    // Three fenced members can neither certify nor hand over the shard. Two leave three that can.
     while conflict_count < QUORUM
         && let Some(result) = results.next().await
     {
@@ -74,24 +106,43 @@ pub(crate) async fn report_fork(
             Err(error) => failure = error,
         }
     }
-    let report = match (conflict_count, consistent_count) {
-        (FENCE_WITNESS_COUNT.., _) => ForkReport::Fenced,
-        (_, QUORUM..) => ForkReport::Consistent,
-        _ if retired_count >= QUORUM => ForkReport::Retired,
-        _ => return Err(failure),
-    };
-    state.fork_reports.decided.lock().insert(shard, (evidence.clone(), report));
-    Ok(report)
+    match (conflict_count, consistent_count) {
+        (QUORUM.., _) => Ok(ForkReport::Fenced),
+        (_, QUORUM..) => Ok(ForkReport::Consistent),
+        _ if retired_count >= QUORUM => Ok(ForkReport::Retired),
+        _ => Err(failure),
+    }
 }
 
-/// Returns whether either head conflicts with the log of `member`.
+/// Adopts the manifest of a `member` that may have refused a report because the shard has moved.
+async fn follow_refusal(state: &ClientState, member: &Member, error: &Error, timeout: Duration) {
+    let manifest = match error {
+        Error::Unavailable(Unavailable::Refused(_, Refusal::ManifestOutdated(manifest))) => {
+            *manifest.clone()
+        }
+        // A node of 0.2.0 refuses a moved shard as invalid.
+        Error::InvalidInput(_) => {
+            let request = Request::GetManifest;
+            match send_request(state, &member.address, Some(member.id), request, timeout).await {
+                Ok(Response::Manifest(manifest)) => manifest,
+                _ => return,
+            }
+        }
+        _ => return,
+    };
+    if let Err(error) = state.update_manifest(manifest) {
+        tracing::warn!(%error, "a node sent an unusable manifest");
+    }
+}
+
+/// Returns whether one of `heads` conflicts with the log of `member`.
 async fn send_heads(
     state: &ClientState,
     member: &Member,
-    evidence: &ForkEvidence,
+    heads: &[&TrustedHead],
     timeout: Duration,
 ) -> Result<bool, Error> {
-    for head in [evidence.heads().larger(), evidence.heads().smaller()] {
+    for head in heads {
         let TrustedHead::Certified(head) = head else { continue };
         let request = Request::ReportHead(Box::new(head.to_evidence()));
         match send_request(state, &member.address, Some(member.id), request, timeout).await? {

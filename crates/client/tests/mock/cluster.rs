@@ -122,6 +122,14 @@ impl Cluster {
         manifest
     }
 
+    /// Starts nodes 11 to 15, and returns the manifest in which they have taken over some shards.
+    pub(crate) async fn add_cell(&self) -> TrustedManifest {
+        let (members, listeners) = bind_members_from(11).await;
+        self.spawn_nodes_from(11, listeners);
+        let manifest = self.manifest.begin_move(members).unwrap().hand_over_shards().unwrap();
+        sign_manifest(&self.root_key, manifest.finish_move().unwrap())
+    }
+
     /// Gives new clients a manifest whose addresses close every connection at once.
     pub(crate) async fn retire_addresses(&mut self) {
         for listener in self.replace_addresses().await {
@@ -162,7 +170,11 @@ impl Cluster {
     }
 
     fn spawn_nodes(&self, listeners: Vec<TcpListener>) {
-        for (node, listener) in (1..).map(NodeId).zip(listeners) {
+        self.spawn_nodes_from(1, listeners);
+    }
+
+    fn spawn_nodes_from(&self, first_id: u32, listeners: Vec<TcpListener>) {
+        for (node, listener) in (first_id..).map(NodeId).zip(listeners) {
             let identity = TlsIdentity::issue(&self.root_key, node, CERTIFICATE_VALIDITY_DEFAULT);
             let tls = NodeTls::new(&self.root_key.to_public_key(), &identity).unwrap();
             let (ledger, handler) = (self.ledger.clone(), self.handler.clone());
@@ -286,8 +298,12 @@ async fn relay_slowly(mut client: TcpStream, address: String, interval: Duration
 }
 
 async fn bind_members() -> (Vec<Member>, Vec<TcpListener>) {
+    bind_members_from(1).await
+}
+
+async fn bind_members_from(first_id: u32) -> (Vec<Member>, Vec<TcpListener>) {
     let mut nodes = Vec::new();
-    for (id, zone) in (1..).map(NodeId).zip(["a", "a", "b", "b", "c"]) {
+    for (id, zone) in (first_id..).map(NodeId).zip(["a", "a", "b", "b", "c"]) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let member = Member {
             id,

@@ -3,6 +3,7 @@
 mod calls;
 mod cluster;
 mod failover;
+mod fork_reports;
 mod head_store;
 mod ledger;
 mod races;

@@ -1,0 +1,41 @@
+"""A running agent's reports of a rollback, across the runbook's recovery."""
+
+from cluster_operator import start_operator
+from local_agent import start_agent
+from local_cluster import wait_until
+
+ACCESS = {"document": "plan", "principal": "user:bob"}
+
+
+def test_agent_fences_each_rollback_but_not_the_current_disks():
+    with start_operator(shard_count=1) as operator:
+        operator.cluster.run_client("grant", "plan", "user:bob", "editor")
+        operator.save_disks("old")
+        operator.save_disks("old-again")
+        with start_agent(operator.create_client().config_path, timeout="60s") as agent:
+
+            def install_disks(name):
+                operator.install_disks(name)
+                operator.run_command("cluster", "up")
+
+            def require_fork():
+                response = agent.send_request("POST", "/v1/check", ACCESS)
+                assert response.body["error"] == "verification_failed"
+
+            agent.post("/v1/revoke", **ACCESS)
+            operator.save_disks("current")
+            install_disks("old")
+            for user in ("user:carol", "user:dave"):
+                operator.cluster.run_client("grant", "notes", user, "viewer")
+            require_fork()
+            wait_until(operator.list_fenced_shards)
+
+            install_disks("current")
+            for _ in range(5):
+                require_fork()
+                assert operator.get_decision("plan", "user:bob") == "denied"
+            assert operator.list_fenced_shards() == []
+
+            install_disks("old-again")
+            require_fork()
+            wait_until(operator.list_fenced_shards)
