@@ -13,3 +13,5 @@ The first guess was this release's eviction of pages from the kernel's cache. Th
 
 The test and its sibling in `migration.rs` sum the ranges that `SEEK_DATA` and `SEEK_HOLE` report. The limits and the workload are unchanged.
 The result equals `st_blocks` on tmpfs, which has no such index, and was the same in 60 runs on ext4. The product did not change.
+
+A second model judged the replacement equally strict, and noted that a preallocated range can look like a hole. So the helper also bounds `st_blocks` by the data plus 64 KiB.

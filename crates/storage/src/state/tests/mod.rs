@@ -48,12 +48,16 @@ fn count_data_blocks(path: &Path) -> u64 {
     let (file, mut end, mut data_bytes) = (std::fs::File::open(path).unwrap(), 0, 0);
     loop {
         let start = match seek(&file, SeekFrom::Data(end)) {
-            Err(rustix::io::Errno::NXIO) => return data_bytes / 512,
+            Err(rustix::io::Errno::NXIO) => break,
             result => result.unwrap(),
         };
         end = seek(&file, SeekFrom::Hole(start)).unwrap();
         data_bytes += end - start;
     }
+    // A range that is allocated but unwritten can look like a hole.
+    let allocated_bytes = rustix::fs::fstat(&file).unwrap().st_blocks as u64 * 512;
+    assert!(allocated_bytes <= data_bytes + (64 << 10), "{allocated_bytes} for {data_bytes}");
+    data_bytes / 512
 }
 
 fn create_store(budget_bytes: u64) -> (TempDir, Arc<PageCache>, StateStore, StateTree) {
