@@ -149,11 +149,23 @@ impl Store for S3Store {
 
     fn read_range(&self, path: &ObjectPath, range: Range<u64>) -> io::Result<Bytes> {
         let latency = Duration::from_millis(self.range_latency_ms.load(Relaxed));
-        let timeout = (RANGE_TIMEOUT_MIN + Duration::from_secs((range.end - range.start) >> 20))
-            .max(2 * latency);
-        // The task outlives `timeout`, because only its result tells a slow store from a silent one.
-        let task = self.runtime.spawn(self.clone().fetch_range(path.clone(), range));
-        let result = self.runtime.block_on(async { tokio::time::timeout(timeout, task).await });
+        let timeout_min = RANGE_TIMEOUT_MIN + Duration::from_secs((range.end - range.start) >> 20);
+        let timeout = timeout_min.max(2 * latency);
+        // A task outlives `timeout`, because only its result tells a slow store from a silent one.
+        let fetch = || self.runtime.spawn(self.clone().fetch_range(path.clone(), range.clone()));
+        // The store may be fast again, so a longer timeout must not be spent on one lost request.
+        let second_fetch = async {
+            tokio::time::sleep(timeout_min).await;
+            fetch().await
+        };
+        let first_result = async {
+            tokio::select! {
+                result = fetch() => result,
+                result = second_fetch, if timeout > timeout_min => result,
+            }
+        };
+        let result =
+            self.runtime.block_on(async { tokio::time::timeout(timeout, first_result).await });
         match result.inspect_err(
             |_| tracing::warn!(%path, ?timeout, "a range read of the archive timed out"),
         )?? {
@@ -277,7 +289,7 @@ mod tests {
         create_range_reader(listener)()
     }
 
-    fn create_range_reader(listener: &TcpListener) -> impl Fn() -> io::Result<Bytes> + use<> {
+    fn open_test_store(listener: &TcpListener) -> (S3Store, ObjectPath, tokio::runtime::Runtime) {
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let options = [
             ("endpoint", &*endpoint),
@@ -289,10 +301,23 @@ mod tests {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let (store, path) =
             S3Store::open("s3://bucket/object", &options, runtime.handle().clone()).unwrap();
+        (store, path, runtime)
+    }
+
+    fn create_range_reader(listener: &TcpListener) -> impl Fn() -> io::Result<Bytes> + use<> {
+        let (store, path, runtime) = open_test_store(listener);
         move || {
             let _guard = runtime.enter();
             store.read_range(&path, 8..16)
         }
+    }
+
+    fn answer_range_request(mut stream: std::net::TcpStream, delay: Duration) {
+        BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+        std::thread::sleep(delay);
+        let response = "HTTP/1.1 206 Partial Content\r\nconnection: close\r\n\
+            content-length: 8\r\ncontent-range: bytes 8-15/16\r\n\r\ncontents";
+        _ = stream.write_all(response.as_bytes());
     }
 
     #[test]
@@ -300,17 +325,25 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let read_range = create_range_reader(&listener);
         std::thread::spawn(move || {
-            for mut stream in listener.incoming().map(Result::unwrap) {
-                std::thread::spawn(move || {
-                    BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
-                    std::thread::sleep(RANGE_TIMEOUT_MIN + Duration::from_secs(1));
-                    let response = "HTTP/1.1 206 Partial Content\r\nconnection: close\r\n\
-                        content-length: 8\r\ncontent-range: bytes 8-15/16\r\n\r\ncontents";
-                    _ = stream.write_all(response.as_bytes());
-                });
+            for stream in listener.incoming().map(Result::unwrap) {
+                let delay = RANGE_TIMEOUT_MIN + Duration::from_secs(1);
+                std::thread::spawn(move || answer_range_request(stream, delay));
             }
         });
         assert_eq!((0..5).find_map(|_| read_range().ok()).unwrap(), "contents");
+    }
+
+    #[test]
+    fn unanswered_request_after_a_slow_one_is_repeated() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (store, path, _runtime) = open_test_store(&listener);
+        store.range_latency_ms.store(10_000, Relaxed);
+        std::thread::spawn(move || {
+            let _unanswered = listener.accept().unwrap();
+            answer_range_request(listener.accept().unwrap().0, Duration::ZERO);
+            std::thread::park();
+        });
+        assert_eq!(store.read_range(&path, 8..16).unwrap(), "contents");
     }
 
     #[test]
