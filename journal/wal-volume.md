@@ -18,4 +18,7 @@ The cost: a node exits if a separate WAL volume cannot hold the next segment, as
 `disk_reserve_mib` refuses growth. The disk metrics still show the fullest volume, with spare segments as used space.
 
 A new tester, also an independent model, filled WAL volumes of 260 MiB with grants, after which three nodes could not start, as in 0.2.0. Live segments count as free, so the WAL's own growth refuses no grant.
-Volumes of 1 GiB passed. Counting only the spare segments was not tried.
+Volumes of 1 GiB passed.
+
+Closed segments that await a checkpoint now count as used, and only the spare ones and the active one as free. `segments_that_await_a_checkpoint_count_against_the_reserve` failed without that.
+The cost is that a volume which is barely larger than the reserve refuses grants between checkpoints, under a heavy load.

@@ -114,6 +114,9 @@ impl WalWriter {
         }
         self.wal.remove_segments_below(first_needed_sequence);
         self.context.metrics.wal_bytes.set(self.count_bytes() as i64);
+        self.context
+            .shards
+            .set_retained_wal_bytes(self.count_bytes().saturating_sub(SEGMENT_BYTES) as u64);
         Ok(())
     }
 

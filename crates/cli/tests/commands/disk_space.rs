@@ -57,6 +57,17 @@ fn nearly_full_nodes_refuse_growth_and_still_sign_and_apply_revocations() {
     }
 }
 
+/// Imports `row_count` grants, and returns the long prefix of their ids.
+fn import_long_rows(cluster: &TestCluster, row_count: u32) -> String {
+    let id_prefix = "x".repeat(240);
+    let rows: String = (0..row_count)
+        .map(|index| format!("{id_prefix}{index},user:{id_prefix},editor\n"))
+        .collect();
+    cluster.write_file("table.csv", format!("document,principal,role\n{rows}"));
+    cluster.run_successfully("import table.csv");
+    id_prefix
+}
+
 /// Runs `test` in a process with its own mount namespace.
 fn run_in_mount_namespace(test: impl FnOnce()) {
     if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
@@ -167,12 +178,7 @@ fn catch_up_that_does_not_fit_waits_for_space() {
         let disk = SmallDisk::start();
         let cluster = &disk.cluster;
         cluster.stop_node(NODE).unwrap();
-        let id_prefix = "x".repeat(240);
-        let rows: String = (0..100_000)
-            .map(|index| format!("{id_prefix}{index},user:{id_prefix},editor\n"))
-            .collect();
-        cluster.write_file("table.csv", format!("document,principal,role\n{rows}"));
-        cluster.run_successfully("import table.csv");
+        let id_prefix = import_long_rows(cluster, 100_000);
         disk.fill_disk(0);
         cluster.start_node(NODE).unwrap();
         let pid = cluster.find_pid(NODE).unwrap();
@@ -207,8 +213,10 @@ fn nearly_full_volume_of_the_wal_refuses_growth() {
 }
 
 /// Starts a cluster whose first node has its WAL on a file system of `size_mib`.
-fn start_with_wal_volume(size_mib: u32) -> SmallDisk {
-    let settings = "[storage]\ncheckpoint_interval_seconds = 1\ndisk_reserve_mib = 32";
+fn start_with_wal_volume(size_mib: u32, checkpoint_interval_seconds: u32) -> SmallDisk {
+    let settings = format!(
+        "[storage]\ncheckpoint_interval_seconds = {checkpoint_interval_seconds}\ndisk_reserve_mib = 32"
+    );
     let settings = settings.parse().unwrap();
     let cluster =
         TestCluster::create(InitOptions { shard_count: 1, settings, ..InitOptions::default() });
@@ -227,7 +235,7 @@ fn start_with_wal_volume(size_mib: u32) -> SmallDisk {
 #[ignore = "needs user namespaces, to mount a small file system"]
 fn nearly_full_volume_of_the_wal_blocks_no_revocation_or_checkpoint() {
     run_in_mount_namespace(|| {
-        let disk = start_with_wal_volume(100);
+        let disk = start_with_wal_volume(100, 1);
         let cluster = &disk.cluster;
         cluster.run_successfully("grant plan user:alice editor --node 1");
         disk.fill_disk(7 << 20);
@@ -243,8 +251,22 @@ fn nearly_full_volume_of_the_wal_blocks_no_revocation_or_checkpoint() {
 fn segments_of_the_wal_do_not_count_against_the_reserve() {
     run_in_mount_namespace(|| {
         // The active segment and one spare leave less than `disk_reserve_mib` free.
-        let disk = start_with_wal_volume(36);
+        let disk = start_with_wal_volume(36, 1);
         wait_until_growth_is_refused(&disk.cluster, NODE, false);
         disk.cluster.run_successfully("grant plan user:alice editor --node 1");
+    });
+}
+
+#[test]
+#[ignore = "needs user namespaces, to mount a small file system"]
+fn segments_that_await_a_checkpoint_count_against_the_reserve() {
+    run_in_mount_namespace(|| {
+        let disk = start_with_wal_volume(44, 3600);
+        let cluster = &disk.cluster;
+        wait_until_growth_is_refused(cluster, NODE, false);
+        // The rows take about 20 MiB of the WAL.
+        import_long_rows(cluster, 40_000);
+        wait_until_growth_is_refused(cluster, NODE, true);
+        cluster.run_successfully("revoke plan user:alice --node 1");
     });
 }

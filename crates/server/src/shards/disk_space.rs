@@ -48,6 +48,8 @@ pub(super) struct DiskSpace {
     pub(super) snapshot_count: AtomicU64,
     /// The dirty bytes of the checkpoints that are writing.
     pub(super) checkpoint_bytes: AtomicU64,
+    /// The WAL's closed segments that await a checkpoint.
+    pub(super) retained_wal_bytes: AtomicU64,
     shortage_end: Mutex<Instant>,
 }
 
@@ -57,11 +59,12 @@ impl DiskSpace {
             directory: directory.to_owned(),
             reserve_bytes,
             is_nearly_full: (read_free_bytes(directory) < reserve_bytes
-                || is_wal_volume_nearly_full(directory, reserve_bytes))
+                || is_wal_volume_nearly_full(directory, reserve_bytes, 0))
             .into(),
             sampled_free_bytes: read_free_bytes(directory).into(),
             snapshot_count: AtomicU64::new(0),
             checkpoint_bytes: AtomicU64::new(0),
+            retained_wal_bytes: AtomicU64::new(0),
             shortage_end: Mutex::new(Instant::now()),
         }
     }
@@ -114,7 +117,11 @@ impl DiskSpace {
         let free_bytes = read_free_bytes(directory);
         self.sampled_free_bytes.store(free_bytes, Relaxed);
         let is_full = free_bytes < reserve_bytes + dirty_bytes
-            || is_wal_volume_nearly_full(directory, *reserve_bytes);
+            || is_wal_volume_nearly_full(
+                directory,
+                *reserve_bytes,
+                self.retained_wal_bytes.load(Relaxed),
+            );
         if is_nearly_full.swap(is_full, Relaxed) != is_full {
             tracing::warn!(free_bytes, is_nearly_full = is_full, "the state of the disk changed");
         }
@@ -156,8 +163,13 @@ fn read_free_bytes(data_directory: &Path) -> u64 {
     volumes.map(get_free_bytes).fold(u64::MAX, u64::min)
 }
 
-/// Returns whether the WAL can use less than `reserve_bytes`, including the segments it recycles.
-fn is_wal_volume_nearly_full(data_directory: &Path, reserve_bytes: u64) -> bool {
+/// Returns whether the WAL can use less than `reserve_bytes`. It recycles its segments, except for
+/// `retained_bytes` of them.
+fn is_wal_volume_nearly_full(
+    data_directory: &Path,
+    reserve_bytes: u64,
+    retained_bytes: u64,
+) -> bool {
     let directory = data_directory.join("wal");
     let free_bytes = get_free_bytes(read_volume(&directory));
     if free_bytes >= reserve_bytes {
@@ -166,7 +178,7 @@ fn is_wal_volume_nearly_full(data_directory: &Path, reserve_bytes: u64) -> bool 
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     let segments = entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "wal"));
     let segment_bytes: u64 = segments.filter_map(|it| Some(it.metadata().ok()?.len())).sum();
-    free_bytes + segment_bytes < reserve_bytes
+    free_bytes + segment_bytes.saturating_sub(retained_bytes) < reserve_bytes
 }
 
 fn read_volume(directory: &Path) -> Option<StatVfs> {

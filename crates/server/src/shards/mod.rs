@@ -299,6 +299,11 @@ impl Shards {
         _ = self.context.wait_for_entry_space(byte_count);
     }
 
+    /// Records the size of the WAL's closed segments that await a checkpoint.
+    pub(crate) fn set_retained_wal_bytes(&self, byte_count: u64) {
+        self.context.disk_space.retained_wal_bytes.store(byte_count, Relaxed);
+    }
+
     /// Slows the warm-up, the scrubs and learners' transfers while requests wait for the window or the disk.
     pub(crate) fn set_clients_waiting(&self, are_clients_waiting: bool) {
         self.context.are_clients_waiting.store(are_clients_waiting, Relaxed);
