@@ -1,7 +1,6 @@
 //! Formats, locks, opens and measures a node's data directory.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::ErrorKind;
+use std::fs::{DirBuilder, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -81,8 +80,7 @@ pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError
         && replay.check_owner(cluster_id, config.id) == Err(StartupError::WrongNode(learner))
     {
         drop(wal);
-        fs::remove_dir_all(get_wal_directory(config))
-            .map_err(|error| build_directory_error(config, error))?;
+        wal::discard_segments(&get_wal_directory(config), None)?;
         return recover_wal(config);
     }
     // Opening the mark and the shards changes them, so a wrong directory is refused first.
@@ -120,13 +118,7 @@ fn open_or_reset_wal(config: &NodeConfig) -> Result<(Wal, wal::WalReplay), NodeE
         }
         result => return Ok(result?),
     }
-    if directory.exists() {
-        let damaged_directory = directory.with_extension("damaged");
-        fs::remove_dir_all(&damaged_directory)
-            .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
-            .and_then(|()| fs::rename(&directory, &damaged_directory))
-            .map_err(|error| build_directory_error(config, error))?;
-    }
+    wal::discard_segments(&directory, Some(&directory.with_extension("damaged")))?;
     Wal::create(&directory)?;
     Ok(Wal::open(&directory)?)
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use freshledger_storage::StorageError;
-use freshledger_storage::wal::{SEGMENT_BYTES, Wal, WalPosition};
+use freshledger_storage::wal::{SEGMENT_BYTES, Wal, WalPosition, discard_segments};
 
 /// The size on disk of a frame with one short record.
 const FRAME_BYTES: usize = BLOCK_BYTES;
@@ -246,4 +246,24 @@ fn sync_fails_after_the_open_segment_is_removed_replaced_or_overwritten() {
         wal.append(&vec![0; record_bytes]);
         assert!(wal.sync().is_err(), "fault {fault_index}, record of {record_bytes} bytes");
     }
+}
+
+#[test]
+fn interrupted_discard_leaves_no_wal_that_opens() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, kept_directory) = (root.path().join("wal"), root.path().join("kept"));
+    commit_record(&mut create_wal(&directory), b"first");
+    // A directory cannot be removed as a file, so the removal ends before the first segment.
+    let saved_path = root.path().join("saved");
+    fs::rename(get_segment_path(&directory, 0), &saved_path).unwrap();
+    fs::create_dir(get_segment_path(&directory, 0)).unwrap();
+    discard_segments(&directory, None).unwrap_err();
+    fs::remove_dir(get_segment_path(&directory, 0)).unwrap();
+    fs::rename(&saved_path, get_segment_path(&directory, 0)).unwrap();
+    assert!(is_corrupt(&directory));
+
+    discard_segments(&directory, Some(&kept_directory)).unwrap();
+    assert!(get_segment_path(&kept_directory, 1).exists());
+    Wal::create(&directory).unwrap();
+    assert!(read_payloads(&directory).is_empty());
 }

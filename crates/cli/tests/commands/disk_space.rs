@@ -270,3 +270,22 @@ fn segments_that_await_a_checkpoint_count_against_the_reserve() {
         cluster.run_successfully("revoke plan user:alice --node 1");
     });
 }
+
+#[test]
+#[ignore = "needs user namespaces, to mount a small file system"]
+fn node_recovers_from_a_corrupt_or_empty_wal_on_a_volume_of_its_own() {
+    run_in_mount_namespace(|| {
+        let SmallDisk { cluster, directory } = &start_with_wal_volume(100, 1);
+        cluster.run_successfully("grant plan user:alice editor --node 1");
+        let corrupt_segment: fn(&Path) = |path| fs::write(path, [7; 8192]).unwrap();
+        for damage_segment in [corrupt_segment, |path| fs::remove_file(path).unwrap()] {
+            cluster.stop_node(NODE).unwrap();
+            fs::read_dir(directory).unwrap().for_each(|it| damage_segment(&it.unwrap().path()));
+            cluster.start_stopped_nodes().unwrap();
+            assert_eq!(cluster.check_access("plan user:alice --node 1"), "editor");
+            let kept_files = fs::read_dir(directory.with_extension("damaged")).unwrap();
+            let mut contents = kept_files.map(|it| fs::read(it.unwrap().path()).unwrap());
+            assert!(contents.any(|bytes| bytes == [7; 8192]));
+        }
+    });
+}

@@ -4,6 +4,7 @@
 //! write and one fdatasync. `docs/reference/storage-formats.md` defines the format.
 
 mod allocator;
+mod discard;
 mod frame;
 mod replay;
 mod scrub;
@@ -19,6 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
 
 use self::allocator::Allocator;
+pub use self::discard::discard_segments;
 use self::frame::{FrameHeader, SECTOR_BYTES, WalId, encode_frame};
 pub use self::replay::{WalRecord, WalReplay};
 pub use self::scrub::WalSegment;
@@ -156,6 +158,7 @@ impl Wal {
     /// Opens a WAL and returns its records, all of which are durable. A torn last frame is
     /// discarded. A missing WAL, or damage before the last frame, is [`StorageError::Corrupt`].
     pub fn open(directory: &Path) -> Result<(Self, WalReplay), StorageError> {
+        discard::check_marker(directory)?;
         let numbers = list_numbered_files(directory, EXTENSION)?;
         let scan = replay::scan_segments(directory, &numbers)?;
         let current_number = scan.segments.back().expect("a scan finds at least one frame").number;
