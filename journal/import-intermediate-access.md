@@ -1,5 +1,7 @@
 # An import allowed what neither the earlier state nor the file allowed
 
+[import-write-order.md](import-write-order.md) replaces these fixes, and closes the cases that were left open.
+
 Found by an independent model, on real processes, after the fix in [import-moves-and-deletions.md](import-moves-and-deletions.md). All cases use `--since`.
 
 | Symptom | Cause | Fix |
@@ -14,7 +16,7 @@ In `crates/cli/tests/commands/import_hierarchy.rs`, `move_between_deleted_folder
 and `untrash_is_rejected_above_a_rejected_deletion_or_move` failed before their fixes. The first two check access before every batch.
 `folder_that_moves_into_a_deleted_one_deletes_no_child_that_leaves_it` passed before too, and guards the condition of the second fix.
 
-## Still open
+## Left open at the time
 
 An unfinished import can still allow more than both states. No fix was attempted for these cases:
 
@@ -22,10 +24,8 @@ An unfinished import can still allow more than both states. No fix was attempted
 - A document moves into a folder before the file's row narrows a grant on that folder.
 - A document moves into a folder whose deletion waits for other moves.
 
-`tests/python/test_known_import.py` has expected failures for the first two.
-
 A finished import with a rejected move or deletion can do so too, where 0.2.0 deleted the document, along with kept ones: by a move that relied on that deletion, a new grant on its parent, an untrash below it, or a move of its old folder.
-That file and `import_hierarchy.rs` have three expected failures for it. Two attempts failed, each under a new tester, and were undone:
+Two attempts failed, each under a new tester, and were undone:
 
 | Attempt | Result |
 | --- | --- |

@@ -1,11 +1,11 @@
 //! Reads where the file's documents are in the ledger. A folder is any document that is a parent.
 
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use freshledger_client::{Client, ProvenRead};
 use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Read};
 use futures_util::future::try_join_all;
+use parking_lot::Mutex;
 
 use crate::ImportError;
 use crate::hierarchy::{Hierarchy, READ_BATCH_DOCUMENT_COUNT};
@@ -15,85 +15,108 @@ use crate::spill_queue::Run;
 
 /// The number of documents whose headers one shard reads within one timeout.
 const SHARD_BATCH_DOCUMENT_COUNT: usize = 512;
+/// A chain that is too long passes on a status all the same, up to this many ancestors.
+const LISTED_ANCESTORS_MAX: usize = 256;
 
-/// Which of the file's documents a folder holds in the ledger. See [`Hierarchy::is_kept`].
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Children {
-    pub(crate) has_kept: bool,
-    pub(crate) has_moved: bool,
-    pub(crate) has_unmoved: bool,
-    pub(crate) has_unmoved_kept: bool,
+/// An index into [`Folders::nodes`].
+pub(crate) type NodeIndex = usize;
+
+/// What a row does to the hierarchy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Change {
+    Move(Option<NodeIndex>),
+    Deletion,
 }
 
-impl Children {
-    fn merge(&mut self, other: Self) {
-        self.has_kept |= other.has_kept;
-        self.has_moved |= other.has_moved;
-        self.has_unmoved |= other.has_unmoved;
-        self.has_unmoved_kept |= other.has_unmoved_kept;
+impl Change {
+    /// Returns the parent after this change. A deleted document has none.
+    pub(crate) fn get_parent(self) -> Option<NodeIndex> {
+        match self {
+            Self::Move(parent) => parent,
+            Self::Deletion => None,
+        }
     }
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Folder {
-    pub(crate) parent: Option<Identifier>,
-    pub(crate) is_deleted: bool,
-    pub(crate) children: Children,
+/// A folder, or all other documents of the file that have these values.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Node {
+    pub(crate) parent: Option<NodeIndex>,
+    pub(crate) status: ObjectStatus,
+    /// See [`Hierarchy::is_kept`].
+    pub(crate) is_kept: bool,
+    pub(crate) change: Option<Change>,
 }
-
-/// The parents that the file names, those that its documents have in the ledger, and their ancestors.
-pub(crate) type Folders = HashMap<Identifier, Folder>;
 
 /// What a deferred row does in the ledger as it is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Effect {
-    /// It changes its document's parent, and is not blocked.
-    Move,
+    /// It is the [`Change`] of this node.
+    Change(NodeIndex),
     DocumentDeleted,
-    Other,
+    /// It repeats the ledger's parent.
+    Unchanged,
 }
 
-/// Reads the header of each document in `header_rows`, and returns the effect of each of
-/// `deferred_rows`. Both have a run for each shard. A document with a key in `blocked_moves` stays.
-pub(crate) async fn read_folders(
-    client: &Client,
-    hierarchy: &Hierarchy,
-    header_rows: &[Run],
-    deferred_rows: &[Run],
-    blocked_moves: &HashSet<RecordKey>,
-) -> Result<(Folders, Vec<Vec<Effect>>), ImportError> {
-    let shards = header_rows.iter().cloned().zip(deferred_rows.iter().cloned());
-    let reads = shards
-        .map(|(rows, deferred)| read_parents(client, hierarchy, rows, deferred, blocked_moves));
-    let (parents, effects): (Vec<_>, _) = try_join_all(reads).await?.into_iter().unzip();
-    let mut folders =
-        Folders::from_iter(hierarchy.list_parents().map(|id| (id.clone(), Folder::default())));
-    for (parent, children) in parents.into_iter().flatten() {
-        folders.entry(parent).or_default().children.merge(children);
+/// Numbers distinct values in the order of their first insertion.
+#[derive(Debug)]
+pub(crate) struct Interner<T> {
+    pub(crate) values: Vec<T>,
+    pub(crate) indexes: HashMap<T, usize>,
+}
+
+impl<T> Default for Interner<T> {
+    fn default() -> Self {
+        Self { values: Vec::new(), indexes: HashMap::new() }
     }
-    let mut unread = Vec::from_iter(folders.keys().cloned());
-    while !unread.is_empty() {
-        let batch = unread.split_off(unread.len().saturating_sub(READ_BATCH_DOCUMENT_COUNT));
-        let mut parents = HashSet::new();
-        let read_batch = || async {
-            let headers = client.read_ancestor_headers(&batch).await.into_iter();
-            headers.map(|(id, header)| Ok((id, header?))).collect::<Result<Vec<_>, _>>()
-        };
-        for (id, header) in retry_unavailable(read_batch).await? {
-            let folder = folders.entry(id).or_default();
-            folder.parent = find_ledger_parent(&header).cloned();
-            folder.is_deleted = header.status() == ObjectStatus::Deleted;
-            parents.extend(folder.parent.clone());
-        }
-        // A chain that is too long continues beyond one read, and passes on a deletion all the same.
-        for parent in parents {
-            if let Entry::Vacant(entry) = folders.entry(parent) {
-                unread.push(entry.key().clone());
-                entry.insert(Folder::default());
-            }
-        }
+}
+
+impl<T: Clone + Eq + std::hash::Hash> Interner<T> {
+    fn intern(&mut self, value: &T) -> usize {
+        self.indexes.get(value).copied().unwrap_or_else(|| {
+            self.indexes.insert(value.clone(), self.values.len());
+            self.values.push(value.clone());
+            self.values.len() - 1
+        })
     }
-    Ok((folders, effects))
+}
+
+/// The parents that the file names, those that its documents have in the ledger, and their ancestors.
+#[derive(Debug, Default)]
+pub(crate) struct Folders {
+    /// The ids of the first `nodes`, which are the folders.
+    pub(crate) ids: Interner<Identifier>,
+    pub(crate) nodes: Vec<Node>,
+    /// The line of each folder's change.
+    pub(crate) line_numbers: HashMap<NodeIndex, u64>,
+    /// The effect of each deferred row of each shard.
+    pub(crate) effects: Vec<Vec<Effect>>,
+}
+
+impl Folders {
+    pub(crate) fn is_folder(&self, node: NodeIndex) -> bool {
+        node < self.ids.values.len()
+    }
+
+    pub(crate) fn list_parents(&self) -> Vec<Option<NodeIndex>> {
+        self.nodes.iter().map(|node| node.parent).collect()
+    }
+}
+
+/// Lists `first` and its ancestors, and ends before a cycle returns to `first`.
+pub(crate) fn list_chain(
+    parents: &[Option<NodeIndex>],
+    first: Option<NodeIndex>,
+) -> impl Iterator<Item = NodeIndex> + Clone {
+    std::iter::successors(first, move |node| parents[*node].filter(|it| Some(*it) != first))
+        .take(1 + LISTED_ANCESTORS_MAX)
+}
+
+pub(crate) fn list_ancestors(
+    parents: &[Option<NodeIndex>],
+    node: NodeIndex,
+) -> impl Iterator<Item = NodeIndex> + Clone {
+    list_chain(parents, Some(node)).skip(1)
 }
 
 pub(crate) fn find_ledger_parent(header: &ProvenRead) -> Option<&Identifier> {
@@ -102,56 +125,147 @@ pub(crate) fn find_ledger_parent(header: &ProvenRead) -> Option<&Identifier> {
 
 /// A document that has a status or a parent in the file.
 struct ListedDocument {
+    id: Identifier,
     last_key: RecordKey,
-    read: Read,
     is_kept: bool,
+    is_trashed: bool,
 }
 
-/// Returns the ledger's parents of the documents in one shard's `rows`.
-async fn read_parents(
-    client: &Client,
-    hierarchy: &Hierarchy,
-    mut rows: Run,
-    mut deferred_rows: Run,
-    blocked_moves: &HashSet<RecordKey>,
-) -> Result<(HashMap<Identifier, Children>, Vec<Effect>), ImportError> {
-    let mut parents = HashMap::<_, Children>::new();
-    let (row_count, mut effects) = (deferred_rows.remaining_count() as usize, Vec::new());
-    let (mut next_row, mut next_deferred) = (rows.read_record()?, deferred_rows.read_record()?);
-    while next_row.is_some() {
-        let documents = collect_documents(hierarchy, &mut next_row, &mut rows)?;
-        let reads = Vec::from_iter(documents.iter().map(|document| document.read));
-        let headers = read_all(client, &reads).await?;
-        for (ListedDocument { last_key, is_kept, .. }, header) in documents.into_iter().zip(headers)
-        {
-            let (parent, mut is_moved) = (find_ledger_parent(&header), false);
-            while let Some(row) = next_deferred.take_if(|row| row.key <= last_key) {
-                let is_own = row.key.has_same_object(&last_key);
-                effects.push(if is_own && header.status() == ObjectStatus::Deleted {
-                    Effect::DocumentDeleted
-                } else if matches!(row.value, Some(Value::Parent(_)))
-                    && row.find_parent() != parent
-                    && !blocked_moves.contains(&row.key)
+pub(crate) struct FolderReader<'a> {
+    client: &'a Client,
+    hierarchy: &'a Hierarchy,
+    /// Whether the file's trashes count as written.
+    is_dry_run: bool,
+    /// The folders, and the file's documents before it is known which of them are folders.
+    interners: Mutex<(Interner<Identifier>, Interner<Node>)>,
+}
+
+impl<'a> FolderReader<'a> {
+    pub(crate) fn new(client: &'a Client, hierarchy: &'a Hierarchy, is_dry_run: bool) -> Self {
+        let mut ids = Interner::default();
+        hierarchy.list_parents().for_each(|id| _ = ids.intern(id));
+        Self { client, hierarchy, is_dry_run, interners: Mutex::new((ids, Interner::default())) }
+    }
+
+    /// Reads the header of each document in `header_rows`, and finds the effect of each of
+    /// `deferred_rows`. Both have a run for each shard.
+    pub(crate) async fn read_folders(
+        self,
+        header_rows: &[Run],
+        deferred_rows: &[Run],
+    ) -> Result<Folders, ImportError> {
+        let shards = header_rows.iter().cloned().zip(deferred_rows.iter().cloned());
+        let mut effects =
+            try_join_all(shards.map(|(rows, deferred)| self.read_documents(rows, deferred)))
+                .await?;
+        let (ids, documents) = self.interners.into_inner();
+        let mut folders = Folders { ids, ..Folders::default() };
+        read_ancestors(self.client, &mut folders).await?;
+        for run in header_rows.iter().filter(|_| self.is_dry_run) {
+            run.map_records(|row| {
+                let index = row.key.find_document().and_then(|it| folders.ids.indexes.get(&it));
+                if let Some(node) = index.map(|it| &mut folders.nodes[*it])
+                    && (row.value, node.status) == (Some(Value::Disabled), ObjectStatus::Active)
                 {
-                    is_moved = true;
-                    Effect::Move
+                    node.status = ObjectStatus::Trashed;
+                }
+            })?;
+        }
+        folders.nodes.extend(documents.values.iter().filter(|it| it.change.is_none()));
+        let mut node_indexes = vec![None; documents.values.len()];
+        for (run, effects) in deferred_rows.iter().zip(&mut effects) {
+            let mut effects = effects.iter_mut();
+            run.map_records(|row| {
+                let Some(Effect::Change(index)) = effects.next() else { return };
+                let Node { is_kept, change, .. } = documents.values[*index];
+                let folder = row.key.find_document().and_then(|it| folders.ids.indexes.get(&it));
+                *index = if let Some(&folder) = folder {
+                    folders.nodes[folder] = Node { is_kept, change, ..folders.nodes[folder] };
+                    folders.line_numbers.insert(folder, row.position);
+                    folder
                 } else {
-                    Effect::Other
-                });
-                next_deferred = deferred_rows.read_record()?;
-            }
-            if let Some(parent) = parent {
-                parents.entry(parent.clone()).or_default().merge(Children {
-                    has_kept: is_kept,
-                    has_moved: is_moved,
-                    has_unmoved: !is_moved,
-                    has_unmoved_kept: is_kept && !is_moved,
-                });
+                    *node_indexes[*index].get_or_insert_with(|| {
+                        folders.nodes.push(documents.values[*index]);
+                        folders.nodes.len() - 1
+                    })
+                };
+            })?;
+        }
+        Ok(Folders { effects, ..folders })
+    }
+
+    /// Returns the effects of one shard's `deferred_rows`, with indexes into the interner of documents.
+    async fn read_documents(
+        &self,
+        mut rows: Run,
+        mut deferred_rows: Run,
+    ) -> Result<Vec<Effect>, ImportError> {
+        let mut effects = Vec::new();
+        let (mut next_row, mut next_deferred) = (rows.read_record()?, deferred_rows.read_record()?);
+        while next_row.is_some() {
+            let documents = collect_documents(self.hierarchy, &mut next_row, &mut rows)?;
+            let objects = documents.iter().map(|document| ObjectKey::for_document(&document.id));
+            let reads = Vec::from_iter(objects.map(|object| Read::Header { object }));
+            let headers = read_all(self.client, &reads).await?;
+            let (ids, nodes) = &mut *self.interners.lock();
+            for (document, header) in documents.into_iter().zip(headers) {
+                let is_trashed = document.is_trashed && self.is_dry_run;
+                let mut node = Node {
+                    parent: find_ledger_parent(&header).map(|id| ids.intern(id)),
+                    status: if is_trashed { ObjectStatus::Trashed } else { header.status() },
+                    is_kept: document.is_kept,
+                    change: None,
+                };
+                while let Some(row) = next_deferred.take_if(|row| row.key <= document.last_key) {
+                    let change = match row.is_deletion() {
+                        true => Change::Deletion,
+                        false => Change::Move(row.find_parent().map(|id| ids.intern(id))),
+                    };
+                    effects.push(if header.status() == ObjectStatus::Deleted {
+                        Effect::DocumentDeleted
+                    } else if change == Change::Move(node.parent) {
+                        Effect::Unchanged
+                    } else {
+                        node.change = Some(change);
+                        Effect::Change(nodes.intern(&node))
+                    });
+                    next_deferred = deferred_rows.read_record()?;
+                }
+                if node.change.is_none() && node.parent.is_some() {
+                    nodes.intern(&node);
+                }
             }
         }
+        Ok(effects)
     }
-    effects.resize(row_count, Effect::Other);
-    Ok((parents, effects))
+}
+
+/// Adds the ancestors of `folders.ids` to them, and a node for each.
+async fn read_ancestors(client: &Client, folders: &mut Folders) -> Result<(), ImportError> {
+    while let unread @ [_, ..] = &folders.ids.values[folders.nodes.len()..] {
+        let batch = &unread[..unread.len().min(READ_BATCH_DOCUMENT_COUNT)];
+        let headers = read_chains(client, batch).await?;
+        // Parents are appended to the ids, so this also takes those that the same read has covered.
+        while let Some(header) =
+            folders.ids.values.get(folders.nodes.len()).and_then(|id| headers.get(id))
+        {
+            let parent = find_ledger_parent(header).map(|id| folders.ids.intern(id));
+            folders.nodes.push(Node { parent, status: header.status(), ..Node::default() });
+        }
+    }
+    Ok(())
+}
+
+/// Returns the headers of `documents` and of up to 16 levels of their ancestors.
+pub(crate) async fn read_chains(
+    client: &Client,
+    documents: &[Identifier],
+) -> Result<HashMap<Identifier, ProvenRead>, ImportError> {
+    retry_unavailable(|| async {
+        let headers = client.read_ancestor_headers(documents).await.into_iter();
+        headers.map(|(id, header)| Ok((id, header?))).collect()
+    })
+    .await
 }
 
 /// Returns the next documents of `rows`, starting at `next_row`. It skips the rows of accounts.
@@ -164,16 +278,13 @@ fn collect_documents(
     while documents.len() < SHARD_BATCH_DOCUMENT_COUNT
         && let Some(mut row) = std::mem::replace(next_row, rows.read_record()?)
     {
-        let is_deleted = row.is_deletion();
+        let (is_deleted, is_trashed) = (row.is_deletion(), row.value == Some(Value::Disabled));
         if let Some(parent_row) = next_row.take_if(|next| next.key.has_same_object(&row.key)) {
             (row, *next_row) = (parent_row, rows.read_record()?);
         }
-        if let Some(document) = row.key.find_document() {
-            documents.push(ListedDocument {
-                read: Read::Header { object: ObjectKey::for_document(&document) },
-                is_kept: !is_deleted && hierarchy.is_kept(row.find_parent()),
-                last_key: row.key,
-            });
+        if let Some(id) = row.key.find_document() {
+            let is_kept = !is_deleted && hierarchy.is_kept(row.find_parent());
+            documents.push(ListedDocument { id, is_kept, is_trashed, last_key: row.key });
         }
     }
     Ok(documents)

@@ -8,11 +8,13 @@
 
 mod account_throttle;
 mod error;
+mod exposure;
 mod folders;
 mod hierarchy;
 mod history;
 mod input;
 mod leaf_ranges;
+mod move_order;
 mod move_plan;
 mod passes;
 mod progress;
@@ -114,8 +116,8 @@ impl PreparedImport {
         self.write_rows(client).await
     }
 
-    /// Writes statuses and parents, and then grants and memberships. It deletes a folder only after
-    /// the moves out of it. A shard that fails stops the others at the end of their current pass.
+    /// Writes the narrowings, then moves and deletions, and then the widenings. It deletes a folder only
+    /// after the moves out of it. A shard that fails stops the others at the end of their current pass.
     pub async fn write_rows(self, client: &impl ShardClient) -> Result<Summary, ImportError> {
         Passes::new(client, self.leaf_ranges, self.context).write_file(self.file).await
     }

@@ -1,40 +1,58 @@
 //! Writes a file in passes. Each begins after the previous one has succeeded on every shard.
 //!
-//! 1. Trashes, suspensions and deletions of accounts. This pass defers the other statuses and the
-//!    parents, unless the log shows that they must be skipped.
-//! 2. Deletions of documents that hold no kept or moved document, and then moves in the rounds of
-//!    a [`MovePlan`]. Both repeat on the ledger's new state while that makes progress.
-//! 3. Grants and memberships, which so precede no parent and no narrower status.
-//! 4. Untrashes and resumptions, which so expose nothing that the file takes away. An untrash
-//!    of or above a document with a rejected move or deletion is rejected too.
+//! 1. Narrowings: trashes, then suspensions and deletions of accounts, then narrower grants and
+//!    memberships. These passes defer the other rows, unless the log shows that they must be skipped.
+//! 2. Moves and deletions of documents, in the rounds of [`order_changes`].
+//! 3. The other grants and memberships, and last untrashes and resumptions.
+//!
+//! So no state in between gives access that neither the earlier state nor the file gives. A row that
+//! would do so because another is rejected is withheld: see [`Exposure`].
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use freshledger_protocol::ShardId;
 use tokio::task::JoinSet;
 
-use crate::folders::{Effect, read_folders};
+use crate::exposure::Exposure;
+use crate::folders::{Change, Effect, FolderReader, NodeIndex};
 use crate::leaf_ranges::LeafRange;
-use crate::move_plan::{MovePlan, collect_chains};
+use crate::move_order::{Round, order_changes};
+use crate::move_plan::MovePlan;
 use crate::progress::RowOutcome;
-use crate::record::{Record, RecordKey, Value};
+use crate::record::{Attribute, Record, RecordKey, Value};
 use crate::shard::{ImportContext, Pass, ShardImport};
-use crate::spill_queue::Run;
+use crate::spill_queue::{Run, RunWriter};
 use crate::validate::ValidatedFile;
 use crate::{ImportError, ShardClient, Summary};
 
-/// When a deferred row is handled. The variants are in that order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
-    Skip,
-    Deletion,
-    /// The round, which is `u8::MAX` for a document that is not a folder.
-    Move(u8),
-    /// The predicted step of a deletion in a dry run, which cannot read the result of the moves.
-    LateDeletion,
-    Later,
+/// The rows that remain after the narrowings.
+struct DeferredRows {
+    /// Parents and deletions of documents.
+    changes: Vec<Run>,
+    entries: Vec<Run>,
+    /// The pass that writes `entries`.
+    entry_pass: Pass,
+    /// Untrashes and resumptions.
+    activations: [Vec<Run>; 2],
+}
+
+/// Which widenings may follow the moves and deletions.
+enum SafeWidenings {
+    All,
+    Outside(Exposure),
+    None,
+}
+
+/// Why the rounds of a plan have ended.
+#[derive(PartialEq, Eq)]
+enum RoundsEnd {
+    Finished,
+    /// The ledger must be read again.
+    Outdated,
+    /// Another writer has made a planned write fail, and so invalidated the later ones.
+    Conflict,
 }
 
 /// Every `Vec<Run>` has one run for each shard.
@@ -51,135 +69,178 @@ impl<'a, C: ShardClient> Passes<'a, C> {
     }
 
     pub(crate) async fn write_file(mut self, file: ValidatedFile) -> Result<Summary, ImportError> {
-        let mut rows = self.run_pass(Pass::Headers, file.header_rows.clone()).await?;
-        let is_active = |row: &Record| row.value == Some(Value::Active);
-        let mut activations = filter_runs(&rows, is_active)?;
-        rows = filter_runs(&rows, |row| !is_active(row))?;
-        let mut blocked_moves = HashSet::new();
-        while has_rows(&rows) {
-            blocked_moves.clear();
-            let steps = self.plan_steps(&file, &rows, &mut blocked_moves).await?;
-            let select_rows = |step| {
-                let shards = rows.iter().zip(&steps);
-                Vec::from_iter(
-                    shards
-                        .map(|(run, steps)| run.select_records(steps.iter().map(|it| *it == step))),
-                )
-            };
-            let mut due_steps = BTreeSet::from_iter(steps.iter().flatten().copied());
-            due_steps.remove(&Step::Later);
-            for &step in &due_steps {
-                match step {
-                    Step::Skip => {
-                        self.count_rows(&select_rows(step), RowOutcome::DocumentDeleted)?
-                    }
-                    _ => _ = self.run_pass(Pass::Deferred, select_rows(step)).await?,
+        let DeferredRows { changes, entries, entry_pass, activations: [untrashes, resumptions] } =
+            self.write_narrowings(&file).await?;
+        let safe_widenings = self.write_changes(&file, changes).await?;
+        for (pass, rows, outcome) in [
+            (entry_pass, entries, RowOutcome::Withheld),
+            (Pass::Deferred, untrashes, RowOutcome::Rejected),
+            (Pass::Deferred, resumptions, RowOutcome::Withheld),
+        ] {
+            let rows = match &safe_widenings {
+                SafeWidenings::All => rows,
+                SafeWidenings::Outside(exposure) => {
+                    self.remove_unsafe_rows(exposure, rows, outcome).await?
                 }
-            }
-            rows = select_rows(Step::Later);
-            let is_waiting = |row: &Record| row.is_deletion() || blocked_moves.contains(&row.key);
-            let waiting_rows = filter_runs(&rows, is_waiting)?;
-            if self.context.is_dry_run || due_steps.is_empty() || !has_rows(&waiting_rows) {
-                self.count_rows(&waiting_rows, RowOutcome::Rejected)?;
-                activations = self.reject_untrashes(&file, &waiting_rows, activations).await?;
-                // These rows repeat the ledger's parent, and renew its hints.
-                self.run_pass(Pass::Deferred, filter_runs(&rows, |row| !is_waiting(row))?).await?;
-                break;
-            }
+                SafeWidenings::None => {
+                    self.count_rows(&rows, RowOutcome::Withheld)?;
+                    continue;
+                }
+            };
+            self.run_pass(pass, rows).await?;
         }
-        self.run_pass(Pass::Entries, file.entry_rows).await?;
-        self.run_pass(Pass::Deferred, activations).await?;
         Ok(self.summary)
     }
 
-    /// Reads the ledger's folders, and returns the step of each of `rows`. Adds the invalid moves to
-    /// `blocked_moves`.
-    async fn plan_steps(
-        &mut self,
-        ValidatedFile { hierarchy, header_rows, .. }: &ValidatedFile,
-        rows: &[Run],
-        blocked_moves: &mut HashSet<RecordKey>,
-    ) -> Result<Vec<Vec<Step>>, ImportError> {
-        let reader = self.client.get_reader();
-        // A document whose move is blocked stays in its folder, which can make that folder's move invalid.
-        let (plan, mut steps) = loop {
-            let (folders, effects) =
-                read_folders(&reader, hierarchy, header_rows, rows, blocked_moves).await?;
-            let mut folder_moves = Vec::new();
-            for (run, effects) in rows.iter().zip(&effects) {
-                run.select_records(effects.iter().map(|it| *it == Effect::Move)).map_records(
-                    |row| {
-                        let is_folder =
-                            row.key.find_document().is_some_and(|it| folders.contains_key(&it));
-                        folder_moves.extend(is_folder.then_some(row));
-                    },
-                )?;
-            }
-            folder_moves.sort_unstable_by_key(|row| row.position);
-            let mut plan = MovePlan::new(hierarchy, folders, &folder_moves);
-            let (blocked_count, mut steps) = (blocked_moves.len(), Vec::new());
-            for (run, effects) in rows.iter().zip(effects) {
-                let mut effects = effects.into_iter();
-                steps.push(run.map_records(|row| match effects.next() {
-                    Some(Effect::DocumentDeleted) => Step::Skip,
-                    Some(Effect::Move) => match plan.decide_round(&row) {
-                        Some(round) => Step::Move(round.try_into().unwrap_or(u8::MAX)),
-                        None => {
-                            blocked_moves.insert(row.key);
-                            Step::Later
-                        }
-                    },
-                    _ if row.is_deletion() => Step::Deletion,
-                    _ => Step::Later,
-                })?);
-            }
-            if blocked_moves.len() == blocked_count {
-                break (plan, steps);
-            }
-        };
-        let (needed_folders, kept_ancestors) =
-            (plan.collect_needed_folders(), plan.collect_kept_ancestors());
-        for (run, steps) in rows.iter().zip(&mut steps) {
-            let deletions = run.select_records(steps.iter().map(|it| *it == Step::Deletion));
-            let deletion_steps = deletions.map_records(|row| match row.key.find_document() {
-                Some(id) if !needed_folders.contains(&id) => Step::Deletion,
-                Some(id) if self.context.is_dry_run && !kept_ancestors.contains(&id) => {
-                    Step::LateDeletion
-                }
-                _ => Step::Later,
-            })?;
-            let slots = steps.iter_mut().filter(|it| **it == Step::Deletion);
-            slots.zip(deletion_steps).for_each(|(slot, step)| *slot = step);
-        }
-        self.context.hierarchy =
-            Arc::new(hierarchy.read_final_hierarchy(&reader, plan.collect_parents()).await?);
-        Ok(steps)
-    }
-
-    /// Rejects the `activations` of the documents in `rejected_rows` and of their ancestors in the
-    /// ledger, which would expose what the file deletes or moves away. Returns the other `activations`.
-    async fn reject_untrashes(
+    async fn write_narrowings(
         &mut self,
         file: &ValidatedFile,
-        rejected_rows: &[Run],
-        activations: Vec<Run>,
+    ) -> Result<DeferredRows, ImportError> {
+        let is_document = |row: &Record| row.key.find_document().is_some();
+        let is_active = |row: &Record| row.value == Some(Value::Active);
+        let documents = filter_runs(&file.header_rows, is_document)?;
+        let accounts = filter_runs(&file.header_rows, |row| !is_document(row))?;
+        // An outage fails the import only after all these passes, since none depends on another.
+        let documents = defer_outage(self.run_pass(Pass::Headers, documents).await)?;
+        let resumptions = defer_outage(self.run_pass(Pass::Headers, accounts).await)?;
+        let changes = documents.as_ref().ok().map(|runs| filter_runs(runs, |row| !is_active(row)));
+        let changes = changes.transpose()?.unwrap_or_default();
+        // Grants alone, or memberships alone, are independent of each other, and need no order.
+        let (entries, entry_pass) = if file.has_grants_and_memberships || has_rows(&changes) {
+            (self.run_pass(Pass::NarrowerEntries, file.entry_rows.clone()).await?, Pass::Deferred)
+        } else {
+            (file.entry_rows.clone(), Pass::Entries)
+        };
+        let activations = [filter_runs(&documents?, is_active)?, resumptions?];
+        Ok(DeferredRows { changes, entries, entry_pass, activations })
+    }
+
+    /// Writes or counts all of `rows`, which are parents and deletions of documents.
+    async fn write_changes(
+        &mut self,
+        ValidatedFile { hierarchy, header_rows, .. }: &ValidatedFile,
+        mut rows: Vec<Run>,
+    ) -> Result<SafeWidenings, ImportError> {
+        let reader = self.client.get_reader();
+        while has_rows(&rows) {
+            let folder_reader = FolderReader::new(&reader, hierarchy, self.context.is_dry_run);
+            let mut plan = MovePlan::new(folder_reader.read_folders(header_rows, &rows).await?);
+            let exposure = Exposure::from_plan(&reader, &plan, &rows).await?;
+            let parents = plan.collect_parents(hierarchy);
+            self.context.hierarchy =
+                Arc::new(hierarchy.read_final_hierarchy(&reader, parents).await?);
+            let end = match exposure.as_ref().is_some_and(|it| it.has_unsafe_move) {
+                true => RoundsEnd::Conflict,
+                false => self.write_rounds(&mut plan, &mut rows).await?,
+            };
+            if end == RoundsEnd::Outdated {
+                continue;
+            }
+            let select = |predicate: &dyn Fn(Effect) -> bool| select_rows(&plan, &rows, predicate);
+            for (runs, outcome) in [
+                (select(&|it| it == Effect::DocumentDeleted), RowOutcome::DocumentDeleted),
+                (select(&|it| has_node(it, |node| plan.is_rejected(node))), RowOutcome::Rejected),
+                (select(&|it| has_node(it, |node| !plan.is_rejected(node))), RowOutcome::Withheld),
+            ] {
+                self.count_rows(&runs, outcome)?;
+            }
+            // These rows renew the hints.
+            let unchanged_rows = select(&|it| it == Effect::Unchanged);
+            self.run_pass(Pass::Deferred, unchanged_rows).await?;
+            return Ok(match (end, exposure) {
+                (RoundsEnd::Conflict, _) => SafeWidenings::None,
+                (_, Some(exposure)) => SafeWidenings::Outside(exposure),
+                (_, None) => SafeWidenings::All,
+            });
+        }
+        Ok(SafeWidenings::All)
+    }
+
+    /// Writes the accepted changes of `plan`, and removes each finished one from `rows` and from its effects.
+    async fn write_rounds(
+        &mut self,
+        plan: &mut MovePlan,
+        rows: &mut Vec<Run>,
+    ) -> Result<RoundsEnd, ImportError> {
+        let mut has_moved = false;
+        for round in order_changes(plan) {
+            let (rejected_count, skipped_count) =
+                (self.summary.rejected_count, self.summary.count_skipped_rows());
+            let nodes = match round {
+                Round::Changes(nodes) => nodes,
+                Round::Detachments(parents) => {
+                    if self.context.is_dry_run || self.detach_rows(plan, rows, &parents).await? {
+                        continue;
+                    }
+                    return Ok(RoundsEnd::Conflict);
+                }
+            };
+            // A deletion is final, and another writer may have moved a kept document in the meantime.
+            let has_deletion = nodes.iter().any(|it| plan.changes[*it] == Some(Change::Deletion));
+            if has_deletion && has_moved && !self.context.is_dry_run {
+                return Ok(RoundsEnd::Outdated);
+            }
+            has_moved |= nodes.iter().any(|node| plan.is_moved(*node));
+            let is_due = |effect| has_node(effect, |node| nodes.contains(&node));
+            self.run_pass(Pass::Deferred, select_rows(plan, rows, is_due)).await?;
+            *rows = select_rows(plan, rows, |effect| !is_due(effect));
+            plan.folders.effects.iter_mut().for_each(|effects| effects.retain(|it| !is_due(*it)));
+            if self.summary.rejected_count > rejected_count {
+                return Ok(RoundsEnd::Conflict);
+            }
+            if self.summary.count_skipped_rows() > skipped_count && !self.context.is_dry_run {
+                return Ok(RoundsEnd::Outdated);
+            }
+        }
+        Ok(RoundsEnd::Finished)
+    }
+
+    /// Gives documents the temporary `parents`, and returns whether all of these writes applied.
+    async fn detach_rows(
+        &mut self,
+        plan: &MovePlan,
+        rows: &[Run],
+        parents: &HashMap<NodeIndex, Option<NodeIndex>>,
+    ) -> Result<bool, ImportError> {
+        let (mut runs, mut file) = (Vec::new(), None);
+        for (run, effects) in rows.iter().zip(&plan.folders.effects) {
+            let (mut run, mut writer) = (run.clone(), RunWriter::new(file)?);
+            for effect in effects {
+                let row = run.read_record()?.expect("each effect has a row");
+                let Effect::Change(node) = effect else { continue };
+                let Some(parent) = parents.get(node) else { continue };
+                let (object, _) = row.key.decode_fields();
+                let parent = parent.map(|it| plan.folders.ids.values[it].clone().into());
+                writer.write_record(&Record {
+                    key: RecordKey::new(&object.compute_key(), &object, &Attribute::Parent),
+                    position: row.position,
+                    value: Some(Value::Parent(parent)),
+                })?;
+            }
+            runs.push(writer.into_run()?);
+            file = runs.last().map(Run::share_file);
+        }
+        let row_count: u64 = runs.iter().map(Run::remaining_count).sum();
+        // These writes are no rows of the file, so the summary does not count them.
+        let summary = std::mem::take(&mut self.summary);
+        self.run_pass(Pass::Detachments, runs).await?;
+        Ok(std::mem::replace(&mut self.summary, summary).imported_count == row_count)
+    }
+
+    /// Counts the unsafe ones of `rows` as `outcome`, and returns the others.
+    async fn remove_unsafe_rows(
+        &mut self,
+        exposure: &Exposure,
+        rows: Vec<Run>,
+        outcome: RowOutcome,
     ) -> Result<Vec<Run>, ImportError> {
-        if !has_rows(rejected_rows) || !has_rows(&activations) {
-            return Ok(activations);
+        let (reader, mut safe_rows) = (self.client.get_reader(), Vec::new());
+        for run in rows {
+            let flags = exposure.find_unsafe_rows(&reader, run.clone()).await?;
+            self.count_rows(&[run.select_records(flags.iter().copied())], outcome)?;
+            safe_rows.push(run.select_records(flags.iter().map(|is_unsafe| !is_unsafe)));
         }
-        let (reader, no_rows) = (self.client.get_reader(), filter_runs(rejected_rows, |_| false)?);
-        let (folders, _) =
-            read_folders(&reader, &file.hierarchy, rejected_rows, &no_rows, &HashSet::new())
-                .await?;
-        let parents = folders.iter().filter(|(_, it)| it.children.has_unmoved).map(|(id, _)| id);
-        let mut documents = collect_chains(&folders, parents);
-        for run in rejected_rows {
-            run.map_records(|row| documents.extend(row.key.find_document()))?;
-        }
-        let is_rejected =
-            |row: &Record| row.key.find_document().is_some_and(|it| documents.contains(&it));
-        self.count_rows(&filter_runs(&activations, is_rejected)?, RowOutcome::Rejected)?;
-        filter_runs(&activations, |row| !is_rejected(row))
+        Ok(safe_rows)
     }
 
     fn count_rows(&mut self, runs: &[Run], outcome: RowOutcome) -> Result<(), ImportError> {
@@ -200,7 +261,9 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         for ((shard, rows), range) in (0..).map(ShardId).zip(runs).zip(&self.leaf_ranges) {
             let range = match range.clone() {
                 // A deferred row was already compared with the leaves in `range`.
-                Ok(range) if pass == Pass::Deferred => range.end..range.end,
+                Ok(range) if matches!(pass, Pass::Deferred | Pass::Detachments) => {
+                    range.end..range.end
+                }
                 Ok(range) => range,
                 Err(_) if rows.remaining_count() == 0 => 0..0,
                 Err(error) => {
@@ -225,6 +288,26 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         }
         Ok(deferred_rows)
     }
+}
+
+/// Returns an unavailable ledger as the inner error, and any other error as the outer one.
+fn defer_outage<T>(result: Result<T, ImportError>) -> Result<Result<T, ImportError>, ImportError> {
+    match result {
+        Err(error) if !error.is_unavailable() => Err(error),
+        result => Ok(result),
+    }
+}
+
+fn has_node(effect: Effect, predicate: impl Fn(NodeIndex) -> bool) -> bool {
+    matches!(effect, Effect::Change(node) if predicate(node))
+}
+
+/// Returns those of `rows` whose effect in `plan` satisfies `predicate`.
+fn select_rows(plan: &MovePlan, rows: &[Run], predicate: impl Fn(Effect) -> bool) -> Vec<Run> {
+    let shards = rows.iter().zip(&plan.folders.effects);
+    shards
+        .map(|(run, effects)| run.select_records(effects.iter().map(|it| predicate(*it))))
+        .collect()
 }
 
 fn has_rows(runs: &[Run]) -> bool {

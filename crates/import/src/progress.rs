@@ -36,8 +36,12 @@ pub struct Summary {
     /// Rows skipped because their document is deleted.
     pub deleted_document_count: u64,
     /// Rows whose write would give a document too many group grants or ancestors, form a cycle, or
-    /// delete a document that the file keeps.
+    /// delete a document that the file keeps, and the withheld rows.
     pub rejected_count: u64,
+    /// Valid rows that are not written, because after a rejected row they could give access that
+    /// neither the earlier state nor the file gives. `rejected_lines` omits them.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub withheld_count: u64,
     /// The line numbers of the first superseded rows.
     pub superseded_lines: Vec<u64>,
     /// The line numbers of the first rows of emptied objects.
@@ -56,6 +60,7 @@ pub(crate) enum RowOutcome {
     ObjectEmptied,
     DocumentDeleted,
     Rejected,
+    Withheld,
 }
 
 impl Summary {
@@ -77,7 +82,15 @@ impl Summary {
                 self.rejected_count += 1;
                 keep_first_lines(&mut self.rejected_lines, [line_number]);
             }
+            RowOutcome::Withheld => {
+                self.rejected_count += 1;
+                self.withheld_count += 1;
+            }
         }
+    }
+
+    pub(crate) fn count_skipped_rows(&self) -> u64 {
+        self.superseded_count + self.emptied_object_count + self.deleted_document_count
     }
 
     pub(crate) fn merge(mut self, other: Self) -> Self {
@@ -87,12 +100,17 @@ impl Summary {
         self.superseded_count += other.superseded_count;
         self.deleted_document_count += other.deleted_document_count;
         self.rejected_count += other.rejected_count;
+        self.withheld_count += other.withheld_count;
         self.emptied_object_count += other.emptied_object_count;
         keep_first_lines(&mut self.emptied_object_lines, other.emptied_object_lines);
         keep_first_lines(&mut self.superseded_lines, other.superseded_lines);
         keep_first_lines(&mut self.rejected_lines, other.rejected_lines);
         self
     }
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 fn keep_first_lines(lines: &mut Vec<u64>, more_lines: impl IntoIterator<Item = u64>) {

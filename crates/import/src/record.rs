@@ -84,6 +84,13 @@ impl Value {
     }
 }
 
+/// Returns whether replacing `earlier` with `new` belongs to the narrowings. If each exceeds the other
+/// at some time, the roles at `now` decide.
+pub(crate) fn is_narrowing(earlier: Access, new: Access, now: UnixTime) -> bool {
+    let get_role = |it: Access| it.expires_at.is_none_or(|end| end > now).then_some(it.role);
+    !new.exceeds(earlier) || earlier.exceeds(new) && get_role(new) <= get_role(earlier)
+}
+
 /// Returns what `assignment` writes. A revocation or a removal has no value.
 pub(crate) fn split_assignment(assignment: Assignment<'_>) -> (Attribute, Option<Value>) {
     match assignment {

@@ -16,7 +16,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use freshledger_client::{
     Client, Error as ClientError, ProvenLeaf, ProvenRead, Receipt, Unavailable, WriteRequest,
@@ -25,8 +25,8 @@ use freshledger_protocol::limits::{
     CANCELED_WRITE_VALIDITY_MAX, LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX,
 };
 use freshledger_protocol::{
-    LeafContent, LeafRead, ObjectKind, ObjectStatus, Outcome, Principal, Read, Rejection,
-    RequestId, ShardId, Version, Write, compute_expiry, encode,
+    Access, EntryPosition, LeafContent, LeafRead, ObjectKind, ObjectStatus, Outcome, Principal,
+    Read, Rejection, RequestId, ShardId, Version, Write, compute_expiry, encode,
 };
 use sha2::{Digest, Sha256};
 
@@ -36,7 +36,7 @@ use crate::hierarchy::Hierarchy;
 use crate::history::visit_histories;
 use crate::progress::RowOutcome;
 use crate::reads::ATTEMPT_COUNT_MAX;
-use crate::record::{Object, Record, RecordKey, Value, split_assignment};
+use crate::record::{Object, Record, RecordKey, Value, is_narrowing, split_assignment};
 use crate::spill_queue::{Run, SpillQueue};
 use crate::write_body::build_body;
 use crate::{ImportError, Progress, Summary};
@@ -45,6 +45,8 @@ use crate::{ImportError, Progress, Summary};
 const BATCH_BYTES_MAX: usize = 160 << 10;
 /// Marks the request ids of all imports. Their other 8 bytes are random.
 const REQUEST_ID_PREFIX: &[u8] = b"import\0\x01";
+/// Marks a temporary parent instead. Imports ignore such a leaf, so that a repetition finishes the move.
+const DETACHMENT_ID_PREFIX: &[u8] = b"import\0\x02";
 /// A log with more leaves than this for each row is not scanned; the documents' histories are read.
 const SCANNED_LEAVES_PER_ROW_MAX: u64 = 8;
 
@@ -103,6 +105,16 @@ pub(crate) enum Pass {
     Deferred,
     /// Grants and memberships. A deletion only marks the rows of its document.
     Entries,
+    /// As `Entries`, but only those that narrow the ledger's value are written, and the others deferred.
+    NarrowerEntries,
+    /// Temporary parents, which are no rows of the file.
+    Detachments,
+}
+
+impl Pass {
+    fn is_deferring(self) -> bool {
+        matches!(self, Self::Headers | Self::NarrowerEntries)
+    }
 }
 
 /// What the imports of all shards share.
@@ -139,7 +151,7 @@ pub(crate) struct ShardImport<C> {
     deletion_key: Option<RecordKey>,
     /// The highest key of a fence so far. Later batches may have further rows of its object.
     fence_key: Option<RecordKey>,
-    /// Whether each row so far is deferred. Only [`Pass::Headers`] fills it.
+    /// Whether each row so far is deferred. Only a deferring pass fills it.
     deferred_flags: Vec<bool>,
     summary: Summary,
     context: ImportContext,
@@ -175,7 +187,7 @@ impl<C: ShardClient> ShardImport<C> {
         }
     }
 
-    /// Returns the summary of the finished rows, and in [`Pass::Headers`] the deferred ones.
+    /// Returns the summary of the finished rows, and in a deferring pass the deferred ones.
     pub(crate) async fn write_rows(
         mut self,
         mut rows: Run,
@@ -192,7 +204,7 @@ impl<C: ShardClient> ShardImport<C> {
             self.fill_batch(&mut next_row, &mut rows)?;
             if self.batch.is_empty() {
                 let select_rows = || all_rows.select_records(self.deferred_flags.into_iter());
-                return Ok((self.summary, (self.pass == Pass::Headers).then(select_rows)));
+                return Ok((self.summary, self.pass.is_deferring().then(select_rows)));
             }
             if permit.is_none()
                 && !self.context.is_dry_run
@@ -243,9 +255,11 @@ impl<C: ShardClient> ShardImport<C> {
             *next_row = rows.read_record()?;
             let is_object_deleted =
                 self.deletion_key.as_ref().is_some_and(|it| it.has_same_object(&row.key));
+            let flag_index = self.deferred_flags.len();
+            self.deferred_flags.extend(self.pass.is_deferring().then_some(false));
             if row.is_deletion() {
                 self.deletion_key = Some(row.key.clone());
-                if self.pass == Pass::Entries {
+                if matches!(self.pass, Pass::Entries | Pass::NarrowerEntries) {
                     continue;
                 }
             }
@@ -257,7 +271,7 @@ impl<C: ShardClient> ShardImport<C> {
                 is_unchanged: row.value.as_ref().is_some_and(Value::is_default)
                     && self.pass == Pass::Headers,
                 row,
-                flag_index: self.deferred_flags.len(),
+                flag_index,
                 imported_value: None,
                 is_history_read: false,
                 is_object_deleted,
@@ -267,7 +281,6 @@ impl<C: ShardClient> ShardImport<C> {
                 is_sent: false,
                 outcome: None,
             });
-            self.deferred_flags.extend((self.pass == Pass::Headers).then_some(false));
         }
         Ok(())
     }
@@ -290,8 +303,10 @@ impl<C: ShardClient> ShardImport<C> {
         }
         self.apply_changes()?;
         self.remove_finished_rows();
-        if self.pass == Pass::Headers {
-            self.defer_rows();
+        match self.pass {
+            Pass::Headers => self.defer_rows(),
+            Pass::NarrowerEntries => self.defer_wider_entries(&reader).await?,
+            _ => {}
         }
         if self.batch.is_empty() {
             return Ok(());
@@ -344,9 +359,10 @@ impl<C: ShardClient> ShardImport<C> {
         else {
             return Ok(());
         };
-        let id_prefix = &write.request_id.0[..REQUEST_ID_PREFIX.len()];
-        let is_import =
-            id_prefix == REQUEST_ID_PREFIX || compute_reissue_id(&write).0.starts_with(id_prefix);
+        let is_import = has_id_prefix(&write, REQUEST_ID_PREFIX);
+        if !is_import && has_id_prefix(&write, DETACHMENT_ID_PREFIX) {
+            return Ok(());
+        }
         let Some(object) = Object::from_body(&write.body) else { return Ok(()) };
         let object_key = object.compute_key();
         for (attribute, value) in write.body.list_assignments().map(split_assignment) {
@@ -379,10 +395,7 @@ impl<C: ShardClient> ShardImport<C> {
             let is_skipped = pending.is_superseded || is_widening;
             // The deletion may have been skipped or rejected, so a narrowing is still written.
             let is_narrowing = !is_skipped && imported.is_some() && imported != value;
-            if pending.is_object_deleted
-                && !pending.is_sent
-                && (!is_narrowing || self.context.is_dry_run)
-            {
+            if pending.is_object_deleted && !pending.is_sent && !is_narrowing {
                 pending.outcome = Some(RowOutcome::DocumentDeleted);
             } else if is_skipped {
                 pending.outcome = Some(RowOutcome::Superseded);
@@ -421,6 +434,32 @@ impl<C: ShardClient> ShardImport<C> {
         self.batch
             .extract_if(.., is_deferred)
             .for_each(|it| self.deferred_flags[it.flag_index] = true);
+    }
+
+    /// Removes the rows that may widen the ledger's value from the batch, and marks them in `deferred_flags`.
+    async fn defer_wider_entries(&mut self, reader: &Client) -> Result<(), ImportError> {
+        // A row that remains beside an imported value narrows it.
+        let is_undecided =
+            |pending: &PendingRow| pending.imported_value.is_none() && !pending.is_sent;
+        let rows = self.batch.iter().filter(|it| self.has_earlier_leaves && is_undecided(it));
+        let reads = Vec::from_iter(rows.map(|PendingRow { row, .. }| Read::Entry {
+            object: row.key.decode_fields().0.compute_key(),
+            position: EntryPosition::for_principal(&row.decode_principal()),
+        }));
+        let results = reader.read_many(&reads).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let (mut results, now) = (results.iter(), SystemTime::now().into());
+        let is_deferred = |pending: &mut PendingRow| {
+            let Some(Value::Entry(role, expires_at)) = pending.row.value else { return false };
+            is_undecided(pending)
+                && results.next().and_then(|read| read.entries().first()).is_none_or(|entry| {
+                    let earlier = Access { role: entry.role, expires_at: entry.expires_at };
+                    !is_narrowing(earlier, Access { role, expires_at }, now)
+                })
+        };
+        self.batch
+            .extract_if(.., is_deferred)
+            .for_each(|it| self.deferred_flags[it.flag_index] = true);
+        Ok(())
     }
 
     /// Gives each row the outcome that its write would have, unless that exceeds a limit.
@@ -463,9 +502,11 @@ impl<C: ShardClient> ShardImport<C> {
         let mut versions = self.read_deletion_versions(reader, row_count).await?.into_iter();
         let validity = reader.timeout().min(CANCELED_WRITE_VALIDITY_MAX);
         let expiry_ms = self.checked_timestamp_ms.and_then(|it| compute_expiry(it, validity));
+        let id_prefix =
+            if self.pass == Pass::Detachments { DETACHMENT_ID_PREFIX } else { REQUEST_ID_PREFIX };
         let writes = split_writes(&mut self.batch[..row_count]).map(|rows| Write {
             if_version: rows[0].row.is_deletion().then(|| versions.next()).flatten(),
-            ..build_write(rows, self.checked_size, expiry_ms, &self.context)
+            ..build_write(rows, id_prefix, self.checked_size, expiry_ms, &self.context)
         });
         let results = self.client.submit_writes(writes.collect()).await;
         if results.iter().any(|it| matches!(it, Ok(_) | Err(ClientError::OutcomeUnknown(_)))) {
@@ -526,7 +567,9 @@ impl<C: ShardClient> ShardImport<C> {
             outcome.inspect(|outcome| self.summary.count_row(*outcome, row.position)).is_none()
         });
         let finished_count = (row_count - self.batch.len()) as u64;
-        self.context.progress.finished_row_count.fetch_add(finished_count, Ordering::Relaxed);
+        if self.pass != Pass::Detachments {
+            self.context.progress.finished_row_count.fetch_add(finished_count, Ordering::Relaxed);
+        }
     }
 }
 
@@ -560,24 +603,31 @@ fn estimate_bytes(row: &Record, hierarchy: &Hierarchy) -> usize {
 /// The write has `expiry_ms` only if one of `rows` is contended.
 fn build_write(
     rows: &[PendingRow],
+    id_prefix: &[u8],
     base_size: u64,
     expiry_ms: Option<u64>,
     context: &ImportContext,
 ) -> Write {
     let body = build_body(rows.iter().map(|pending| &pending.row), &context.hierarchy);
     let mut request_id = RequestId(rand::random());
-    request_id.0[..REQUEST_ID_PREFIX.len()].copy_from_slice(REQUEST_ID_PREFIX);
+    request_id.0[..id_prefix.len()].copy_from_slice(id_prefix);
     let mut write =
         Write { request_id, base_size, if_version: None, body, actor: context.actor.clone() };
     if let Some(expiry_ms) = expiry_ms.filter(|_| rows.iter().any(|pending| pending.is_contended)) {
-        write.request_id = compute_reissue_id(&write).with_expiry(expiry_ms);
+        write.request_id = compute_reissue_id(&write, id_prefix).with_expiry(expiry_ms);
     }
     write
 }
 
+/// Returns whether [`build_write`] has built `write` with `id_prefix`.
+fn has_id_prefix(write: &Write, id_prefix: &[u8]) -> bool {
+    let start = &write.request_id.0[..id_prefix.len()];
+    start == id_prefix || compute_reissue_id(write, id_prefix).0.starts_with(start)
+}
+
 /// Returns the id of the reissue of `write`. An expiry replaces its last 8 bytes, so the first 8
 /// must both be unique and mark the write as an import's.
-fn compute_reissue_id(write: &Write) -> RequestId {
-    let digest = Sha256::digest(encode(&(REQUEST_ID_PREFIX, write.base_size, &write.body)));
+fn compute_reissue_id(write: &Write, id_prefix: &[u8]) -> RequestId {
+    let digest = Sha256::digest(encode(&(id_prefix, write.base_size, &write.body)));
     RequestId(*digest.first_chunk().expect("a digest has 32 bytes"))
 }

@@ -43,6 +43,10 @@ impl Run {
         self.remaining_count
     }
 
+    pub(crate) fn share_file(&self) -> Arc<File> {
+        Arc::clone(&self.reader.get_ref().file)
+    }
+
     pub(crate) fn read_record(&mut self) -> Result<Option<Record>, ImportError> {
         if self.remaining_count == 0 {
             return Ok(None);
@@ -146,7 +150,7 @@ impl SpillQueue {
         }
         let mut records = std::mem::take(&mut self.buffered).into_vec();
         records.sort_unstable();
-        let file = self.runs.first().map(|run| Arc::clone(&run.reader.get_ref().file));
+        let file = self.runs.first().map(Run::share_file);
         let mut writer = RunWriter::new(file)?;
         records.drain(..).rev().try_for_each(|Reverse(record)| writer.write_record(&record))?;
         self.buffered = records.into();

@@ -42,7 +42,17 @@ pub(crate) struct ValidatedFile {
     pub(crate) header_rows: Vec<Run>,
     /// Grants and memberships. A copy of a document's deletion precedes that document's grants.
     pub(crate) entry_rows: Vec<Run>,
+    pub(crate) has_grants_and_memberships: bool,
     pub(crate) hierarchy: Hierarchy,
+}
+
+/// One shard's part of a [`ValidatedFile`].
+struct SortedRows {
+    header_rows: Run,
+    entry_rows: Run,
+    row_count: u64,
+    has_grants: bool,
+    has_memberships: bool,
 }
 
 pub(crate) fn validate_file(
@@ -65,12 +75,14 @@ pub(crate) fn validate_file(
     let shard_rows = map_in_parallel(queues, |queue| {
         sort_rows(queue.into_inner(), *conflict_policy, now, &parent_lines)
     })?;
-    progress.total_row_count.get_or_init(|| shard_rows.iter().map(|(_, count)| count).sum());
+    progress.total_row_count.get_or_init(|| shard_rows.iter().map(|it| it.row_count).sum());
+    let has_grants_and_memberships =
+        shard_rows.iter().any(|it| it.has_grants) && shard_rows.iter().any(|it| it.has_memberships);
     let (header_rows, entry_rows): (Vec<_>, Vec<_>) =
-        shard_rows.into_iter().map(|(runs, _)| runs).unzip();
+        shard_rows.into_iter().map(|it| (it.header_rows, it.entry_rows)).unzip();
     let runs = header_rows.iter().chain(&entry_rows);
     let hierarchy = Hierarchy::from_rows(runs, &parent_lines.into_inner())?;
-    Ok(ValidatedFile { header_rows, entry_rows, hierarchy })
+    Ok(ValidatedFile { header_rows, entry_rows, has_grants_and_memberships, hierarchy })
 }
 
 /// Runs `task` on a thread for each item. Of several errors it returns that of the first line.
@@ -134,15 +146,15 @@ fn require_exact_numbers(thread_detectors: &[Detectors]) -> Result<(), ImportErr
     Ok(())
 }
 
-/// Returns one shard's two runs of a [`ValidatedFile`], and the number of its distinct rows.
 fn sort_rows(
     mut queue: SpillQueue,
     policy: ConflictPolicy,
     now: UnixTime,
     parent_lines: &Mutex<ParentLines>,
-) -> Result<((Run, Run), u64), ImportError> {
+) -> Result<SortedRows, ImportError> {
     let (mut header_rows, mut entry_rows) = (RunWriter::new(None)?, RunWriter::new(None)?);
     let (mut row_count, mut deletion) = (0, None::<Record>);
+    let (mut has_grants, mut has_memberships) = (false, false);
     let mut group_counter = GroupCounter::default();
     while let Some(mut row) = queue.pop_if(|_| true)? {
         while let Some(later) = queue.pop_if(|next| next.key == row.key)? {
@@ -152,7 +164,9 @@ fn sort_rows(
         if let Some(parent) = row.find_parent().cloned() {
             record_parent_line(&mut parent_lines.lock(), parent, row.position);
         }
-        if let Some(Value::Entry(..)) = row.value {
+        if let Some(Value::Entry(role, _)) = row.value {
+            has_grants |= role.is_some();
+            has_memberships |= role.is_none();
             if let Some(deletion) = deletion.take().filter(|it| it.key.has_same_object(&row.key)) {
                 entry_rows.write_record(&deletion)?;
             }
@@ -163,7 +177,8 @@ fn sort_rows(
             deletion = row.is_deletion().then_some(row).or(deletion);
         }
     }
-    Ok(((header_rows.into_run()?, entry_rows.into_run()?), row_count))
+    let (header_rows, entry_rows) = (header_rows.into_run()?, entry_rows.into_run()?);
+    Ok(SortedRows { header_rows, entry_rows, row_count, has_grants, has_memberships })
 }
 
 fn resolve_conflict(

@@ -146,8 +146,14 @@ fn build_report(imported_label: &str, summary: &Summary) -> Report {
         (
             "rejected, too many group grants or ancestors, a cycle, or the deletion of a document \
              that the file keeps",
-            summary.rejected_count,
+            summary.rejected_count - summary.withheld_count,
             &summary.rejected_lines,
+        ),
+        (
+            "withheld, unsafe after a rejected row or a concurrent move; correct any rejected \
+             lines, and repeat the command",
+            summary.withheld_count,
+            &[],
         ),
     ] {
         if row_count > 0 {

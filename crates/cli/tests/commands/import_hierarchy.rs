@@ -14,7 +14,7 @@ use crate::import::count_leaves;
 use crate::support::TestCluster;
 
 /// Writes `rows`, which are separated by spaces, to the file `tree`.
-fn write_tree(cluster: &TestCluster, rows: &str) {
+pub(crate) fn write_tree(cluster: &TestCluster, rows: &str) {
     cluster.write_file("tree", format!("document,parent,status\n{}\n", rows.replace(' ', "\n")));
 }
 
@@ -228,11 +228,11 @@ pub(crate) async fn import_with_client(
     prepare_import(&reader, &options, &Arc::default()).await?.write_rows(client).await
 }
 
-fn build_id(text: &str) -> Identifier {
+pub(crate) fn build_id(text: &str) -> Identifier {
     Identifier::parse("document", text).unwrap()
 }
 
-fn has_assignment(writes: &[Write], predicate: impl Fn(Assignment) -> bool) -> bool {
+pub(crate) fn has_assignment(writes: &[Write], predicate: impl Fn(Assignment) -> bool) -> bool {
     writes.iter().flat_map(|write| write.body.list_assignments()).any(predicate)
 }
 
@@ -343,7 +343,11 @@ fn move_that_a_deletion_makes_valid_is_applied() {
 
 /// Imports `rows` with `--since`, and returns the results of `check` before each batch and after the
 /// last one, without consecutive duplicates.
-async fn list_access_changes(cluster: &TestCluster, rows: &str, check: &str) -> Vec<String> {
+pub(crate) async fn list_access_changes(
+    cluster: &TestCluster,
+    rows: &str,
+    check: &str,
+) -> Vec<String> {
     cluster.run_successfully("heads --save cursor");
     write_tree(cluster, rows);
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
@@ -425,8 +429,7 @@ fn untrash_is_rejected_above_a_rejected_deletion_or_move() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn move_that_relies_on_a_rejected_deletion_is_rejected() {
+fn moves_are_withheld_if_one_relies_on_a_rejected_deletion() {
     let cluster = TestCluster::start_one_shard();
     let rows = "bin,shared, kept,bin, salaries,private, archive,,trashed middle,archive, \
                 secret,middle, note,secret, other,private,";
@@ -445,12 +448,12 @@ fn move_that_relies_on_a_rejected_deletion_is_rejected() {
     let summary = cluster.run_json("import rows --since cursor").expect_json(1);
     let results = ["salaries", "secret", "kept", "other"]
         .map(|document| cluster.check_access(&format!("{document} anyone")));
-    assert_eq!(results, ["denied", "trashed", "viewer", "viewer"], "known issue");
-    assert_eq!(summary["rejected_lines"], json!([1, 2, 3, 4]));
+    assert_eq!(results, ["denied", "trashed", "viewer", "denied"]);
+    assert_eq!(summary["rejected_lines"], json!([1, 3]));
+    assert_eq!([&summary["rejected_count"], &summary["withheld_count"]], [5, 3]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn rejected_move_does_not_apply_after_the_deletion_of_its_old_parent() {
     let cluster = TestCluster::start_one_shard();
     import_tree(&cluster, "kept,project, draft,old,", "", 0);
@@ -463,8 +466,10 @@ fn rejected_move_does_not_apply_after_the_deletion_of_its_old_parent() {
         json!({ "document": "kept", "status": "active" }),
     ];
     cluster.write_file("rows", rows.map(|row| format!("{row}\n")).concat());
-    cluster.run_json("import rows --since cursor").expect_code(1);
-    let results =
-        ["draft", "kept"].map(|document| cluster.check_access(&format!("{document} anyone")));
-    assert_eq!(results, ["deleted", "viewer"], "known issue");
+    for _ in 0..2 {
+        cluster.run_json("import rows --since cursor").expect_code(1);
+        let results =
+            ["draft", "kept"].map(|document| cluster.check_access(&format!("{document} anyone")));
+        assert_eq!(results, ["denied", "viewer"]);
+    }
 }

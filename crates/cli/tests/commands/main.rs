@@ -32,6 +32,8 @@ mod import_fences;
 mod import_formats;
 mod import_hierarchy;
 mod import_ids;
+mod import_model;
+mod import_order;
 mod import_records;
 mod init;
 mod known_issues;

@@ -1,0 +1,377 @@
+//! `import --since` of random files into random hierarchies, compared with a model after every write.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use freshledger_client::{Client, Decision, Error, Receipt};
+use freshledger_import::{
+    ConflictPolicy, ImportError, ImportOptions, InputRules, ShardClient, Summary, prepare_import,
+};
+use freshledger_protocol::limits::ANCESTORS_MAX;
+use freshledger_protocol::{
+    Assignment, Identifier, ObjectStatus, Principal, Role, Write, WriteBody,
+};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+
+use crate::support::TestCluster;
+
+const SEED_COUNT: u64 = 64;
+const CONCURRENT_CASE_COUNT: u64 = 4;
+const USER_COUNT: usize = 4;
+const PAST_EXPIRY: &str = "2001-01-01T00:00:00Z";
+
+/// Ids and principals are their text. An expired entry is absent, and a member has no role.
+#[derive(Debug, Clone, Default)]
+struct Model {
+    parents: BTreeMap<String, String>,
+    statuses: BTreeMap<String, ObjectStatus>,
+    entries: BTreeMap<(String, String), Option<Role>>,
+}
+
+impl Model {
+    /// Lists `document` and its ancestors, each once.
+    fn list_chain<'a>(&'a self, document: &'a String) -> Vec<&'a String> {
+        let mut visited = BTreeSet::new();
+        let chain = std::iter::successors(Some(document), |id| self.parents.get(*id));
+        chain.take_while(|id| visited.insert(*id)).collect()
+    }
+
+    fn get_status(&self, document: &String) -> ObjectStatus {
+        let chain = self.list_chain(document);
+        let has_status = |status: &_| chain.iter().any(|id| self.statuses.get(*id) == Some(status));
+        [ObjectStatus::Deleted, ObjectStatus::Trashed]
+            .into_iter()
+            .find(has_status)
+            .unwrap_or_default()
+    }
+
+    fn get_role(&self, document: &String, user: &String) -> Option<Role> {
+        let chain = self.list_chain(document);
+        let grants = self.entries.iter().filter(|((object, principal), _)| {
+            chain.contains(&object)
+                && (principal == user
+                    || self.entries.contains_key(&(principal.clone(), user.clone())))
+        });
+        let role = grants.filter_map(|(_, role)| *role).max();
+        role.filter(|_| self.get_status(document) == ObjectStatus::Active)
+    }
+
+    fn set_parent(&mut self, document: &str, parent: Option<String>) {
+        self.parents.remove(document);
+        self.parents.extend(parent.map(|parent| (document.to_owned(), parent)));
+    }
+
+    fn set_status(&mut self, document: &str, status: ObjectStatus) {
+        self.statuses.insert(document.to_owned(), status);
+        if status == ObjectStatus::Deleted {
+            self.parents.remove(document);
+        }
+    }
+
+    fn apply_write(&mut self, body: &WriteBody) {
+        let object = match body {
+            WriteBody::Document { document, .. } => document.to_string(),
+            _ => body.to_principal().unwrap().to_string(),
+        };
+        for assignment in body.list_assignments() {
+            match assignment {
+                Assignment::Status(status) => self.set_status(&object, status),
+                Assignment::Parent(it) => {
+                    self.set_parent(&object, it.map(|it| it.document.to_string()))
+                }
+                Assignment::Entry(principal, access) => {
+                    let key = (object.clone(), principal.to_string());
+                    match access.filter(|it| it.expires_at.is_none()) {
+                        Some(access) => self.entries.insert(key, access.role),
+                        None => self.entries.remove(&key),
+                    };
+                }
+            }
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Case {
+    seed: u64,
+    documents: Vec<String>,
+    users: Vec<String>,
+    earlier: Model,
+    rows: Vec<Value>,
+    /// The earlier state with every row applied, whether or not that is valid.
+    intended: Model,
+    kept_documents: Vec<String>,
+}
+
+impl Case {
+    fn generate(seed: u64) -> Self {
+        let random = &mut StdRng::seed_from_u64(seed);
+        // In some cases, the first documents form a chain that is almost as long as the limit.
+        let chain_length = if seed % 4 == 3 { ANCESTORS_MAX - 2 } else { 0 };
+        let documents = (0..chain_length + 8).map(|index| format!("s{seed}-d{index}")).collect();
+        let users = (0..USER_COUNT).map(|index| format!("user:s{seed}-u{index}")).collect();
+        let mut case = Self { seed, documents, users, ..Self::default() };
+        for (index, document) in case.documents.iter().enumerate() {
+            let parent = match index < chain_length {
+                true => case.documents[..index].last(),
+                false => choose_parent(random, &case.documents[..index]),
+            };
+            let parent = parent.filter(|it| case.earlier.list_chain(it).len() <= ANCESTORS_MAX);
+            case.earlier.set_parent(document, parent.cloned());
+            match random.random_range(0..40) {
+                _ if index < chain_length => {}
+                0 => case.earlier.set_status(document, ObjectStatus::Deleted),
+                1..6 => case.earlier.set_status(document, ObjectStatus::Trashed),
+                _ => {}
+            }
+        }
+        case.earlier.entries = (0..10).map(|_| case.choose_entry(random)).collect();
+        let is_deleted =
+            |id: &String| case.earlier.statuses.get(id) == Some(&ObjectStatus::Deleted);
+        case.earlier.entries.retain(|(object, _), _| !is_deleted(object));
+        case.intended = case.earlier.clone();
+        case.generate_document_rows(random, chain_length.saturating_sub(2));
+        let entries = BTreeMap::from_iter((0..4).map(|_| case.choose_entry(random)));
+        let mut entries: BTreeMap<_, _> =
+            entries.into_iter().map(|(key, it)| (key, (it, false))).collect();
+        let expired = case.earlier.entries.iter().filter(|_| random.random_bool(0.2));
+        entries.extend(expired.map(|(key, role)| (key.clone(), (*role, true))));
+        for (key, (role, is_expired)) in entries {
+            let mut row = match role {
+                Some(role) => json!({ "document": key.0, "principal": key.1, "role": role }),
+                None => json!({ "group": key.0, "principal": key.1 }),
+            };
+            case.intended.entries.insert(key.clone(), role);
+            if is_expired {
+                row["expires_at"] = PAST_EXPIRY.into();
+                case.intended.entries.remove(&key);
+            }
+            case.rows.push(row);
+        }
+        case.rows.shuffle(random);
+        case
+    }
+
+    fn choose_entry(&self, random: &mut StdRng) -> ((String, String), Option<Role>) {
+        let group = format!("group:s{}", self.seed);
+        let user = self.users.choose(random).unwrap().clone();
+        let document = self.documents.choose(random).unwrap().clone();
+        let role = [Role::Viewer, Role::Editor].choose(random).copied();
+        match random.random_range(0..5) {
+            0 => ((group, user), None),
+            1 => ((document, group), role),
+            _ => ((document, user), role),
+        }
+    }
+
+    /// Adds rows for the documents from `start_index` on. Their parents form no cycle within the file.
+    fn generate_document_rows(&mut self, random: &mut StdRng, start_index: usize) {
+        let (mut documents, mut file) = (self.documents[start_index..].to_vec(), Model::default());
+        documents.shuffle(random);
+        let mut listed_documents = Vec::new();
+        for (index, document) in documents.iter().enumerate() {
+            let row_count = self.rows.len();
+            let status = match random.random_range(0..12) {
+                0 | 1 => Some(ObjectStatus::Deleted),
+                2 => Some(ObjectStatus::Trashed),
+                3..6 => Some(ObjectStatus::Active),
+                _ => None,
+            };
+            let is_writable = self.earlier.statuses.get(document) != Some(&ObjectStatus::Deleted);
+            if random.random_bool(0.6) {
+                let parent = choose_parent(random, &documents[..index]).cloned();
+                self.rows.push(json!({ "document": document, "parent": parent }));
+                file.set_parent(document, parent.clone());
+                self.intended.set_parent(document, parent.filter(|_| is_writable));
+            }
+            if let Some(status) = status {
+                self.rows.push(json!({ "document": document, "status": status }));
+                file.set_status(document, status);
+                if is_writable {
+                    self.intended.set_status(document, status);
+                }
+            }
+            listed_documents.extend((self.rows.len() > row_count).then_some(document.clone()));
+        }
+        listed_documents.retain(|it| file.get_status(it) != ObjectStatus::Deleted);
+        self.kept_documents = listed_documents;
+    }
+
+    async fn write_earlier_state(&self, client: &Client) {
+        for document in &self.documents {
+            if let Some(parent) = self.earlier.parents.get(document) {
+                client.set_parent(&parse_id(document), &parse_id(parent)).await.unwrap();
+            }
+            match self.earlier.statuses.get(document) {
+                Some(ObjectStatus::Deleted) => {
+                    _ = client.delete(&parse_id(document)).await.unwrap()
+                }
+                Some(_) => _ = client.trash(&parse_id(document)).await.unwrap(),
+                None => {}
+            }
+        }
+        for ((object, principal), role) in &self.earlier.entries {
+            let principal = principal.parse().unwrap();
+            let result = match role {
+                Some(role) => client.grant(&parse_id(object), &principal, *role).await,
+                None => client.add_member(&parse_id(&object["group:".len()..]), &principal).await,
+            };
+            result.unwrap();
+        }
+    }
+
+    /// Asserts the invariants of `state`, which directly follows `previous`.
+    fn assert_safe_state(&self, previous: &Model, state: &Model) {
+        let (bounds, seed) = ([&self.earlier, &self.intended], self.seed);
+        for document in &self.documents {
+            let context = || format!("seed {seed}, {document} in {state:?} of {self:?}");
+            for user in &self.users {
+                let role_max =
+                    bounds.map(|it| it.get_role(document, user)).into_iter().max().flatten();
+                assert!(state.get_role(document, user) <= role_max, "{user}: {}", context());
+            }
+            let statuses = bounds.map(|it| it.get_status(document));
+            let status = state.get_status(document);
+            if status == ObjectStatus::Active {
+                // An unlisted child may have any grant of its own.
+                assert!(statuses.contains(&status), "active: {}", context());
+                let chain = state.list_chain(document);
+                let has_root = !state.parents.contains_key(chain[chain.len() - 1]);
+                assert!(has_root && chain.len() <= 1 + ANCESTORS_MAX, "chain: {}", context());
+            }
+            if statuses[0] != ObjectStatus::Deleted {
+                let [was_deleted, is_deleted] =
+                    [previous.get_status(document), status].map(|it| it == ObjectStatus::Deleted);
+                assert!(!was_deleted || is_deleted, "undeleted: {}", context());
+                assert!(
+                    !is_deleted || !self.kept_documents.contains(document),
+                    "kept: {}",
+                    context()
+                );
+            }
+        }
+    }
+
+    async fn assert_final_state(&self, client: &Client, state: &Model, summary: &Summary) {
+        let mut checks = Vec::new();
+        for document in &self.documents {
+            let [parent, earlier, intended] =
+                [state, &self.earlier, &self.intended].map(|it| it.parents.get(document));
+            let is_complete = summary.rejected_count == 0;
+            let context = || format!("seed {}, {document} in {state:?} of {self:?}", self.seed);
+            let is_deleted = self.intended.statuses.get(document) == Some(&ObjectStatus::Deleted);
+            let is_applied = parent == intended
+                && (!is_deleted || state.get_status(document) == ObjectStatus::Deleted);
+            assert!(is_applied || !is_complete && parent == earlier, "parent: {}", context());
+            for user in &self.users {
+                let role = state.get_role(document, user);
+                let is_intended = role == self.intended.get_role(document, user);
+                assert!(is_intended || !is_complete, "incomplete: {}", context());
+                checks.push(((parse_id(document), user.parse::<Principal>().unwrap()), role));
+            }
+        }
+        let (checks, roles): (Vec<_>, Vec<_>) = checks.into_iter().unzip();
+        for (result, role) in client.check_many(&checks).await.into_iter().zip(roles) {
+            let actual = match result.unwrap().decision {
+                Decision::Allowed(role) => Some(role),
+                _ => None,
+            };
+            assert_eq!(actual, role, "seed {}", self.seed);
+        }
+    }
+}
+
+/// Prefers the last of `candidates`, which makes deep chains.
+fn choose_parent<'a>(random: &mut StdRng, candidates: &'a [String]) -> Option<&'a String> {
+    let parent = candidates[candidates.len().saturating_sub(3)..].choose(random);
+    parent.filter(|_| random.random_bool(0.85))
+}
+
+fn parse_id(text: &str) -> Identifier {
+    Identifier::parse("document", text).unwrap()
+}
+
+/// Applies one write at a time, to the ledger and to the model. It fails each write after the remaining count.
+#[derive(Clone)]
+struct ModelClient {
+    client: Client,
+    case: Arc<Case>,
+    state: Arc<Mutex<(Model, usize)>>,
+}
+
+impl ShardClient for ModelClient {
+    fn get_reader(&self) -> Client {
+        self.client.clone()
+    }
+
+    async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, Error>> {
+        let ((model, remaining_count), mut results) = (&mut *self.state.lock().await, Vec::new());
+        for write in writes {
+            let result = match remaining_count {
+                0 => Err(Error::Unauthorized("killed".into())),
+                _ => self.client.submit_writes(vec![write.clone()]).await.remove(0),
+            };
+            if result.is_ok() {
+                let previous = model.clone();
+                model.apply_write(&write.body);
+                self.case.assert_safe_state(&previous, model);
+                *remaining_count -= 1;
+            }
+            results.push(result);
+        }
+        results
+    }
+}
+
+async fn run_case(client: &Client, case: Arc<Case>) {
+    case.write_earlier_state(client).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, String::from_iter(case.rows.iter().map(|row| format!("{row}\n"))))
+        .unwrap();
+    let options = ImportOptions {
+        path: file.path().to_owned(),
+        rules: InputRules::default(),
+        conflict_policy: ConflictPolicy::Reject,
+        since: Some(client.fetch_heads().await.unwrap()),
+    };
+    let prepare = async || prepare_import(client, &options, &Arc::default()).await.unwrap();
+    let preview = prepare().await.preview_rows(client).await.unwrap();
+    let state = Arc::new(Mutex::new((case.earlier.clone(), 0)));
+    let writer = ModelClient { client: client.clone(), case: Arc::clone(&case), state };
+    let (seed, is_killed) = (case.seed, case.seed.is_multiple_of(3));
+    let mut results = Vec::new();
+    while results.last().is_none_or(Result::is_err) {
+        assert!(results.len() <= 2 * case.rows.len(), "seed {seed} does not complete");
+        writer.state.lock().await.1 = if is_killed { 1 } else { usize::MAX };
+        match prepare().await.write_rows(&writer).await {
+            Err(ImportError::Client(Error::Unauthorized(_))) => results.push(Err(())),
+            result => results.push(Ok(result.unwrap())),
+        }
+    }
+    let summary = results.pop().unwrap().unwrap();
+    assert_eq!(summary.rejected_lines, preview.rejected_lines, "seed {seed}: {case:?}");
+    assert!(is_killed || summary == preview, "seed {seed}: {summary:?}, {preview:?}, {case:?}");
+    let repetition = prepare().await.write_rows(client).await.unwrap();
+    assert_eq!(repetition.imported_count, 0, "seed {seed}: {case:?}");
+    case.assert_final_state(client, &writer.state.lock().await.0, &summary).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_state_of_an_import_allows_more_than_the_earlier_state_and_the_file() {
+    let cluster = TestCluster::start();
+    let (client, mut tasks) = (cluster.open_client().await, JoinSet::new());
+    for first_seed in 0..CONCURRENT_CASE_COUNT {
+        let client = client.clone();
+        tasks.spawn(async move {
+            for seed in (first_seed..SEED_COUNT).step_by(CONCURRENT_CASE_COUNT as usize) {
+                run_case(&client, Arc::new(Case::generate(seed))).await;
+            }
+        });
+    }
+    tasks.join_all().await;
+}

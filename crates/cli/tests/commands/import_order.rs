@@ -1,0 +1,136 @@
+//! The order of an import's writes, and the rows that it withholds.
+
+use freshledger_client::{Client, Error, Unavailable};
+use freshledger_protocol::{Assignment, ObjectStatus, ShardId, Write};
+use serde_json::{Value, json};
+
+use crate::import_hierarchy::{
+    InterceptingClient, build_id, has_assignment, import_with_client, list_access_changes,
+    write_tree,
+};
+use crate::support::TestCluster;
+
+fn write_rows(cluster: &TestCluster, rows: &[Value]) {
+    cluster.write_file("tree", String::from_iter(rows.iter().map(|row| format!("{row}\n"))));
+}
+
+fn build_grant(document: &str, principal: &str) -> Value {
+    json!({ "document": document, "principal": principal, "role": "viewer" })
+}
+
+#[test]
+fn only_widenings_that_can_reach_a_rejected_deletion_are_withheld() {
+    let cluster = TestCluster::start();
+    cluster.run_script(
+        "set-parent secret project; set-parent note secret; set-parent page note; \
+         grant secret group:staff viewer; grant project user:bob owner; heads --save cursor",
+    );
+    let rows = [
+        json!({ "document": "secret", "status": "deleted" }),
+        json!({ "document": "note", "status": "active" }),
+        build_grant("project", "user:eve"),
+        build_grant("page", "user:eve"),
+        json!({ "group": "group:staff", "principal": "user:eve" }),
+        build_grant("project", "user:bob"),
+        build_grant("other", "user:eve"),
+        json!({ "document": "sibling", "parent": "project" }),
+    ];
+    write_rows(&cluster, &rows);
+    let preview = cluster.run_json("import tree --since cursor --dry-run").expect_json(1);
+    let summary = cluster.run_json("import tree --since cursor").expect_json(1);
+    assert_eq!(summary, preview);
+    let checks = [
+        "secret user:eve",
+        "page user:eve",
+        "secret user:bob",
+        "other user:eve",
+        "sibling user:bob",
+    ];
+    let expected = ["denied", "denied", "viewer", "viewer", "viewer"];
+    assert_eq!(checks.map(|it| cluster.check_access(it)), expected);
+    assert_eq!(summary["rejected_lines"], json!([1]));
+    assert_eq!([&summary["rejected_count"], &summary["withheld_count"]], [4, 3]);
+}
+
+#[test]
+fn dry_run_predicts_a_move_that_a_deletion_makes_valid() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("set-parent inner outer");
+    write_tree(&cluster, "inner,,deleted outer,inner,");
+    let preview = cluster.run_successfully("import tree --dry-run");
+    assert_eq!(cluster.run_successfully("import tree"), preview);
+}
+
+#[tokio::test]
+async fn document_leaves_its_folder_before_that_moves() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant shared anyone viewer; set-parent child folder");
+    let rows = "folder,shared, child,private,";
+    assert_eq!(list_access_changes(&cluster, rows, "child anyone").await, ["denied"]);
+}
+
+#[tokio::test]
+async fn move_within_a_moved_folder_keeps_the_access_of_that_folder() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(
+        "grant team anyone viewer; set-parent old team; set-parent new team; set-parent child old",
+    );
+    let rows = "team,archive, child,new,";
+    assert_eq!(list_access_changes(&cluster, rows, "child anyone").await, ["viewer"]);
+}
+
+#[tokio::test]
+async fn repetition_finishes_the_move_of_a_detached_document() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(
+        "set-parent child team; set-parent new team; grant team user:eve viewer; heads --save cursor",
+    );
+    // `team` must move after `child`, and `child` must not inherit from `new` outside the trash.
+    write_tree(&cluster, "team,bin, bin,,trashed child,new,");
+    let client = InterceptingClient(cluster.open_client().await, |_, writes: Vec<Write>| {
+        let is_move = has_assignment(&writes, |it| matches!(it, Assignment::Parent(Some(_))));
+        std::future::ready(if is_move {
+            Err(Error::Unauthorized("injected".into()))
+        } else {
+            Ok(())
+        })
+    });
+    import_with_client(&cluster, &client).await.unwrap_err();
+    assert_eq!(cluster.check_access("child user:eve"), "denied");
+    assert_eq!(cluster.run_successfully("import tree --since cursor")["imported_count"], 2);
+    cluster.run_successfully("untrash bin");
+    assert_eq!(cluster.check_access("child user:eve"), "viewer");
+}
+
+#[tokio::test]
+async fn no_widening_follows_a_move_that_a_concurrent_writer_makes_invalid() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("set-parent secret project; heads --save cursor");
+    let rows =
+        [json!({ "document": "secret", "parent": "private" }), build_grant("project", "anyone")];
+    write_rows(&cluster, &rows);
+    let client = cluster.open_client().await;
+    let client = InterceptingClient(client, async |client: Client, _: Vec<Write>| {
+        client.set_parent(&build_id("private"), &build_id("secret")).await.map(drop)
+    });
+    let summary = import_with_client(&cluster, &client).await.unwrap();
+    assert_eq!(cluster.check_access("secret anyone"), "denied");
+    assert_eq!((summary.rejected_lines, summary.withheld_count), (vec![1], 1));
+}
+
+#[tokio::test]
+async fn suspensions_that_time_out_do_not_prevent_trashes() {
+    let cluster = TestCluster::start_one_shard();
+    let accounts =
+        (0..50).map(|it| json!({ "account": format!("user:{it}"), "status": "suspended" }));
+    let trash = json!({ "document": "plan", "status": "trashed" });
+    write_rows(&cluster, &Vec::from_iter(accounts.chain([trash])));
+    let client = InterceptingClient(cluster.open_client().await, |_, writes: Vec<Write>| {
+        let has_suspension =
+            has_assignment(&writes, |it| matches!(it, Assignment::Status(ObjectStatus::Suspended)));
+        let timeout = Error::from(Unavailable::Timeout(ShardId(0)));
+        std::future::ready(if has_suspension { Err(timeout) } else { Ok(()) })
+    });
+    import_with_client(&cluster, &client).await.unwrap_err();
+    assert_eq!(cluster.check_access("plan anyone"), "trashed");
+}
