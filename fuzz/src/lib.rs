@@ -95,6 +95,6 @@ pub fn build_startup(node: u8) -> Startup {
         next_wal_sequence: 2,
         checkpoints: vec![machine.version().clone()],
         mark: None,
-        is_vouched: false,
+        voucher: None,
     }
 }

@@ -1,7 +1,6 @@
 """Known issues of the runbook's recoveries. Each begins with three or more bad disks of a cell."""
 
 import shutil
-import time
 
 from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, Operator, start_operator
 from known_issue import expect_result, known_issue
@@ -114,25 +113,6 @@ def test_recovered_source_does_not_serve_a_moved_shard():
         operator.recover_from_lost_disks([1, 2], [3, 4, 5])
         result = old_client.run_client("check", document, "user:bob", exit_codes=ANY_EXIT_CODE)
         expect_result(result.get("decision") == "allowed", right=False, known=True)
-
-
-@known_issue
-def test_pending_voucher_accepts_no_later_loss():
-    with start_operator(shard_count=1) as operator:
-        operator.cluster.run_client("grant", "plan", "user:bob", "editor")
-        stop_current_nodes(operator, [1, 2], "plan")
-        operator.cluster.run_client("revoke", "plan", "user:bob")
-        operator.power_off_hosts(FIRST_CELL)
-        operator.start_nodes([1, 2])
-        for node_id in (1, 2):
-            operator.vouch_for_node(node_id)
-        time.sleep(11)
-        # Their volumes are not mounted.
-        for node_id in (3, 4, 5):
-            shutil.rmtree(operator.get_node_path(node_id, "data"))
-        operator.start_nodes([3, 4, 5])
-        decision = operator.get_decision("plan", "user:bob")
-        expect_result(decision, right="unavailable", known="allowed")
 
 
 @known_issue

@@ -41,7 +41,7 @@ pub use error::ClusterError;
 pub use init::InitOptions;
 pub use launcher::{Launcher, Watchdog};
 pub use learners::LearnerOptions;
-pub use node::{get_node_pid, run_node_process, vouch_for_node};
+pub use node::{get_node_pid, run_node_process, survey_disks, vouch_for_node};
 pub use ports::PortReservation;
 pub use status::{CellReport, ClusterStatus, MoveReport, NodeReport, NodeState, ShardReport};
 pub use successor::SuccessorOptions;

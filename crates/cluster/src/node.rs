@@ -10,6 +10,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{env, fs};
 
+use freshledger_protocol::{DiskSurvey, Voucher};
 use freshledger_server::NodeConfig;
 use freshledger_transport::{FileAccess, write_file_atomically};
 use rustix::process::Signal;
@@ -21,6 +22,7 @@ use crate::process::{NodeProcess, read_process_identity};
 use crate::wait::wait_until_resolved;
 
 const VOUCHER_TIMEOUT: Duration = Duration::from_secs(60);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs the node of `config_path` in this process until SIGTERM or SIGINT.
 ///
@@ -34,12 +36,12 @@ pub fn run_node_process(config_path: &Path) -> Result<(), ClusterError> {
     // Resolved now, because an upgrade may replace the file while the node runs.
     let program = env::current_exe().with_path(Path::new("/proc/self/exe"))?;
     let voucher_path = process.voucher_path();
-    let is_vouched = is_own_voucher(&voucher_path);
+    let voucher = read_own_voucher(&voucher_path);
     if voucher_path.exists() {
         fs::remove_file(&voucher_path).with_path(&voucher_path)?;
     }
-    freshledger_server::run_node(config, is_vouched)?;
-    if is_own_voucher(&voucher_path) {
+    freshledger_server::run_node(config, voucher)?;
+    if read_own_voucher(&voucher_path).is_some() {
         return Err(Command::new(&program).args(env::args_os().skip(1)).exec()).with_path(&program);
     }
     Ok(())
@@ -50,17 +52,40 @@ pub fn get_node_pid(config: &NodeConfig) -> Result<u32, ClusterError> {
     NodeProcess::new(config).find_pid()?.ok_or(ClusterError::NotRunning { node: config.id })
 }
 
+/// Asks the running node of `config` which disks of its cell are damaged. Returns `None` if it does
+/// not answer.
+pub fn survey_disks(config: &NodeConfig) -> Option<DiskSurvey> {
+    let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(SURVEY_TIMEOUT));
+    let agent = agent.build().new_agent();
+    let fetch_survey = || {
+        let request = agent.get(format!("http://{}/disks", config.metrics_listen_address));
+        serde_json::from_str(&request.call().ok()?.body_mut().read_to_string().ok()?).ok()
+    };
+    let mut survey: Option<DiskSurvey> = None;
+    // At the timeout, the last survey names the peers that stayed silent.
+    _ = wait_until_resolved(SURVEY_TIMEOUT, || {
+        survey = fetch_survey();
+        Ok(survey.as_ref().is_none_or(DiskSurvey::needs_answers).then(String::new))
+    });
+    survey
+}
+
 /// States that the data directory of the running node of `config_path` holds everything that the
-/// node ever wrote, or accepts the loss of what it lacks. **If it lacks anything, or three other disks
-/// of its cell are damaged, acknowledged writes can be lost.**
-pub fn vouch_for_node(config_path: &Path) -> Result<(), ClusterError> {
+/// node ever wrote, or accepts the loss of what it lacks. **If it lacks anything, or `voucher` names
+/// three damaged disks, acknowledged writes can be lost.**
+pub fn vouch_for_node(config_path: &Path, voucher: &Voucher) -> Result<(), ClusterError> {
     let config = NodeConfig::load(config_path)?;
     let node = config.id;
     let process = NodeProcess::new(&config);
     let pid = get_node_pid(&config)?;
     let path = process.voucher_path();
+    let mut text = build_voucher(pid)?;
+    // A node of release 0.2.0 requires the first line alone.
+    if !voucher.damaged_disks.is_empty() {
+        text += &serde_json::to_string(voucher).expect("a voucher is representable in JSON");
+    }
     // The node usually runs as another user, and must read the voucher whatever this umask is.
-    write_file_atomically(&path, build_voucher(pid)?.as_bytes(), FileAccess::WorldReadable)?;
+    write_file_atomically(&path, text.as_bytes(), FileAccess::WorldReadable)?;
     let result = process.send_signal(Signal::TERM).and_then(|_| {
         wait_until_resolved(VOUCHER_TIMEOUT, || {
             read_process_identity(pid).map_err(|_| ClusterError::VoucherDiscarded { node })?;
@@ -81,9 +106,12 @@ fn build_voucher(pid: u32) -> Result<String, ClusterError> {
     Ok(format!("freshledger-voucher v1 {}\n", read_process_identity(pid)?))
 }
 
-fn is_own_voucher(path: &Path) -> bool {
-    fs::read_to_string(path)
-        .is_ok_and(|text| build_voucher(std::process::id()).is_ok_and(|own| own == text))
+fn read_own_voucher(path: &Path) -> Option<Voucher> {
+    let own_line = build_voucher(std::process::id()).ok()?;
+    match fs::read_to_string(path).ok()?.strip_prefix(&own_line)? {
+        "" => Some(Voucher::default()),
+        json => serde_json::from_str(json).ok(),
+    }
 }
 
 #[cfg(test)]
@@ -98,7 +126,7 @@ mod tests {
         let reused_pid = own.replace('\n', "0\n");
         for (voucher, expected) in [(own, true), (other_process, false), (reused_pid, false)] {
             fs::write(&file, voucher).unwrap();
-            assert_eq!(is_own_voucher(file.path()), expected);
+            assert_eq!(read_own_voucher(file.path()).is_some(), expected);
         }
     }
 }

@@ -36,6 +36,7 @@ mod signing;
 mod slow_members;
 mod status;
 mod unix_time;
+mod voucher;
 pub mod wire;
 mod write;
 
@@ -73,4 +74,5 @@ pub use status::{
     ClockStatus, NodeStatus, RELEASE, ReplicaState, ReplicaStatus, StatusDetails, describe_release,
 };
 pub use unix_time::{ParsedExpiry, UnixTime};
+pub use voucher::{DiskSurvey, Voucher};
 pub use write::{Write, WriteBody, WriteCondition};

@@ -76,7 +76,7 @@ fn start_node(node: u8) -> Consensus {
         next_wal_sequence: 2,
         checkpoints: checkpoints.map(Arc::new).collect(),
         mark: None,
-        is_vouched: false,
+        voucher: None,
     };
     Consensus::new(startup).expect("the startup is valid")
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    AvoidedShares, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, ShardMask,
+    AvoidedShares, DiskSurvey, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, ShardMask,
     SignedLearnerList, SignedManifest,
 };
 
@@ -188,6 +188,12 @@ impl Node {
     pub fn are_fences_durable(&self) -> bool {
         let Role::Voter(voter) = &self.role else { return true };
         voter.consensus.are_fences_durable()
+    }
+
+    /// See [`Consensus::survey_disks`](crate::consensus::Consensus::survey_disks).
+    pub fn survey_disks(&mut self) -> DiskSurvey {
+        let Role::Voter(voter) = &mut self.role else { return DiskSurvey::default() };
+        voter.consensus.survey_disks()
     }
 
     /// Returns the newest manifest that the node holds.

@@ -212,6 +212,7 @@ impl CoreLoop {
                 metrics: self.node.metrics(),
                 is_stopping: self.stop_deadline.is_some(),
             })),
+            Event::SurveyDisks(reply) => drop(reply.send(self.node.survey_disks())),
             Event::InstallManifest(manifest, reply) => {
                 let (result, store) =
                     (self.node.handle_manifest(*manifest), Arc::clone(&self.context.manifests));

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, NodeStatus, SignedLearnerList, SignedManifest};
+use freshledger_protocol::{DiskSurvey, NodeId, NodeStatus, SignedLearnerList, SignedManifest};
 use freshledger_replica::{
     ClientRequest, HeadComparison, HeadConflict, NodeMetrics, RequestHandle, VerifiedHead,
 };
@@ -34,6 +34,7 @@ pub(crate) enum Event {
     Request(RequestHandle, ClientRequest, Option<Instant>, CompletionSender),
     Cancel(RequestHandle),
     GetStatus(oneshot::Sender<CoreStatus>),
+    SurveyDisks(oneshot::Sender<DiskSurvey>),
     /// The reply is the node's newest manifest, once that is durable.
     InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, Refusal>>),
     /// The reply is the version of the node's list, once that is durable.

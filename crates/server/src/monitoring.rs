@@ -1,4 +1,4 @@
-//! The HTTP endpoints `/metrics`, `/health` and `/ready`.
+//! The HTTP endpoints `/metrics`, `/health`, `/ready` and `/disks`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,11 +27,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::AbortHandle;
 
 use crate::context::NodeContext;
-use crate::events::CoreStatus;
+use crate::events::{CoreStatus, Event};
 use crate::listener::accept_connection;
 
 /// The port has no authentication, and must not take the file descriptors that storage needs.
@@ -48,6 +48,7 @@ pub(crate) async fn serve_monitoring(listener: TcpListener, context: Arc<NodeCon
     let router = Router::new()
         .route("/health", get(check_health))
         .route("/ready", get(check_readiness))
+        .route("/disks", get(survey_disks))
         .route("/metrics", get(render_metrics))
         .with_state(context);
     let free_connections = Arc::new(Semaphore::new(CONNECTIONS_MAX));
@@ -107,6 +108,14 @@ async fn check_readiness(State(context): NodeState) -> Result<&'static str, Erro
             Err(build_unavailable(&format!("{inactive_count} replicas are not active")))
         }
     }
+}
+
+/// Serves `freshledger vouch`.
+async fn survey_disks(State(context): NodeState) -> Result<String, ErrorResponse> {
+    let (sender, receiver) = oneshot::channel();
+    context.core.send(Event::SurveyDisks(sender));
+    let survey = receiver.await.map_err(|_| build_unavailable("the node is stopping"))?;
+    Ok(serde_json::to_string(&survey).expect("a survey is representable in JSON"))
 }
 
 async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, ErrorResponse> {

@@ -5,8 +5,8 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::NodeRole;
 use freshledger_protocol::schedule::ITEM_COST;
+use freshledger_protocol::{NodeRole, Voucher};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, StartupError, Tuning};
 use freshledger_replica::{Node, ShardVersion};
@@ -51,16 +51,20 @@ const TLS_IDENTITY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Runs the node as the only work of this process, until SIGTERM or SIGINT has stopped it.
 ///
 /// It logs JSON lines to standard error, and aborts the process if any thread panics. The caller
-/// must exit afterward. `is_vouched` is the operator's assertion that the disk is current.
-pub fn run_node(config: NodeConfig, is_vouched: bool) -> Result<(), NodeError> {
+/// must exit afterward. `voucher` is the operator's assertion that the disk is current.
+pub fn run_node(config: NodeConfig, voucher: Option<Voucher>) -> Result<(), NodeError> {
     let metrics = Metrics::new();
     let log = install_logging(metrics.dropped_log_lines.clone())?;
-    let result = run_threads(config, is_vouched, metrics);
+    let result = run_threads(config, voucher, metrics);
     log.flush_lines();
     result
 }
 
-fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result<(), NodeError> {
+fn run_threads(
+    config: NodeConfig,
+    voucher: Option<Voucher>,
+    metrics: Metrics,
+) -> Result<(), NodeError> {
     if let Err(error) = freshledger_transport::raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
@@ -73,6 +77,7 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     let (core, events) = CoreHandle::new();
     let (context, checkpoints) = open_context(&config, &dialer, &core, metrics, connections_max)?;
     let clock = Clock::start();
+    let is_vouched = voucher.is_some();
     let startup = Startup {
         node: config.id,
         signing_key: (),
@@ -85,7 +90,7 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
         next_wal_sequence: wal.position().sequence + 1,
         checkpoints,
         mark,
-        is_vouched,
+        voucher,
     };
     let node = create_node(startup, private_key, &context.learners)
         .map_err(|error| FileError::new(&config.manifest_file, error))?;

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use clap::Args;
-use freshledger_cluster::{get_node_pid, run_node_process, vouch_for_node};
-use freshledger_protocol::NodeId;
+use freshledger_cluster::{get_node_pid, run_node_process, survey_disks, vouch_for_node};
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{DiskSurvey, NodeId};
 use freshledger_server::NodeConfig;
 use serde_json::json;
 
@@ -43,14 +44,16 @@ pub(crate) fn run_node(arguments: &NodeArguments) -> anyhow::Result<Report> {
 pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
     let config = NodeConfig::load(&arguments.node.config)?;
     let pid = get_node_pid(&config)?;
+    let survey = survey_disks(&config);
     let NodeConfig { id, data_directory, .. } = config;
     let (claim, warning) = match arguments.accept_data_loss {
         true => ("accept-data-loss", DATA_LOSS_WARNING.to_owned()),
         false => ("disk-is-current", format_current_disk_warning(id, &data_directory)),
     };
     print_diagnostic(&format!(
-        "WARNING: {warning}\n\
-         The safe alternative is to start the peers that `cluster status` names, on current disks."
+        "WARNING: {warning}\n{}\n\
+         The safe alternative is to start the peers that `cluster status` names, on current disks.",
+        describe_survey(id, survey.as_ref())
     ));
     // With the pid, a command that stays in a script or a history cannot vouch for a later start.
     let expected = format!("node-{id}-pid-{pid}-{claim}");
@@ -63,9 +66,33 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
         statement.trim() == expected,
         "not confirmed; to accept the risk, pass --confirm {expected}"
     );
-    vouch_for_node(&arguments.node.config)?;
+    let voucher = survey.unwrap_or_default().voucher;
+    vouch_for_node(&arguments.node.config, &voucher)?;
     let text = format!("Node {id} restarted with the voucher, which applies to no later start.");
-    Ok(Report::new(text, json!({ "vouched": id })))
+    let damaged_nodes = Vec::from_iter(voucher.damaged_disks.keys());
+    Ok(Report::new(text, json!({ "vouched": id, "damaged_nodes": damaged_nodes })))
+}
+
+fn describe_survey(id: NodeId, survey: Option<&DiskSurvey>) -> String {
+    let Some(DiskSurvey { voucher, silent_peers }) = survey else {
+        return format!(
+            "Node {id} reports no disks on its metrics_listen_address, so the voucher accepts \
+             the loss of none."
+        );
+    };
+    let format_ids = |ids: Vec<&NodeId>| match ids.is_empty() {
+        true => "none".to_owned(),
+        false => Vec::from_iter(ids.iter().map(ToString::to_string)).join(", "),
+    };
+    let consequence = match voucher.damaged_disks.len() >= QUORUM {
+        true => "The voucher discards every write that only the damaged disks held.",
+        false => "If three disks turn out to be damaged, the cell waits for a new voucher.",
+    };
+    format!(
+        "Nodes with damaged disks: {}. Nodes that do not answer: {}.\n{consequence}",
+        format_ids(voucher.damaged_disks.keys().collect()),
+        format_ids(silent_peers.iter().collect()),
+    )
 }
 
 fn format_current_disk_warning(id: NodeId, data_directory: &Path) -> String {
@@ -73,8 +100,6 @@ fn format_current_disk_warning(id: NodeId, data_directory: &Path) -> String {
         "you are stating that {data_directory:?} holds everything that node {id}\n\
          ever wrote. The node cannot check this. If the disk was restored from a backup or a\n\
          snapshot, or lost synced writes, the cluster's promises are void: acknowledged writes can\n\
-         be lost, revoked access can be certified as fresh, and the log can fork.\n\
-         If three or more disks of the cell are damaged, even true vouchers for the others discard\n\
-         every write that only the damaged disks held."
+         be lost, revoked access can be certified as fresh, and the log can fork."
     )
 }

@@ -8,18 +8,11 @@ use freshledger_protocol::{NodeId, ShardId, SignedManifest};
 use freshledger_transport::{NodeTls, PrivateKey, TextFile, TlsIdentity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::lost_disks::build_vouch_command;
+use crate::lost_disks::{build_vouch_command, power_off_hosts};
 use crate::raw_connection::find_document;
 use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
 
 const NEW_NODES: [NodeId; 5] = [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
-
-fn power_off_hosts(cluster: &TestCluster, nodes: &[NodeId]) {
-    cluster.kill_nodes(nodes).unwrap();
-    for node in nodes {
-        fs::remove_dir_all(cluster.load_node_config(*node).unwrap().runtime_directory).unwrap();
-    }
-}
 
 #[test]
 #[should_panic(expected = "known issue")]

@@ -12,6 +12,13 @@ pub(crate) fn build_vouch_command(cluster: &TestCluster, node: NodeId, claim: &s
     format!("vouch --config nodes/{node}/node.toml --confirm node-{node}-pid-{pid}-{claim}")
 }
 
+pub(crate) fn power_off_hosts(cluster: &TestCluster, nodes: &[NodeId]) {
+    cluster.kill_nodes(nodes).unwrap();
+    for node in nodes {
+        fs::remove_dir_all(cluster.load_node_config(*node).unwrap().runtime_directory).unwrap();
+    }
+}
+
 #[test]
 fn vouchers_for_the_two_current_disks_recover_three_empty_ones() {
     let cluster = TestCluster::start_one_shard();
@@ -31,6 +38,43 @@ fn vouchers_for_the_two_current_disks_recover_three_empty_ones() {
     }
     cluster.wait_until_active(TIMEOUT).unwrap();
     assert_eq!(cluster.check_access("plan user:alice --node 1"), "editor");
+}
+
+#[test]
+fn pending_vouchers_accept_no_later_loss() {
+    let cluster = TestCluster::start_one_shard();
+    let (vouched_nodes, unmounted_nodes) = ([1, 2].map(NodeId), [3, 4, 5].map(NodeId));
+    cluster.run_successfully("grant plan user:bob editor --node 1");
+    cluster.kill_nodes(&vouched_nodes).unwrap();
+    cluster.run_successfully("revoke plan user:bob");
+    power_off_hosts(&cluster, &cluster.list_node_ids().unwrap());
+    vouched_nodes.iter().for_each(|node| cluster.start_node(*node).unwrap());
+    let count_awaited_peers = |index: usize| {
+        cluster.read_status()["nodes"][index]["waiting_for"].as_array().map_or(0, Vec::len)
+    };
+    wait_until(|| count_awaited_peers(0) == 3 && count_awaited_peers(1) == 3);
+    for node in vouched_nodes {
+        cluster.run_command(&build_vouch_command(&cluster, node, "disk-is-current")).expect_code(0);
+    }
+    let rename_disks = |source: &str, destination: &str| {
+        for directory in unmounted_nodes.map(|node| cluster.node_directory(node)) {
+            _ = fs::remove_dir_all(directory.join(destination));
+            fs::rename(directory.join(source), directory.join(destination)).unwrap();
+        }
+        unmounted_nodes.iter().for_each(|node| cluster.start_node(*node).unwrap());
+    };
+    rename_disks("data", "volume");
+    // A node awaits only the damaged peers once all four have answered.
+    wait_until(|| {
+        let node = &cluster.read_status()["nodes"][2];
+        node["waiting_for"] == json!([4, 5]) || node["state"] == "active"
+    });
+    cluster.run_command("check plan user:bob --config reader.toml --timeout 3s").expect_code(3);
+
+    cluster.kill_nodes(&unmounted_nodes).unwrap();
+    rename_disks("volume", "data");
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    cluster.run_command("check plan user:bob --config reader.toml").expect_code(1);
 }
 
 #[test]

@@ -62,7 +62,7 @@ impl CoreThread {
             next_wal_sequence: storage.get_synced_sequence() + 1,
             checkpoints: storage.shards.values().map(ShardState::get_version).collect(),
             mark: storage.mark,
-            is_vouched: false,
+            voucher: None,
         };
         let list = Signed::new(deployment.learners.clone(), &derive_key(NodeId(0)));
         let node = match deployment.learners.find_learner(id) {

@@ -121,8 +121,7 @@ impl Consensus {
     fn build_replica_report(&self, shard: ShardId) -> ReplicaReport {
         let disk = if self.node_state.damaged_shards.contains(shard) {
             DiskState::Damaged
-        } else if self.vouched_shards.contains(shard) && self.format_version() >= FormatVersion::V3
-        {
+        } else if self.accepts_all_losses(shard) && self.format_version() >= FormatVersion::V3 {
             DiskState::Vouched
         } else {
             DiskState::Undamaged
@@ -143,10 +142,11 @@ impl Consensus {
         nonce: RecoveryNonce,
         reports: Vec<ReplicaReport>,
     ) {
+        self.record_peer_disk(from, &reports);
         let Some(mut round) = self.recovery.take_if(|round| round.nonce == nonce) else {
             return;
         };
-        let own_id = self.context.node;
+        let (own_id, accepted_losses) = (self.context.node, self.list_accepted_losses());
         for report in reports {
             if !self.replicas.get(report.shard).needs_target() {
                 continue;
@@ -154,10 +154,11 @@ impl Consensus {
             round.record_report(from, report);
             round.record_report(own_id, self.build_replica_report(report.shard));
             // A voucher shortens only the first recovery of the process.
-            let is_vouched = self.vouched_shards.contains(report.shard)
+            let is_vouched = self.vouching.shards.contains(report.shard)
                 && self.unproven_shards.contains(report.shard);
+            let accepted_losses = is_vouched.then_some(&accepted_losses[..]);
             if let Some(target) =
-                round.find_target(own_id, report.shard, &self.context.cell, is_vouched)
+                round.find_target(own_id, report.shard, &self.context.cell, accepted_losses)
             {
                 self.replicas.get_mut(report.shard).adopt_target(target);
                 round.discard_reports(report.shard);

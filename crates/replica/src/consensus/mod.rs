@@ -37,6 +37,7 @@ mod startup;
 mod tests;
 mod tuning;
 mod upgrade;
+mod voucher;
 mod wal_record;
 mod wal_tracker;
 
@@ -85,8 +86,7 @@ pub struct Consensus {
     recovered_shards: ShardMask,
     /// The shards that have never completed log recovery in this process.
     unproven_shards: ShardMask,
-    /// The shards that the operator vouched for, and that have not been active since.
-    vouched_shards: ShardMask,
+    vouching: voucher::Vouching,
     recovery: Option<RecoveryRound>,
     is_base_record_due: bool,
     manifest_stamp: ManifestStamp,
@@ -133,6 +133,7 @@ impl Consensus {
         }
         if tick.is_multiple_of(RETRY_TICKS) {
             self.request_recovery();
+            self.refresh_peer_disks();
         }
         if tick.is_multiple_of(ELECTION_TICKS) {
             self.update_peers();
@@ -315,7 +316,7 @@ impl Consensus {
                 false => recovered_shards.remove(replica.shard()),
             }
             if replica.state() == ReplicaState::Active {
-                self.vouched_shards.remove(replica.shard());
+                self.vouching.shards.remove(replica.shard());
             }
         }
         self.request_clock_confirmation();

@@ -28,7 +28,8 @@ pub(super) enum DiskState {
     Undamaged,
     /// It is known to have lost data.
     Damaged,
-    /// It is undamaged, an operator vouched for it, and the replica has not been active since.
+    /// It is undamaged, an operator vouched for it and saw all of the peers' present damage, and the
+    /// replica has not been active since.
     /// Programs below format version 3 cannot decode this.
     Vouched,
 }
@@ -82,16 +83,16 @@ impl RecoveryRound {
     }
 
     /// Returns the target of `asker`'s replica of `shard`, if the answers suffice. The asker's own
-    /// report must have been recorded.
+    /// report must have been recorded. `accepted_losses` is `None` unless the asker is vouched for.
     pub(super) fn find_target(
         &self,
         asker: NodeId,
         shard: ShardId,
         cell: &Cell,
-        is_vouched: bool,
+        accepted_losses: Option<&[NodeId]>,
     ) -> Option<RecoveryTarget> {
         let voter_sets = self.list_voter_sets(shard, cell)?;
-        if !voter_sets.iter().all(|voters| self.has_quorum(asker, shard, voters, is_vouched)) {
+        if !voter_sets.iter().all(|voters| self.has_quorum(asker, shard, voters, accepted_losses)) {
             return None;
         }
         let voters = voter_sets.concat();
@@ -132,7 +133,7 @@ impl RecoveryRound {
         asker: NodeId,
         shard: ShardId,
         voters: &[NodeId],
-        is_vouched: bool,
+        accepted_losses: Option<&[NodeId]>,
     ) -> bool {
         let (mut report_count, mut recovered_count, mut damaged_count) = (0, 0, 0);
         for (node, report) in self.list_reports(shard, voters) {
@@ -149,8 +150,11 @@ impl RecoveryRound {
         let has_ledger = self.list_reports(shard, voters).any(|(_, report)| {
             report.disk != DiskState::Damaged || report.last.index > RaftIndex(0)
         });
-        let is_case_d =
-            is_vouched && (report_count - damaged_count >= QUORUM || is_complete && has_ledger);
+        let is_case_d = accepted_losses.is_some_and(|losses| {
+            let is_loss_accepted = (self.list_reports(shard, voters))
+                .all(|(node, it)| it.disk != DiskState::Damaged || losses.contains(&node));
+            report_count - damaged_count >= QUORUM || is_complete && has_ledger && is_loss_accepted
+        });
         let has_disk = |disk| self.list_reports(shard, voters).any(|(_, it)| it.disk == disk);
         let are_survivors_vouched =
             is_complete && has_disk(DiskState::Vouched) && !has_disk(DiskState::Undamaged);

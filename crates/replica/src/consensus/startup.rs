@@ -5,6 +5,7 @@ use std::sync::Arc;
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{
     Cell, ClusterId, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest, SigningKey,
+    Voucher,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -17,6 +18,7 @@ use super::learners::LearnerPeers;
 use super::moves::Moves;
 use super::replica::Replica;
 use super::replica_set::ReplicaSet;
+use super::voucher::Vouching;
 use super::wal_record::{NodeState, WalReplay};
 use super::wal_tracker::WalTracker;
 use super::{Consensus, Tuning};
@@ -48,8 +50,8 @@ pub struct Startup<Key = SigningKey> {
     pub checkpoints: Vec<Arc<ShardVersion>>,
     /// The runtime mark, only if it is from this boot and matches the WAL.
     pub mark: Option<Mark>,
-    /// Whether an operator asserts that the disk is current (log recovery case d).
-    pub is_vouched: bool,
+    /// An operator's assertion that the disk is current (log recovery case d).
+    pub voucher: Option<Voucher>,
 }
 
 /// Why a node cannot start.
@@ -87,7 +89,7 @@ impl<Key: Clone> Startup<Key> {
     /// Replaces the key.
     pub fn with_key<Other>(self, signing_key: Other) -> Startup<Other> {
         let Self { node, root_key, manifest, tuning, seed, now, wal, checkpoints, mark, .. } = self;
-        let Self { next_wal_sequence, is_vouched, .. } = self;
+        let Self { next_wal_sequence, voucher, .. } = self;
         Startup {
             node,
             signing_key,
@@ -100,7 +102,7 @@ impl<Key: Clone> Startup<Key> {
             next_wal_sequence,
             checkpoints,
             mark,
-            is_vouched,
+            voucher,
         }
     }
 
@@ -214,7 +216,7 @@ impl Consensus {
             incarnation_sequence: 0,
             recovered_shards: ShardMask::EMPTY,
             unproven_shards: shards,
-            vouched_shards: if startup.is_vouched { shards } else { ShardMask::EMPTY },
+            vouching: startup.voucher.map(|it| Vouching::new(it, shards)).unwrap_or_default(),
             recovery: None,
             is_base_record_due: true,
         };

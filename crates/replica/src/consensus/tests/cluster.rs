@@ -139,7 +139,7 @@ impl Cluster {
     }
 
     pub(super) fn build_startup(&self, node: u32) -> Startup {
-        let Host { disk, mark, is_vouched, is_rolled_back, .. } = self.host(node);
+        let Host { disk, mark, voucher, is_rolled_back, .. } = self.host(node);
         let mut wal = disk.replay_wal();
         if *is_rolled_back {
             wal.record_rollback();
@@ -159,7 +159,7 @@ impl Cluster {
                 .map(|(state, shard)| state.to_version(ShardId(shard)))
                 .collect(),
             mark: *mark,
-            is_vouched: *is_vouched,
+            voucher: voucher.clone(),
         }
     }
 
@@ -181,6 +181,20 @@ impl Cluster {
                 ..Host::new(host.disk.clone(), host.mark)
             };
         }
+    }
+
+    /// Restarts `nodes` with vouchers for the damage that each of them finds first.
+    pub(super) fn vouch_for_nodes(&mut self, nodes: &[u32]) {
+        for _ in 0..5 {
+            nodes.iter().for_each(|&node| drop(self.driver_mut(node).survey_disks()));
+            self.run_for_ms(100);
+        }
+        for &node in nodes {
+            let voucher = self.driver_mut(node).survey_disks().voucher;
+            self.kill_nodes(&[node]);
+            self.host_mut(node).voucher = Some(voucher);
+        }
+        self.start_nodes(nodes);
     }
 
     /// Ends the processes and loses their marks.

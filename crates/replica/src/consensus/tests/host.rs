@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{Command, Epoch, FormatVersion, Hash, Head, NodeId, ShardId, decode};
+use freshledger_protocol::{
+    Command, Epoch, FormatVersion, Hash, Head, NodeId, ShardId, Voucher, decode,
+};
 
 use crate::consensus::{Consensus, WalReplay};
 use crate::{CommittedEntry, EntryData, Mark, Output, RaftPosition, ShardVersion};
@@ -124,7 +126,7 @@ pub(super) struct Host {
     pub(super) is_paused: bool,
     pub(super) is_sync_stalled: bool,
     pub(super) is_apply_stalled: bool,
-    pub(super) is_vouched: bool,
+    pub(super) voucher: Option<Voucher>,
 }
 
 impl Host {
@@ -143,7 +145,7 @@ impl Host {
             is_paused: false,
             is_sync_stalled: false,
             is_apply_stalled: false,
-            is_vouched: false,
+            voucher: None,
         }
     }
 

@@ -27,7 +27,7 @@ fn start_learner(cluster: &Cluster) -> Follower {
         next_wal_sequence: 1,
         checkpoints: voter.checkpoints,
         mark: None,
-        is_vouched: false,
+        voucher: None,
     };
     Follower::new(startup, Signed::new(list, &derive_key(0))).unwrap()
 }

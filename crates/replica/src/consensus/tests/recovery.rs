@@ -66,9 +66,7 @@ fn case_d_a_voucher_restores_a_majority_while_a_zone_is_down() {
     cluster.cut_power(&[1, 2, 3]);
     cluster.start_nodes(&[3]);
     assert_stays_waiting(&mut cluster, 3, &[1, 2]);
-    cluster.kill_nodes(&[3]);
-    cluster.host_mut(3).is_vouched = true;
-    cluster.start_nodes(&[3]);
+    cluster.vouch_for_nodes(&[3]);
     assert_recovers(&mut cluster, &[3]);
     cluster.commit_command(3, "grant");
 }
@@ -81,16 +79,8 @@ fn three_empty_disks_wait_across_restarts_until_an_operator_vouches() {
     cluster.cut_power(&[1, 2, 3]);
     cluster.start_nodes(&[1, 2, 3]);
     assert_stays_waiting(&mut cluster, 1, &[2, 3]);
-    cluster.kill_nodes(&[1]);
-    cluster.host_mut(1).is_vouched = true;
-    cluster.start_nodes(&[1]);
+    cluster.vouch_for_nodes(&[1]);
     assert_recovers(&mut cluster, &NODES);
-}
-
-fn vouch_for_node(cluster: &mut Cluster, node: u32) {
-    cluster.kill_nodes(&[node]);
-    cluster.host_mut(node).is_vouched = true;
-    cluster.start_nodes(&[node]);
 }
 
 #[test]
@@ -101,9 +91,9 @@ fn three_empty_disks_recover_once_both_current_disks_are_vouched() {
         (1..=3).for_each(|node| cluster.restart_wiped(node));
         cluster.cut_power(rebooted_nodes);
         cluster.start_nodes(rebooted_nodes);
-        vouch_for_node(&mut cluster, 4);
+        cluster.vouch_for_nodes(&[4]);
         assert_stays_waiting(&mut cluster, 1, &[2, 3]);
-        vouch_for_node(&mut cluster, 5);
+        cluster.vouch_for_nodes(&[5]);
         assert_recovers(&mut cluster, &NODES);
         // The vouchers are spent, so the next loss needs the operator again.
         (1..=3).for_each(|node| cluster.restart_wiped(node));
@@ -119,10 +109,42 @@ fn vouchers_of_peers_do_not_replace_the_only_node_that_holds_a_write() {
     cluster.kill_nodes(&[3]);
     (1..=2).for_each(|node| cluster.restart_wiped(node));
     cluster.heal_network();
-    (4..=5).for_each(|node| vouch_for_node(&mut cluster, node));
+    cluster.vouch_for_nodes(&[4, 5]);
     assert_stays_waiting(&mut cluster, 1, &[3]);
     cluster.start_nodes(&[3]);
     assert_recovers(&mut cluster, &NODES);
+}
+
+#[test]
+fn pending_vouchers_accept_no_loss_of_a_disk_that_was_down() {
+    for visible_losses in [&[][..], &[3], &[3, 4]] {
+        let mut cluster = start_with_revocation();
+        cluster.cut_power(&NODES);
+        cluster.start_nodes(&[1, 2]);
+        visible_losses.iter().for_each(|&node| cluster.restart_wiped(node));
+        cluster.run_for_ms(500);
+        cluster.vouch_for_nodes(&[&[1, 2], visible_losses].concat());
+        let later_losses = (3..=5).filter(|node| !visible_losses.contains(node));
+        later_losses.for_each(|node| cluster.restart_wiped(node));
+        assert_stays_waiting(&mut cluster, 1, &[3, 4, 5]);
+        assert!(NODES.iter().all(|&node| cluster.get_state(node) == ReplicaState::Waiting));
+        cluster.vouch_for_nodes(&[1, 2]);
+        cluster.wait_until_active(&NODES);
+    }
+}
+
+#[test]
+fn pending_voucher_accepts_no_second_loss_of_the_same_node() {
+    let mut cluster = start_with_revocation();
+    cluster.cut_power(&NODES);
+    cluster.start_nodes(&[1]);
+    (3..=5).for_each(|node| cluster.restart_wiped(node));
+    cluster.run_for_ms(500);
+    cluster.vouch_for_nodes(&[1]);
+    cluster.run_for_ms(500);
+    cluster.restart_wiped(3);
+    cluster.start_nodes(&[2]);
+    assert_stays_waiting(&mut cluster, 1, &[3, 4, 5]);
 }
 
 #[test]
@@ -130,9 +152,7 @@ fn five_empty_disks_never_found_a_ledger_even_if_vouched() {
     let mut cluster = start_with_revocation();
     NODES.iter().for_each(|&node| cluster.restart_wiped(node));
     assert_stays_waiting(&mut cluster, 1, &[2, 3, 4, 5]);
-    cluster.kill_nodes(&NODES);
-    NODES.iter().for_each(|&node| cluster.host_mut(node).is_vouched = true);
-    cluster.start_nodes(&NODES);
+    cluster.vouch_for_nodes(&NODES);
     assert_stays_waiting(&mut cluster, 1, &[2, 3, 4, 5]);
 }
 

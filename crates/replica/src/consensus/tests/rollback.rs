@@ -91,9 +91,7 @@ fn five_disks_that_their_marks_prove_old_serve_only_after_a_voucher() {
     restore_disks(&mut cluster, backups, true);
     assert_eq!(cluster.get_state(1), ReplicaState::Waiting);
     assert_eq!(cluster.driver(1).status().waiting_for, [2, 3, 4, 5].map(NodeId));
-    cluster.kill_nodes(&MAJORITY);
-    MAJORITY.iter().for_each(|&node| cluster.host_mut(node).is_vouched = true);
-    cluster.start_nodes(&MAJORITY);
+    cluster.vouch_for_nodes(&MAJORITY);
     cluster.wait_until_active(&NODES);
     assert!(cluster.has_applied(5, "grant"));
 }
