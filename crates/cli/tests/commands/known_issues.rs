@@ -10,30 +10,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::lost_disks::{build_vouch_command, power_off_hosts};
 use crate::raw_connection::find_document;
-use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 const NEW_NODES: [NodeId; 5] = [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn formatted_data_that_is_copied_again_undoes_no_revocation() {
-    let (cluster, document) = (TestCluster::start(), find_document(ShardId(3)));
-    cluster.run_successfully(&format!("grant {document} anyone editor"));
-    cluster.begin_move(None, TIMEOUT).unwrap();
-    let copy_disks = |source: &str, destination: &str| {
-        for directory in NEW_NODES.map(|node| cluster.node_directory(node)) {
-            copy_directory(&directory.join(source), &directory.join(destination));
-        }
-        NEW_NODES.iter().for_each(|node| cluster.start_node(*node).unwrap());
-    };
-    copy_disks("data", "formatted");
-    cluster.hand_over_shards(TIMEOUT).unwrap();
-    cluster.run_successfully(&format!("revoke {document} anyone"));
-    power_off_hosts(&cluster, &NEW_NODES);
-    copy_disks("formatted", "data");
-    let output = cluster.run_json(&format!("check {document} anyone --config reader.toml"));
-    assert_ne!(output.code, Some(0), "known issue: the revoked grant is allowed");
-}
 
 #[test]
 #[should_panic(expected = "known issue")]

@@ -46,6 +46,7 @@ mod lost_segment;
 mod mock_s3;
 mod name_lookup;
 mod node_process;
+mod old_move_states;
 mod outdated_directory;
 mod proxy;
 mod raw_connection;

@@ -26,7 +26,7 @@ const SKEW_MS_MAX: u64 = CLOCK_ERROR_MAX.as_millis() as u64;
 const STAMP_ERROR_MS: u64 = SKEW_MS_MAX / 2;
 
 /// A reading of one node's two clocks. As a request for a peer's clock, it is opaque to that peer.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct ClockReading {
     /// In a request, it also serves as the id.
     monotonic_ns: u64,

@@ -23,6 +23,7 @@ impl Consensus {
         self.is_node_state_dirty = true;
         self.incarnation_sequence = self.context.wal.next_sequence();
         self.context.outbox.purge_all();
+        self.context.moves.witnesses = Default::default();
         for shard in self.replicas.shards().iter() {
             self.replicas.get_mut(shard).restart_log_recovery();
         }

@@ -15,7 +15,7 @@ use super::fences::Fences;
 use super::frame::ManifestStamp;
 use super::incarnation::Incarnation;
 use super::learners::LearnerPeers;
-use super::moves::Moves;
+use super::moves::{Moves, is_founder_of_new_cell};
 use super::replica::Replica;
 use super::replica_set::ReplicaSet;
 use super::voucher::Vouching;
@@ -185,7 +185,11 @@ impl Consensus {
         let configured_manifest = startup.manifest.clone();
         let manifest_version = startup.select_manifest()?;
         let (context, shards) = startup.build_context()?;
-        let is_wal_complete = startup.wal.has_base && !startup.wal.is_rolled_back;
+        let manifest = context.manifest.open(&context.root_key)?;
+        let is_formatted_new_member = node_state.incarnations.get(context.node) == Incarnation(0)
+            && is_founder_of_new_cell(manifest, context.node);
+        let is_wal_complete =
+            startup.wal.has_base && !startup.wal.is_rolled_back && !is_formatted_new_member;
         let mut lost_shards = if is_wal_complete { ShardMask::EMPTY } else { shards };
         let mut replicas = ReplicaSet::default();
         for shard in shards.iter() {

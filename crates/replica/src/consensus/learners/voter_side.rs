@@ -122,10 +122,10 @@ impl Consensus {
         from: NodeId,
         frame: &[u8],
     ) -> Result<Vec<DelegatedRound>, FrameError> {
-        let mut rounds = Vec::new();
+        let (mut rounds, mut sender_version) = (Vec::new(), None);
         for message in decode_frame(frame)? {
             if self.context.moves.is_partner(from) {
-                self.handle_move_message(from, message)?;
+                self.handle_move_message(from, message, &mut sender_version)?;
                 continue;
             }
             let (shards, tick) = (self.replicas.shards(), self.context.tick);

@@ -32,6 +32,7 @@ impl Consensus {
         let unactivated = self.replicas.iter().filter(|it| it.configuration() < activated);
         let unactivated_shards = unactivated.map(|replica| replica.shard()).collect();
         let requested_at = self.context.clock_requests.create_request(self.context.now);
+        self.context.moves.witnesses.record_ping(requested_at);
         let outbox = &mut self.context.learners.outbox;
         for member in &self.context.moves.incoming[index].source.members {
             outbox.send(member.id, LearnerMessage::ManifestVersion(self.manifest_stamp.version));

@@ -7,26 +7,36 @@
 //! source's entries, and a higher term. It signs only after the activation, which holds the
 //! statements of three source members.
 
+mod copying_phase;
 mod destination;
 mod source;
 mod state;
 
 use freshledger_protocol::NodeId;
 
+pub(super) use self::copying_phase::is_founder_of_new_cell;
 pub(super) use self::state::Moves;
 use super::learners::LearnerMessage;
 use super::{Consensus, FrameError};
 
 impl Consensus {
-    /// Handles a message from a member of the other cell.
+    /// Handles a message from a member of the other cell. `sender_version` holds the manifest version
+    /// that an earlier message of the same frame named.
     pub(super) fn handle_move_message(
         &mut self,
         from: NodeId,
         message: LearnerMessage,
+        sender_version: &mut Option<u64>,
     ) -> Result<(), FrameError> {
+        if let LearnerMessage::SourceReport(report) = &message
+            && *sender_version == Some(self.manifest_stamp.version)
+        {
+            self.record_copying_witness(from, report);
+        }
         match message {
             LearnerMessage::Manifest(manifest) => self.adopt_newer_manifest(&manifest)?,
             LearnerMessage::ManifestVersion(version) => {
+                *sender_version = Some(version);
                 if version < self.manifest_stamp.version {
                     self.context.learners.send_manifest(from, &self.context.manifest);
                 }

@@ -34,7 +34,9 @@ impl Consensus {
     fn send_source_report(&mut self, to: NodeId, shards: ShardMask, requested_at: ClockReading) {
         let context = &mut self.context;
         let get_index = |shard| self.replicas.get(shard).get_committed_log(&context.cell).1;
-        let commit_indexes = shards.iter().map(|shard| (shard, get_index(shard))).collect();
+        // Before log recovery, the node may have lost the manifest of the handover.
+        let shards = shards.iter().filter(|shard| self.replicas.get(*shard).has_recovered_log());
+        let commit_indexes = shards.map(|shard| (shard, get_index(shard))).collect();
         let report = SourceReport { requested_at, unix_ms: context.now.unix_ms, commit_indexes };
         let outbox = &mut context.learners.outbox;
         outbox.send(to, LearnerMessage::ManifestVersion(self.manifest_stamp.version));

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{
-    Cell, Epoch, Manifest, NodeId, ShardId, ShardMask, ShardMove, Signature,
+    Cell, Epoch, Manifest, MovePhase, NodeId, ShardId, ShardMask, ShardMove, Signature,
 };
 
+use super::copying_phase::CopyingWitnesses;
 use crate::consensus::clock::CellClock;
 use crate::consensus::clock_confirmation::ClockRequestId;
 use crate::consensus::learners::SourceReport;
@@ -26,6 +27,8 @@ pub(in crate::consensus) struct Moves {
     pub(super) outgoing: Option<(ShardMask, Epoch)>,
     /// On the destination, one for each source.
     pub(super) incoming: Vec<IncomingMove>,
+    pub(super) is_copying_phase: bool,
+    pub(in crate::consensus) witnesses: CopyingWitnesses,
     /// Verified signatures of each shard's statement for the destination's first epoch.
     pub(super) statements: BTreeMap<ShardId, BTreeMap<NodeId, Signature>>,
 }
@@ -44,6 +47,7 @@ impl Moves {
         let (cell_index, pending) = (self.cell_index, manifest.list_pending_moves());
         let handovers = manifest.moves.iter().filter(|it| it.source == cell_index);
         self.former_shards = handovers.flat_map(|it| it.shards.iter()).collect();
+        self.is_copying_phase = matches!(manifest.move_phase, MovePhase::Copying(_));
         self.partners = manifest.list_move_partners(cell_index).map(|member| member.id).collect();
         self.outgoing = (pending.iter().find(|it| it.source == cell_index))
             .and_then(|it| Some((it.shards, manifest.find_cell(it.destination)?.first_epoch())));

@@ -43,6 +43,8 @@
 //! shards that it damages.
 //!
 //! - The WAL is missing or corrupt, or has no base record: all.
+//! - A new cell's member starts on its formatted disk: all, but the sources can also end that by
+//!   confirming the copying phase.
 //! - A checkpoint is missing or corrupt, or older than the start of the WAL, and the WAL cannot
 //!   rebuild it: that one.
 //! - The WAL lacks the last position at which, according to the runtime mark, a shard had completed
