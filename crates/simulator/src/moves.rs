@@ -72,7 +72,8 @@ impl World {
             members.iter().try_for_each(|node| self.install_manifest(*node))?;
             match self.environment.manifest.move_phase {
                 MovePhase::Complete => return Ok(()),
-                MovePhase::Copying(_) => self.sign_handover(),
+                MovePhase::Copying(_) if self.has_new_cell_recovered() => self.sign_handover(),
+                MovePhase::Copying(_) => {}
                 MovePhase::HandingOver => {
                     _ = self.offer_completion(members[members.len() - CELL_SIZE])?
                 }
@@ -86,17 +87,25 @@ impl World {
         }
     }
 
+    /// The command signs the handover only after it has seen this, because the sources can then no
+    /// longer confirm that a formatted disk is new.
+    fn has_new_cell_recovered(&self) -> bool {
+        let cell = self.environment.manifest.list_cells().last().expect("a manifest has a cell");
+        cell.members.iter().all(|member| self.hosts[member.id.0].machine.has_ever_recovered)
+    }
+
     /// May begin the next phase, and then installs the manifest on some members. The handover does
     /// not wait for the copy, since only the pause depends on that.
     pub(crate) fn advance_random_move(&mut self) -> Result<(), Violation> {
         let (members, manifest) = (self.list_members(), self.environment.manifest.clone());
+        let has_recovered = self.has_new_cell_recovered();
         let random = &mut self.environment.random;
         let has_room = manifest.cells.len() < CELL_COUNT_MAX.min(manifest.shard_count.into());
         match manifest.move_phase {
             MovePhase::Complete if has_room && random.random_ratio(1, 3) => {
                 _ = self.begin_move()?
             }
-            MovePhase::Copying(_) if random.random() => self.sign_handover(),
+            MovePhase::Copying(_) if random.random() && has_recovered => self.sign_handover(),
             MovePhase::HandingOver => {
                 let node = random.choose_from(&members[members.len() - CELL_SIZE..]);
                 if self.offer_completion(node)? {

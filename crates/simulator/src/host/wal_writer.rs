@@ -55,6 +55,8 @@ impl WalWriter {
         }
         machine.pass_step(StorageStep::WalSynced)?;
         machine.mark = Some((mark, chain_value));
+        let hosted_shards = machine.manifest.get_hosted_shards(machine.cell_index);
+        machine.has_ever_recovered |= (hosted_shards - mark.recovered_shards).is_empty();
         machine.pass_step(StorageStep::MarkStored)?;
         if !self.is_idle() {
             self.start_sync(environment, machine);
