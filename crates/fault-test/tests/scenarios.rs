@@ -1,59 +1,12 @@
-//! Every scenario at small scale, each on its own cluster of real processes.
+//! Every scenario without a slow node.
 
-use std::path::Path;
-use std::time::Duration;
+mod scenario_support;
 
 use freshledger_fault_test::checker::Report;
-use freshledger_fault_test::scenarios::{RunOptions, RunResult, Scenario, run_scenarios};
-use freshledger_fault_test::workload::Rates;
-use freshledger_protocol::limits::{CELL_SIZE, WINDOW_DEFAULT};
+use freshledger_fault_test::scenarios::Scenario;
+use scenario_support::{check_scenario, check_with_folder_rate};
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger-fault-test");
 const SHARD_COUNT: u8 = 4;
-
-/// Runs `scenario`, and panics if it fails or its history violates a promise.
-fn check_scenario(scenario: Scenario, shard_count: u8, account_filter: bool) -> Report {
-    check_with_folder_rate(scenario, shard_count, account_filter, 0)
-}
-
-/// Any `folder_rate` above 0 makes nearly all certificates timed, so most tests use 0.
-fn check_with_folder_rate(
-    scenario: Scenario,
-    shard_count: u8,
-    account_filter: bool,
-    folder_rate: u32,
-) -> Report {
-    let mut output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    output_directory.disable_cleanup(true);
-    println!("after a failure, the history and the logs are in {:?}", output_directory.path());
-    let options = RunOptions {
-        output_directory: output_directory.path().to_owned(),
-        scenarios: vec![scenario],
-        duration: (scenario == Scenario::Mixed).then_some(Duration::from_secs(6)),
-        seed: 1,
-        rates: Rates {
-            write_rate: 200,
-            read_rate: 200,
-            restore_rate: 4,
-            race_rate: 10,
-            folder_rate,
-        },
-        shards: shard_count,
-        herd_size: 100,
-        window: WINDOW_DEFAULT,
-        storage: vec!["checkpoint_interval_seconds=1".into()],
-        account_filter,
-        check_timing: false,
-    };
-    let RunResult { report, scenario_result } = run_scenarios(Path::new(PROGRAM), options).unwrap();
-    println!("{report}");
-    scenario_result.unwrap();
-    assert!(report.violations.is_empty());
-    assert!(report.position_sample_count > 0);
-    assert_eq!(report.state_root_count, usize::from(shard_count));
-    output_directory.disable_cleanup(false);
-    report
-}
 
 macro_rules! define_scenario_tests {
     ($($name:ident: $scenario:ident,)*) => {$(
@@ -138,25 +91,4 @@ fn overlapping_random_faults_break_no_promise_with_folders_expiries_and_suspensi
     let report = check_with_folder_rate(Scenario::Mixed, SHARD_COUNT, true, 8);
     let Report { move_count, expiring_count, suspension_count, actor_count, .. } = report;
     assert!(![move_count, expiring_count, suspension_count, actor_count].contains(&0));
-}
-
-macro_rules! define_slow_node_tests {
-    ($($name:ident: $scenario:ident,)*) => {$(
-        #[test]
-        fn $name() {
-            // Each member leads one shard.
-            let report = check_scenario(Scenario::$scenario, CELL_SIZE as u8, true);
-            assert!(report.unversioned_allow_count > 0);
-            assert!(report.send_time_count > 0);
-        }
-    )*};
-}
-
-define_slow_node_tests! {
-    herds_restore_beside_a_node_on_one_busy_core: OneCore,
-    herds_restore_beside_a_node_that_stops_half_of_the_time: PeriodicStop,
-    herds_restore_beside_a_node_with_a_slow_disk: SlowDisk,
-    herds_restore_beside_a_node_with_a_hung_disk: HungDisk,
-    herds_restore_beside_a_node_with_300_ms_of_delay: NetworkDelay,
-    herds_restore_beside_a_node_with_packet_loss: PacketLoss,
 }
