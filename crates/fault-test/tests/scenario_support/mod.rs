@@ -11,12 +11,12 @@ use freshledger_protocol::limits::WINDOW_DEFAULT;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger-fault-test");
 
 /// Runs `scenario`, and panics if it fails or its history violates a promise.
-pub fn check_scenario(scenario: Scenario, shard_count: u8, account_filter: bool) -> Report {
+pub(crate) fn check_scenario(scenario: Scenario, shard_count: u8, account_filter: bool) -> Report {
     check_with_folder_rate(scenario, shard_count, account_filter, 0)
 }
 
 /// Any `folder_rate` above 0 makes nearly all certificates timed, so most tests use 0.
-pub fn check_with_folder_rate(
+pub(crate) fn check_with_folder_rate(
     scenario: Scenario,
     shard_count: u8,
     account_filter: bool,
