@@ -1,5 +1,7 @@
 # The agent's memory, descriptors and credential
 
+[check-memory-and-time.md](check-memory-and-time.md) replaces the limiter of checks.
+
 ## Problem
 
 The agent limited the bytes of bodies, and nothing that it built from them. Peak resident memory, from `test_agent_bounds.py`:

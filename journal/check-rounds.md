@@ -1,5 +1,7 @@
 # Bounded rounds for a batch of checks
 
+[check-memory-and-time.md](check-memory-and-time.md) adds a bound by bytes for all batches of an agent.
+
 ## Problem
 
 Six batches of 10,000 checks on documents with 256 group grants are 15 million reads. The client started every second step at

@@ -36,8 +36,12 @@ class Ledger:
         return json.loads(self._send_request(path, fields))
 
     def post_for_lines(self, path: str, **fields: object) -> list[Any]:
-        """Like `post`, for an endpoint that answers with JSON lines."""
-        return [json.loads(line) for line in self._send_request(path, fields).splitlines()]
+        """Like `post`, for an endpoint that answers with JSON lines. Any failed line raises."""
+        lines = [json.loads(line) for line in self._send_request(path, fields).splitlines()]
+        for line in lines:
+            if "error" in line:
+                raise LedgerError(f"an item of {path} failed: {line['message']}")
+        return lines
 
     def _send_request(self, path: str, fields: dict[str, object]) -> bytes:
         try:

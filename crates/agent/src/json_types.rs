@@ -10,6 +10,7 @@ use std::marker::PhantomData;
 use serde::de::value::{MapAccessDeserializer, MapDeserializer, StringDeserializer};
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 
 /// A field that may be omitted, but is never `null`. It needs `#[serde(default)]`.
 pub(crate) struct Optional<T>(pub(crate) Option<T>);
@@ -70,6 +71,58 @@ impl<'de, T: Deserialize<'de>, const HAS_ONLY_STRINGS: bool> Visitor<'de>
         }
         let entries = std::iter::from_fn(|| map.next_entry::<String, String>().transpose());
         T::deserialize(MapDeserializer::new(entries.collect::<Result<Vec<_>, _>>()?.into_iter()))
+    }
+}
+
+/// The fields of an object, whose values are still JSON text.
+pub(crate) struct RawFields<'de>(Vec<(String, &'de RawValue)>);
+
+impl<'de> RawFields<'de> {
+    /// Removes and parses the only field that is called `name`.
+    pub(crate) fn take_field<T: Deserialize<'de>, E: Error>(
+        &mut self,
+        name: &'static str,
+    ) -> Result<T, E> {
+        let mut matches = self.0.extract_if(.., |(key, _)| key == name);
+        match (matches.next(), matches.next()) {
+            (None, _) => Err(E::missing_field(name)),
+            (_, Some(_)) => Err(E::duplicate_field(name)),
+            (Some((_, value)), None) => T::deserialize(value)
+                .map_err(|error| E::custom(format_args!("{name}: {}", strip_position(&error)))),
+        }
+    }
+
+    pub(crate) fn parse_fields<T: Deserialize<'de>, E: Error>(self) -> Result<T, E> {
+        T::deserialize(MapDeserializer::new(self.0.into_iter()))
+            .map_err(|error| E::custom(strip_position(&error)))
+    }
+}
+
+/// Returns the message of `error` without its position, which is relative to one value.
+fn strip_position(error: &serde_json::Error) -> String {
+    let (message, position) =
+        (error.to_string(), format!(" at line {} column {}", error.line(), error.column()));
+    message.strip_suffix(&position).unwrap_or(&message).to_owned()
+}
+
+impl<'de> Deserialize<'de> for RawFields<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for RawFields<'de> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(field) = map.next_entry()? {
+            self.0.push(field);
+        }
+        Ok(self)
     }
 }
 

@@ -23,6 +23,7 @@ mod request_head;
 mod response;
 mod restore;
 mod router;
+mod send_timeout;
 mod server;
 
 pub use listener::StartError;

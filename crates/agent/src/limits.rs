@@ -19,10 +19,12 @@ pub(crate) const CURSOR_SEPARATORS_MAX: usize = 10_000;
 pub(crate) const PARALLEL_BODY_BYTES_MAX: usize = 64 << 10;
 /// Bytes of a message that may quote the body.
 pub(crate) const MESSAGE_BYTES_MAX: usize = 2 << 10;
-/// Checks of all batches in progress. Any check may need the reads of 256 groups.
-pub(crate) const RUNNING_CHECKS_MAX: usize = 2_048;
-/// What one batch counts toward that at most, because the client sends it in rounds of this size.
-pub(crate) const BATCH_RUNNING_CHECKS_MAX: usize = 256;
+/// Checks in a small batch.
+pub(crate) const SMALL_BATCH_CHECKS_MAX: usize = 256;
+/// Bytes for the items of all small batches of checks in progress: about 40,000 checks.
+pub(crate) const SMALL_BATCHES_BYTES_MAX: usize = 64 << 20;
+/// The same for the other batches: about 160,000 checks.
+pub(crate) const LARGE_BATCHES_BYTES_MAX: usize = 256 << 20;
 /// Bytes in a connection's read buffer, which must hold a request's line and headers.
 pub(crate) const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
 /// Checks, evaluations or writes in one request. They share one timeout.
@@ -33,6 +35,8 @@ pub(crate) const CONNECTIONS_MAX: usize = 4_096;
 /// Time until a connection's next complete header. It exceeds the 90 s after which common HTTP
 /// clients close an idle connection, so that they never send on one that the agent is closing.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Time for which a caller may accept no byte of a response.
+pub(crate) const SEND_TIMEOUT: Duration = IDLE_TIMEOUT;
 /// Time to receive a request body.
 pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -32,6 +32,16 @@ impl Default for BodyBudget {
     }
 }
 
+impl BodyBudget {
+    /// Reserves `byte_count` bytes by which a parsed body has grown, as if it had held them.
+    pub(crate) fn reserve_expansion(
+        &self,
+        byte_count: usize,
+    ) -> Result<OwnedSemaphorePermit, ApiError> {
+        acquire_bytes(&self.bytes, byte_count.saturating_sub(UNMETERED_BODY_BYTES))
+    }
+}
+
 /// Returns the parsed body and its share of `budget`, to hold until the response has been sent.
 pub(crate) async fn receive_json<T: DeserializeOwned>(
     body: impl Body<Data = Bytes, Error: ToString> + Unpin,
@@ -95,14 +105,18 @@ fn reserve_bytes(
         return Err(ApiError::new(ErrorKind::TooLarge, message));
     }
     let missing_count = byte_count.saturating_sub(UNMETERED_BODY_BYTES + permit.num_permits());
-    permit.merge(Arc::clone(byte_budget).try_acquire_many_owned(missing_count as u32).map_err(
-        |_| {
-            let message =
-                format!("pending bodies exceed the limit of {PENDING_BODY_BYTES_MAX} bytes");
-            ApiError::new(ErrorKind::Overloaded, message)
-        },
-    )?);
+    permit.merge(acquire_bytes(byte_budget, missing_count)?);
     Ok(())
+}
+
+fn acquire_bytes(
+    byte_budget: &Arc<Semaphore>,
+    byte_count: usize,
+) -> Result<OwnedSemaphorePermit, ApiError> {
+    Arc::clone(byte_budget).try_acquire_many_owned(byte_count as u32).map_err(|_| {
+        let message = format!("pending bodies exceed the limit of {PENDING_BODY_BYTES_MAX} bytes");
+        ApiError::new(ErrorKind::Overloaded, message)
+    })
 }
 
 fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {

@@ -4,7 +4,7 @@
 //! at once, but leaves the first heads to the first call that needs them, so that one certificate for
 //! each cell serves both that call and readiness. `journal/agent-restore.md` has the alternatives.
 
-use freshledger_client::{CheckResult, Client, Error};
+use freshledger_client::{CheckBudget, CheckResult, Client, Error};
 use freshledger_protocol::{Identifier, Principal};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard};
@@ -75,6 +75,7 @@ impl Restore {
     pub(crate) async fn check_many(
         &self,
         client: &Client,
+        budget: Option<&CheckBudget>,
         checks: &[(Identifier, Principal)],
         versions: Versions,
     ) -> Vec<Result<CheckResult, Error>> {
@@ -86,13 +87,16 @@ impl Restore {
         match mode {
             CheckMode::Restore => {
                 let _head_fetch = self.head_fetches.try_read();
+                let client = client.with_check_budget(budget);
                 match versions {
                     Versions::Reported => client.restore_checks(checks).await,
                     Versions::Omitted => client.restore_decisions(checks).await,
                 }
             }
-            CheckMode::RestorePriority => client.with_restore_priority().check_many(checks).await,
-            CheckMode::Read => client.check_many(checks).await,
+            CheckMode::RestorePriority => {
+                client.with_restore_priority().with_check_budget(budget).check_many(checks).await
+            }
+            CheckMode::Read => client.with_check_budget(budget).check_many(checks).await,
         }
     }
 

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_client::Client;
+use freshledger_client::{CheckBudget, Client};
 use freshledger_protocol::PublicKey;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -30,6 +30,7 @@ use crate::readiness::{ForkHandler, Readiness};
 use crate::request_body::BodyBudget;
 use crate::restore::Restore;
 use crate::router::handle_request;
+use crate::send_timeout::SendTimeout;
 
 /// Without it, a process that is out of file descriptors would retry `accept` in a busy loop.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -79,6 +80,7 @@ impl Agent {
             public_url: options.public_url,
             body_budget: BodyBudget::default(),
             check_limiter: CheckLimiter::default(),
+            check_budget: CheckBudget::default(),
             pause_monitor,
             shutdown: CancellationToken::new(),
         });
@@ -158,7 +160,7 @@ async fn serve_connection(state: Arc<State>, caller: Caller, watcher: Watcher) {
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
-        .serve_connection(TokioIo::new(caller.clone()), service);
+        .serve_connection(TokioIo::new(SendTimeout::new(caller.clone())), service);
     let mut connection = pin!(watcher.watch(connection));
     let mut pauses = state.pause_monitor.subscribe();
     loop {

@@ -46,16 +46,42 @@ impl History {
     }
 }
 
+/// Reads a history page by page, from its newest write to its oldest.
+pub struct HistoryReader {
+    client: Client,
+    header_read: ProvenRead,
+    next_index: Option<u64>,
+}
+
+impl HistoryReader {
+    /// Reads the header of a document, group or account, which names the end of its history.
+    pub async fn open(client: &Client, object: ObjectKey) -> Result<Self, Error> {
+        let header_read = client.read(Read::Header { object }).await?;
+        let next_index = header_read.header().map(|header| header.last_leaf_index);
+        Ok(Self { client: client.with_bulk_priority(), header_read, next_index })
+    }
+
+    /// Returns the next older writes, newest first, or `None` after the oldest.
+    pub async fn read_page(&mut self) -> Result<Option<Vec<Change>>, Error> {
+        let Some(start) = self.next_index else { return Ok(None) };
+        let (shard, count) = (self.header_read.shard(), LEAF_READ_COUNT_MAX);
+        let page = self.client.read_leaves(shard, LeafRead::History { start, count }).await?;
+        let changes = Change::decode_all(shard, &page.leaves)?;
+        self.next_index = changes.last().and_then(|oldest| oldest.leaf.previous_leaf_index());
+        Ok(Some(changes))
+    }
+
+    /// Returns the history without its entries.
+    pub fn to_summary(&self) -> History {
+        History::new(&self.header_read, Vec::new())
+    }
+}
+
 /// Reads the history of a document, group or account, and no leaf of another object.
 pub async fn read_history(client: &Client, object: ObjectKey) -> Result<History, Error> {
-    let read = client.read(Read::Header { object }).await?;
-    let (client, shard, mut entries) = (client.with_bulk_priority(), read.shard(), Vec::new());
-    let mut next_index = read.header().map(|header| header.last_leaf_index);
-    while let Some(start) = next_index {
-        let leaf_read = LeafRead::History { start, count: LEAF_READ_COUNT_MAX };
-        let page = client.read_leaves(shard, leaf_read).await?;
-        entries.extend(Change::decode_all(shard, &page.leaves)?);
-        next_index = entries.last().and_then(|oldest| oldest.leaf.previous_leaf_index());
+    let (mut reader, mut entries) = (HistoryReader::open(client, object).await?, Vec::new());
+    while let Some(page) = reader.read_page().await? {
+        entries.extend(page);
     }
-    Ok(History::new(&read, entries))
+    Ok(History::new(&reader.header_read, entries))
 }

@@ -18,7 +18,7 @@ mod resumption;
 pub use change::Change;
 pub use consistency::verify_saved_heads;
 pub use feed::{ChangeFeed, ChangeFilter};
-pub use history::{History, read_history};
+pub use history::{History, HistoryReader, read_history};
 pub use list_evidence::IncompleteReconciliation;
 pub use principals::PrincipalChanges;
 pub use range_reader::RangeReader;

@@ -86,6 +86,18 @@ impl Check {
         }
     }
 
+    /// Drops the records of the earlier steps, so that a first step is next.
+    pub fn restart(&mut self) {
+        let document = self.earlier_records.first().map_or(&self.reads[0], ProvenRead::read);
+        let check = Self::with_goals(*document.object(), self.principal.clone(), self.goals);
+        *self = Self { clocks: self.clocks, ..check };
+    }
+
+    /// Returns the newest read of each record in the earlier steps.
+    pub fn earlier_records(&self) -> &[ProvenRead] {
+        &self.earlier_records
+    }
+
     /// Takes the client's wall clock, read after a step's results have arrived. Without it, only the
     /// signers' clocks decide whether an entry has expired.
     pub fn set_client_time(&mut self, now: UnixTime) {

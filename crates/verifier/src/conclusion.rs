@@ -73,9 +73,16 @@ impl<'a> Conclusion<'a> {
             let is_proven = self.list_early_reads_of(grant).next().is_none();
             (grant.role, is_proven, proves_version(grant), Reverse(grant.depth))
         };
-        self.records
-            .list_grants()
-            .reduce(|best, other| if rank_grant(other) > rank_grant(best) { other } else { best })
+        let mut best = None;
+        for grant in self.records.list_grants() {
+            // A rank costs time quadratic in the chain, which can hold thousands of equal grants.
+            let rank_max = (grant.role, true, true, Reverse(grant.depth));
+            if best.is_none_or(|(best_rank, _)| rank_max > best_rank) {
+                let rank = rank_grant(grant);
+                best = best.filter(|(best_rank, _)| *best_rank >= rank).or(Some((rank, grant)));
+            }
+        }
+        best.map(|(_, grant)| grant)
     }
 
     fn list_missing_reads(&self, position: EntryPosition) -> Vec<Read> {

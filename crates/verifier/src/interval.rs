@@ -69,8 +69,11 @@ impl<'a> Interval<'a> {
     pub(crate) fn for_link(document: &'a ProvenRead) -> Self {
         // No untrash of format version 1 follows an entry with an index, or the version.
         let bound_old_untrash = || {
+            if document.parent().is_some() {
+                return None;
+            }
             let indexes = document.entries().iter().filter_map(|entry| entry.added_index);
-            indexes.min().or(document.version()).filter(|_| document.parent().is_none())
+            indexes.min().or(document.version())
         };
         let untrash_index = (document.untrash_index().or_else(bound_old_untrash))
             .filter(|_| !BrokenVariant::IgnoredUntrash.is_enabled());

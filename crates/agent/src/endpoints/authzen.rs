@@ -15,11 +15,14 @@ use super::State;
 use crate::error::{ApiError, ErrorKind};
 use crate::input::Batch;
 use crate::json_types::{Keyword, Object, Optional, UniqueKeys};
-use crate::response::{ApiResult, Response, build_success};
+use crate::response::{ApiResult, Response, attach_permit, build_success};
 use crate::restore::Versions;
 
 pub(crate) const EVALUATION_PATH: &str = "/access/v1/evaluation";
 pub(crate) const EVALUATIONS_PATH: &str = "/access/v1/evaluations";
+
+/// What an item of a batch counts as a pending body besides its ids: about the JSON of a denial.
+const ITEM_BYTES: usize = 128;
 
 /// A `context` or `properties` object. No decision depends on its members.
 type Attributes = Optional<Object<UniqueKeys>>;
@@ -138,6 +141,13 @@ impl EvaluationInput {
             resource: select_field(&self.resource, &defaults.resource).ok_or("resource")?,
         })
     }
+
+    /// Returns the bytes of the valid ids that `evaluation` has from the defaults, and not from `self`.
+    fn count_inherited_bytes(&self, evaluation: &Evaluation<'_>) -> usize {
+        let entities = [(&self.subject, evaluation.subject), (&self.resource, evaluation.resource)];
+        let inherited = entities.into_iter().filter(|(own, _)| own.0.is_none());
+        inherited.map(|(_, entity)| entity.id.len().min(IDENTIFIER_BYTES_MAX)).sum()
+    }
 }
 
 fn select_field<'a, T>(
@@ -208,19 +218,23 @@ pub(crate) async fn handle_evaluations(state: &State, input: EvaluationsInput) -
         Some(Semantic::DenyOnFirstDeny) => Some(false),
         Some(Semantic::PermitOnFirstPermit) => Some(true),
     };
-    let (mut checks, mut required_roles) = (Vec::new(), Vec::new());
-    for (index, item) in items.iter().enumerate() {
+    let (mut checks, mut required_roles, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    for (index, item) in items.into_iter().enumerate() {
         let evaluation = item
             .apply_defaults(&defaults)
             .map_err(|field| describe_missing_field(&format!("evaluations[{index}].{field}")))?;
+        byte_count += ITEM_BYTES + item.count_inherited_bytes(&evaluation);
         required_roles.push(evaluation.to_check().map(|(check, role)| {
             checks.push(check);
             role
         }));
     }
+    // An item of three bytes stands for a whole check.
+    let body_permit = state.body_budget.reserve_expansion(byte_count)?;
     // One round for all items is faster than a short circuit with a round for each.
-    let mut results = state.check_batch(&checks, Versions::Omitted).await?.into_iter();
-    let mut evaluations = Vec::with_capacity(items.len());
+    let (results, _permit) = state.check_batch(&checks, Versions::Omitted).await?;
+    let mut results = results.into_iter();
+    let mut evaluations = Vec::with_capacity(required_roles.len());
     for required_role in required_roles {
         let output = match required_role {
             Ok(role) => {
@@ -236,7 +250,7 @@ pub(crate) async fn handle_evaluations(state: &State, input: EvaluationsInput) -
             break;
         }
     }
-    Ok(build_success(&EvaluationsOutput { evaluations }))
+    Ok(attach_permit(build_success(&EvaluationsOutput { evaluations }), body_permit))
 }
 
 pub(crate) fn build_metadata(state: &State, headers: &HeaderMap) -> Response {

@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 use super::State;
 use super::batch::build_batch_response;
 use crate::input::{Batch, Document, RoleName, Subject};
-use crate::response::{ApiResult, build_success};
+use crate::response::{ApiResult, attach_permit, build_success};
 use crate::restore::Versions;
 
 // Unknown fields are errors, because ignoring a misspelled `role` would allow a viewer to edit.
@@ -93,13 +93,13 @@ pub(crate) async fn handle_checks(state: &State, input: ChecksInput) -> ApiResul
     let split_item = |item: CheckItem| ((item.document.0, item.principal.0), item.role.0);
     let (checks, roles): (Vec<_>, Vec<_>) = input.checks.0.into_iter().map(split_item).unzip();
     let versions = if input.omit_versions { Versions::Omitted } else { Versions::Reported };
-    let results = state.check_batch(&checks, versions).await?.into_iter().zip(roles);
-    let outputs = results.map(|(result, role)| {
+    let (results, permit) = state.check_batch(&checks, versions).await?;
+    let outputs = results.into_iter().zip(roles).map(|(result, role)| {
         let output = CheckOutput::new(&result?, role);
         Ok(CheckOutput {
             version: output.version.filter(|_| versions == Versions::Reported),
             ..output
         })
     });
-    Ok(build_batch_response(state, &Vec::from_iter(outputs)))
+    Ok(attach_permit(build_batch_response(state, &Vec::from_iter(outputs)), permit))
 }

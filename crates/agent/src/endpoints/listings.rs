@@ -1,7 +1,7 @@
 //! `/v1/acl` and `/v1/group/list`, in bounded memory.
 
 use bytes::Bytes;
-use freshledger_client::{ListedEntry, Listing, TargetStatus};
+use freshledger_client::{Client, Error, ListedEntry, Listing, TargetStatus};
 use freshledger_protocol::{ObjectKey, Version};
 use futures_util::{StreamExt, stream};
 use hyper::body::Frame;
@@ -9,7 +9,13 @@ use serde::Serialize;
 
 use super::State;
 use crate::error::ApiError;
-use crate::response::{ApiResult, build_json_stream_response, build_success};
+use crate::response::{ApiResult, FrameStream, build_json_stream_response, build_success};
+
+/// A listing with one batch of entries, or the JSON of one with several.
+pub(super) enum ListingOutput {
+    Complete(TargetOutput<Listing>),
+    Chunked(FrameStream),
+}
 
 #[derive(Serialize)]
 pub(super) struct TargetOutput<T> {
@@ -31,13 +37,24 @@ pub(super) async fn list_entries(
     object: ObjectKey,
     unknown_status: TargetStatus,
 ) -> ApiResult {
-    let mut listing = state.client.stream_listing(object).await?;
+    Ok(match open_listing(&state.client, object, unknown_status).await? {
+        ListingOutput::Complete(output) => build_success(&output),
+        ListingOutput::Chunked(frames) => build_json_stream_response(frames),
+    })
+}
+
+pub(super) async fn open_listing(
+    client: &Client,
+    object: ObjectKey,
+    unknown_status: TargetStatus,
+) -> Result<ListingOutput, Error> {
+    let mut listing = client.stream_listing(object).await?;
     let entries = listing.read_entries().await?.unwrap_or_default();
     let (summary, second_batch) = (listing.summary().clone(), listing.read_entries().await?);
     let version = summary.version;
     let Some(second_batch) = second_batch else {
         let listing = Listing { entries, ..summary };
-        return Ok(build_success(&TargetOutput::new(&listing, version, unknown_status)));
+        return Ok(ListingOutput::Complete(TargetOutput::new(listing, version, unknown_status)));
     };
     let prefix = summary.format_json_prefix(TargetStatus::Known);
     let start = prefix
@@ -49,5 +66,5 @@ pub(super) async fn list_entries(
     });
     let texts = stream::iter([Ok(start)]).chain(rest).chain(stream::iter([Ok("]}".to_owned())]));
     let frames = texts.map(|text| text.map(|text| Frame::data(Bytes::from(text))));
-    Ok(build_json_stream_response(frames.boxed()))
+    Ok(ListingOutput::Chunked(frames.boxed()))
 }

@@ -6,6 +6,7 @@ mod batch;
 pub(crate) mod changes;
 pub(crate) mod checks;
 mod cursor;
+mod history;
 mod listings;
 pub(crate) mod reads;
 pub(crate) mod restore;

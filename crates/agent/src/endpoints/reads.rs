@@ -1,6 +1,6 @@
 //! The reads of one object: listings, statuses, membership and history.
 
-use freshledger_audit::{History, read_history};
+use freshledger_audit::History;
 use freshledger_client::TargetStatus;
 use freshledger_protocol::{InputError, ObjectKey};
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,7 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::State;
+use super::history::send_history;
 use super::listings::{TargetOutput, list_entries};
 use crate::input::{Account, Document, Group};
 use crate::json_types::Optional;
@@ -99,5 +100,5 @@ pub(crate) async fn handle_history(state: &State, input: HistoryInput) -> ApiRes
         (None, None, Some(account)) => ObjectKey::for_account(&account.0),
         _ => Err(InputError::new("body", "expected exactly one of document, group and account"))?,
     };
-    Ok(build_success(&read_history(&state.client, object).await?))
+    send_history(&state.client, object).await
 }

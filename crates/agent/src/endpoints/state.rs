@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use freshledger_client::{CheckResult, Client, Error};
+use freshledger_client::{CheckBudget, CheckResult, Client, Error};
 use freshledger_protocol::{Identifier, Principal, PublicKey};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -27,24 +28,27 @@ pub(crate) struct State {
     pub(crate) restore: Restore,
     pub(crate) body_budget: BodyBudget,
     pub(crate) check_limiter: CheckLimiter,
+    pub(crate) check_budget: CheckBudget,
     pub(crate) pause_monitor: Arc<PauseMonitor>,
     pub(crate) shutdown: CancellationToken,
 }
 
 impl State {
-    /// Returns a result for each of `checks`, in order. The wait for earlier batches is a part of
-    /// the timeout. A single check never waits, because the limit on connections bounds those.
+    /// Returns a result for each of `checks`, in order, and a permit to attach to their response. The
+    /// wait for earlier batches is a part of the timeout. A single check never waits, because the
+    /// limit on connections bounds those.
     pub(crate) async fn check_batch(
         &self,
         checks: &[(Identifier, Principal)],
         versions: Versions,
-    ) -> Result<Vec<Result<CheckResult, Error>>, ApiError> {
+    ) -> Result<(Vec<Result<CheckResult, Error>>, OwnedSemaphorePermit), ApiError> {
         let deadline = Instant::now() + self.client.timeout();
-        let _permit = self.check_limiter.acquire_permit(checks.len(), deadline).await?;
+        let permit = self.check_limiter.acquire_permit(checks, deadline).await?;
         let client = self.client.with_deadline(deadline);
-        let results = self.restore.check_many(&client, checks, versions).await;
+        let results =
+            self.restore.check_many(&client, Some(&self.check_budget), checks, versions).await;
         self.readiness.record_checks(&results);
-        Ok(results)
+        Ok((results, permit))
     }
 
     pub(crate) async fn check_single(
@@ -54,7 +58,7 @@ impl State {
         versions: Versions,
     ) -> Result<CheckResult, Error> {
         let mut results =
-            self.restore.check_many(&self.client, &[(document, principal)], versions).await;
+            self.restore.check_many(&self.client, None, &[(document, principal)], versions).await;
         self.readiness.record_checks(&results);
         results.pop().expect("one check has one result")
     }

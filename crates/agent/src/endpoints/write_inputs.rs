@@ -2,11 +2,11 @@
 
 use freshledger_client::WriteRequest;
 use freshledger_protocol::{DocumentChange, GroupChange, WriteBody};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
 use crate::deadline::Deadline;
 use crate::input::{Account, Batch, Document, Expiry, Grantee, Group, IfVersion, Parent, RoleName};
-use crate::json_types::{Optional, StringObject};
+use crate::json_types::{Keyword, Optional, RawFields, StringObject};
 
 /// The fields that every write has.
 pub(crate) struct WriteOptions {
@@ -93,14 +93,36 @@ define_input!(GroupWrite { group: Group, changes: Vec<StringObject<GroupAction>>
 define_input!(AccountWrite { account: Account });
 
 /// One atomic write, in the form in which the change feed reports it.
-#[derive(Deserialize)]
-#[serde(tag = "kind", rename_all = "snake_case")]
 pub(crate) enum WriteInput {
     Document(DocumentWrite),
     Group(GroupWrite),
     DeleteAccount(AccountWrite),
     SuspendAccount(AccountWrite),
     ResumeAccount(AccountWrite),
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum WriteKind {
+    Document,
+    Group,
+    DeleteAccount,
+    SuspendAccount,
+    ResumeAccount,
+}
+
+/// Serde's internally tagged enum would first build a tree of all values, up to 40 times their size.
+impl<'de> Deserialize<'de> for WriteInput {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut fields = RawFields::deserialize(deserializer)?;
+        match fields.take_field::<Keyword<WriteKind>, D::Error>("kind")?.0 {
+            WriteKind::Document => fields.parse_fields().map(Self::Document),
+            WriteKind::Group => fields.parse_fields().map(Self::Group),
+            WriteKind::DeleteAccount => fields.parse_fields().map(Self::DeleteAccount),
+            WriteKind::SuspendAccount => fields.parse_fields().map(Self::SuspendAccount),
+            WriteKind::ResumeAccount => fields.parse_fields().map(Self::ResumeAccount),
+        }
+    }
 }
 
 /// Variants without fields have braces, because Serde ignores unknown fields of unit variants. A

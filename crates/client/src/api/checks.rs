@@ -3,20 +3,27 @@
 //! A check needs up to about 260 reads for each document of its chain, and cannot tell how many in
 //! advance. So a call sends its reads in bounded rounds. Started checks precede new ones, which bounds the call's memory, and
 //! leaves few checks half done at a timeout. `journal/check-rounds.md` has the measurements.
+//!
+//! Within a [`CheckBudget`], a step also waits until its cells admit reads. A call whose records
+//! exceed its share restarts checks instead of waiting with them, so calls cannot deadlock.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{Identifier, Principal, Read};
 use freshledger_verifier::{Check, CheckResult, ProvenRead};
 
+use super::check_budget::{
+    BudgetShare, BudgetedClient, CheckBudget, ReadCharge, estimate_check_bytes,
+    estimate_record_bytes,
+};
 use super::hinted_reads::HintedReads;
 use super::reads::{JobTags, ReadCall};
 use super::{unwrap_results, unwrap_single};
 use crate::call::CallContext;
-use crate::{Client, Error};
+use crate::{Client, Error, Unavailable};
 
 /// The reads of the document and of the account.
 const FIRST_STEP_READS_MAX: usize = 2;
@@ -24,10 +31,15 @@ const FIRST_STEP_READS_MAX: usize = 2;
 const ROUND_READS_MAX: usize = 256 * (FIRST_STEP_READS_MAX + DOCUMENT_GROUPS_MAX);
 /// The checks of a round while no first step has finished.
 const INITIAL_CHECKS_MAX: usize = 1_024;
-/// A call looks for unreachable accounts at each but the last of this many parts of its timeout.
+/// A call looks for stalled accounts at each but the last of this many parts of its timeout.
 const TIMEOUT_PART_COUNT: u32 = 4;
 /// The first round of a larger batch is an evenly spaced sample of about this many checks.
 const SAMPLE_CHECK_COUNT: usize = 32;
+/// A call yields, and looks at its deadline, after it has evaluated records of this size.
+const YIELD_INTERVAL_BYTES: usize = 1 << 20;
+/// A call that waits for its budget retries after the time that it has waited, within these bounds.
+const BUDGET_RETRY_DELAY_MIN: Duration = Duration::from_millis(1);
+const BUDGET_RETRY_DELAY_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 pub(super) struct ReadTag {
@@ -35,6 +47,7 @@ pub(super) struct ReadTag {
     step_index: u32,
     /// The index among the step's reads, which its hinted reads follow.
     read_index: u32,
+    charge: ReadCharge,
 }
 
 /// A check with the results of its current step.
@@ -44,6 +57,8 @@ struct RunningCheck {
     missing_count: usize,
     hinted_reads: Option<Box<HintedReads>>,
     step_index: u32,
+    /// Its part of the call's held records. It is 0 only until the check starts.
+    held_bytes: usize,
 }
 
 impl RunningCheck {
@@ -101,20 +116,31 @@ pub(super) struct CheckCall<'a> {
     pub(super) reads: ReadCall<'a, ReadTag>,
     checks: Vec<CheckState>,
     started_at: Instant,
-    /// The checks at multiples of this index are in the first round.
-    sample_stride: usize,
-    /// The other checks start in order. Those below this index have started.
-    next_index: usize,
+    share: BudgetShare<'a>,
+    /// The checks whose first step waits for a round.
+    unstarted_indexes: VecDeque<usize>,
     /// The started checks whose next step waits for a round.
     waiting_indexes: VecDeque<usize>,
     /// The first steps that have finished, and the reads of all later steps of their checks.
     first_step_count: usize,
     dependent_read_count: usize,
     decided_count: usize,
+    /// The records that were evaluated since the last yield.
+    evaluated_bytes: usize,
+    /// Whether the deadline passed during an evaluation, so that no further step is evaluated.
+    is_expired: bool,
 }
 
 impl<'a> CheckCall<'a> {
     pub(super) fn new(context: CallContext<'a>, checks: impl IntoIterator<Item = Check>) -> Self {
+        Self::with_budget(context, None, checks)
+    }
+
+    pub(super) fn with_budget(
+        context: CallContext<'a>,
+        budget: Option<&'a CheckBudget>,
+        checks: impl IntoIterator<Item = Check>,
+    ) -> Self {
         let checks = Vec::from_iter(checks.into_iter().map(|check| {
             CheckState::Running(RunningCheck {
                 check,
@@ -122,27 +148,37 @@ impl<'a> CheckCall<'a> {
                 missing_count: 0,
                 hinted_reads: None,
                 step_index: 0,
+                held_bytes: 0,
             })
         }));
-        let (sample_stride, next_index) = match checks.len() {
-            count @ ..=INITIAL_CHECKS_MAX => (1, count),
+        let (check_count, sample_stride) = match checks.len() {
+            count @ ..=INITIAL_CHECKS_MAX => (count, 1),
             // An odd stride samples both kinds of a batch that alternates between two.
-            count => ((count / SAMPLE_CHECK_COUNT) | 1, 0),
+            count => (count, (count / SAMPLE_CHECK_COUNT) | 1),
         };
-        let sample_indexes = (0..checks.len()).step_by(sample_stride);
+        let sample_count = check_count.div_ceil(sample_stride);
         let mut call = Self {
-            reads: ReadCall::new(context, FIRST_STEP_READS_MAX * sample_indexes.len()),
+            reads: ReadCall::new(context, FIRST_STEP_READS_MAX * sample_count),
             checks,
             started_at: context.runtime.get_time(),
-            sample_stride,
-            next_index,
+            share: BudgetShare::new(context, budget),
+            unstarted_indexes: VecDeque::new(),
             waiting_indexes: VecDeque::new(),
             first_step_count: 0,
             dependent_read_count: 0,
             decided_count: 0,
+            evaluated_bytes: 0,
+            is_expired: false,
         };
-        sample_indexes.for_each(|check_index| _ = call.start_step(check_index));
-        call.reads.submit_reads();
+        for check_index in 0..check_count {
+            let is_started = check_index.is_multiple_of(sample_stride)
+                && call.share.admits_check()
+                && call.start_step(check_index).is_some();
+            if !is_started {
+                call.unstarted_indexes.push_back(check_index);
+            }
+        }
+        call.submit_reads();
         call
     }
 
@@ -150,12 +186,14 @@ impl<'a> CheckCall<'a> {
     /// read from their own shards, and one check of each call also reads the filter.
     fn with_account_filter(
         context: CallContext<'a>,
+        budget: Option<&'a CheckBudget>,
         checks: impl IntoIterator<Item = Check>,
     ) -> Self {
         let is_complete = context.state.is_filter_complete() == Some(true);
         let mut has_probe = false;
-        Self::new(
+        Self::with_budget(
             context,
+            budget,
             checks.into_iter().map(|mut check| {
                 if is_complete || !has_probe {
                     has_probe = check.use_account_filter(!is_complete);
@@ -184,70 +222,197 @@ impl<'a> CheckCall<'a> {
 
     /// Turns waiting steps, and then new checks, into jobs. A new check counts with its first step
     /// and the mean number of later reads of the earlier ones, because that step returns a grant for
-    /// each group read. Whatever that estimate is, a round starts at least one unsent step.
-    pub(super) fn start_round(&mut self) {
-        let mut free_count = ROUND_READS_MAX;
+    /// each group read. Whatever that estimate is, a round starts at least one step that the budget
+    /// admits. Returns whether it has started any.
+    pub(super) fn start_round(&mut self) -> bool {
+        self.evict_waiting_checks();
+        let (mut free_count, mut blocked_indexes) = (ROUND_READS_MAX, Vec::new());
         while free_count > 0
             && let Some(check_index) = self.waiting_indexes.pop_front()
         {
-            free_count = free_count.saturating_sub(self.start_step(check_index));
+            match self.start_step(check_index) {
+                // It counts with its first step like a new check, which bounds the unfinished ones.
+                Some(read_count) => {
+                    free_count = free_count.saturating_sub(FIRST_STEP_READS_MAX + read_count)
+                }
+                None => blocked_indexes.push(check_index),
+            }
         }
-        let (mean_count, new_count_max) =
+        blocked_indexes.into_iter().rev().for_each(|index| self.waiting_indexes.push_front(index));
+        let (mean_count, mut new_count_max) =
             match self.dependent_read_count.checked_div(self.first_step_count) {
                 Some(mean_count) => (mean_count, self.checks.len()),
                 None => (0, INITIAL_CHECKS_MAX),
             };
         let required_count = ROUND_READS_MAX.min(FIRST_STEP_READS_MAX + mean_count);
-        let end_index = self.checks.len().min(self.next_index + new_count_max);
-        while self.next_index < end_index && free_count >= required_count {
-            let read_count = match self.next_index.is_multiple_of(self.sample_stride) {
-                true => 0,
-                false => self.start_step(self.next_index),
+        for _ in 0..self.unstarted_indexes.len() {
+            if new_count_max == 0 || free_count < required_count || !self.share.admits_check() {
+                break;
+            }
+            let check_index = self.unstarted_indexes.pop_front().expect("the index is in range");
+            let Some(read_count) = self.start_step(check_index) else {
+                self.unstarted_indexes.push_back(check_index);
+                continue;
             };
             free_count =
                 free_count.saturating_sub(read_count.max(FIRST_STEP_READS_MAX) + mean_count);
-            self.next_index += 1;
+            new_count_max -= 1;
         }
+        self.submit_reads();
+        free_count < ROUND_READS_MAX
+    }
+
+    fn submit_reads(&mut self) {
+        self.share.publish_usage();
         self.reads.submit_reads();
+    }
+
+    /// Restarts the least advanced checks until the call's records fit into its share.
+    fn evict_waiting_checks(&mut self) {
+        while self.share.is_exceeded()
+            && let Some(check_index) = self.waiting_indexes.pop_back()
+        {
+            self.restart_check(check_index);
+        }
+    }
+
+    /// Drops the records of a started check that is in no queue, and lets it start last.
+    fn restart_check(&mut self, check_index: usize) {
+        let running = self.checks[check_index].unwrap_running();
+        running.check.restart();
+        if self.reads.call.context.state.is_filter_complete() == Some(true) {
+            running.check.use_account_filter(false);
+        }
+        (running.reads, running.missing_count, running.hinted_reads) = (Vec::new(), 0, None);
+        // The results of an abandoned step then belong to an earlier one.
+        running.step_index += 1;
+        self.share.set_held_bytes(&mut running.held_bytes, 0);
+        self.unstarted_indexes.push_back(check_index);
+    }
+
+    /// Starts a round as soon as the budget admits a step. Returns `true` if a result arrives first,
+    /// and `false` after the start or at the deadline.
+    async fn wait_for_budget(&mut self) -> bool {
+        let context @ CallContext { runtime, deadline, .. } = self.reads.call.context;
+        let (blocked_at, mut stalled_at) = (runtime.get_time(), context.compute_hold_deadline());
+        loop {
+            let now = runtime.get_time();
+            let delay = (now - blocked_at).clamp(BUDGET_RETRY_DELAY_MIN, BUDGET_RETRY_DELAY_MAX);
+            let retry_at = deadline.min(now + delay);
+            if self.reads.call.wait_for_result(retry_at).await {
+                return true;
+            }
+            // Without a pending job, that wait has ended at once.
+            runtime.sleep_until(retry_at).await;
+            if retry_at == deadline {
+                return false;
+            }
+            if retry_at >= stalled_at {
+                stalled_at = context.compute_hold_deadline();
+                self.avoid_stalled_accounts();
+                self.restart_stalled_checks();
+            }
+            if self.start_round() {
+                return false;
+            }
+        }
+    }
+
+    /// Restarts the started checks, none of which has advanced for a while, if their records keep
+    /// others from starting. Those may need no stalled shard.
+    fn restart_stalled_checks(&mut self) {
+        if self.unstarted_indexes.is_empty() || self.share.admits_check() {
+            return;
+        }
+        self.waiting_indexes.clear();
+        for check_index in 0..self.checks.len() {
+            if let CheckState::Running(RunningCheck { held_bytes: 1.., .. }) =
+                self.checks[check_index]
+            {
+                self.restart_check(check_index);
+            }
+        }
     }
 
     /// Fails the checks whose next step has not started.
     fn expire_unsent_steps(&mut self) {
-        let (context, sample_stride) = (self.reads.call.context, self.sample_stride);
-        let start_index = std::mem::replace(&mut self.next_index, self.checks.len());
-        let new_indexes = (start_index..self.checks.len())
-            .filter(|check_index| !check_index.is_multiple_of(sample_stride));
-        for check_index in std::mem::take(&mut self.waiting_indexes).into_iter().chain(new_indexes)
+        let context = self.reads.call.context;
+        while let Some(check_index) =
+            self.waiting_indexes.pop_front().or_else(|| self.unstarted_indexes.pop_front())
         {
             let shard = context.compute_shard(&self.get_check(check_index).reads()[0]);
             self.fail_check(check_index, context.state.describe_timeout(shard, false));
         }
     }
 
-    /// Returns the number of the step's reads.
-    fn start_step(&mut self, check_index: usize) -> usize {
+    /// Returns the number of the step's reads, or `None` if the budget does not admit them.
+    fn start_step(&mut self, check_index: usize) -> Option<usize> {
         let running = self.checks[check_index].unwrap_running();
         let context = self.reads.call.context;
+        if running.held_bytes == 0
+            && let [document, account, ..] = running.check.reads()
+            && !self.share.admits_reads(context, &[*account])
+            && self.share.admits_reads(context, &[*document])
+            && context.may_avoid_read(account)
+        {
+            running.check.use_only_document_filter();
+        }
+        if !self.share.admits_reads(context, running.check.reads()) {
+            return None;
+        }
         running.missing_count = running.check.reads().len();
         running.reads = vec![None; running.missing_count];
         // A restore's follow-ups add the ancestors to its first step.
-        let hinted_reads = match (context.class, running.step_index) {
+        let mut hinted_reads = match (context.class, running.step_index) {
             (Class::Restore, 0) => Vec::new(),
             _ => context.state.parent_hints.list_reads(&running.check),
         };
+        if !self.share.admits_reads(context, &hinted_reads) {
+            hinted_reads.clear();
+        }
         running.hinted_reads = HintedReads::new(running.missing_count, &hinted_reads);
         for (read_index, read) in (0..).zip(running.check.reads().iter().chain(&hinted_reads)) {
-            let tag = ReadTag { check_index, step_index: running.step_index, read_index };
+            let charge = ReadCharge::new(context, read);
+            self.share.add_read(charge);
+            let tag = ReadTag { check_index, step_index: running.step_index, read_index, charge };
             self.reads.add_read(context.compute_shard(read), *read, tag);
         }
         if running.step_index > 0 {
             self.dependent_read_count += hinted_reads.len();
         }
-        running.missing_count + hinted_reads.len()
+        let read_count = running.missing_count + hinted_reads.len();
+        let byte_count = running.held_bytes + read_count * size_of::<ProvenRead>();
+        self.share.set_held_bytes(&mut running.held_bytes, byte_count);
+        Some(read_count)
+    }
+
+    /// Counts `byte_count` further bytes that are held for a running check. Returns whether the call
+    /// is still within its share.
+    pub(super) fn add_held_bytes(&mut self, check_index: usize, byte_count: usize) -> bool {
+        let held_bytes = &mut self.checks[check_index].unwrap_running().held_bytes;
+        self.share.set_held_bytes(held_bytes, *held_bytes + byte_count);
+        self.evaluated_bytes += *held_bytes;
+        !self.share.is_exceeded()
+    }
+
+    /// Lets other tasks run, and the caller cancel the call, during a long evaluation. Returns
+    /// whether the deadline has passed during one.
+    pub(super) async fn yield_if_due(&mut self) -> bool {
+        if self.evaluated_bytes >= YIELD_INTERVAL_BYTES {
+            self.evaluated_bytes = 0;
+            self.share.publish_usage();
+            // In a simulator, an evaluation takes no time.
+            if tokio::runtime::Handle::try_current().is_ok() {
+                tokio::task::yield_now().await;
+            }
+            let CallContext { runtime, deadline, .. } = self.reads.call.context;
+            self.is_expired = runtime.get_time() >= deadline;
+        }
+        self.is_expired
     }
 
     /// Records one job's `reads`, and calls `handle_step` for each check whose step they complete.
-    pub(super) fn record_reads(
+    pub(super) async fn record_reads(
         &mut self,
         tags: JobTags<ReadTag>,
         reads: Result<Vec<ProvenRead>, Error>,
@@ -255,27 +420,42 @@ impl<'a> CheckCall<'a> {
     ) {
         let mut reads = reads.map(Vec::into_iter);
         for tag in tags {
-            let read = match &mut reads {
+            let mut read = match &mut reads {
                 Ok(reads) => Ok(reads.next().expect("a job has a result for each read")),
                 Err(error) => Err(error.clone()),
             };
+            if self.yield_if_due().await {
+                read = read.and_then(|read| Err(Unavailable::Timeout(read.shard()).into()));
+            }
+            self.share.remove_read(tag.charge);
             let step = match &mut self.checks[tag.check_index] {
-                CheckState::Running(running) => running.record_read(tag, read),
+                CheckState::Running(running) => {
+                    if let (Ok(read), true) = (&read, tag.step_index == running.step_index) {
+                        let byte_count = running.held_bytes + estimate_record_bytes(read);
+                        self.share.set_held_bytes(&mut running.held_bytes, byte_count);
+                    }
+                    running.record_read(tag, read)
+                }
                 CheckState::Finished(Ok(_)) => None,
                 CheckState::Finished(Err(_)) => read.err().map(Err),
             };
             match step {
                 Some(Ok(results)) => handle_step(self, tag.check_index, results),
+                Some(Err(Error::Unavailable(_))) if self.avoid_failed_account(tag) => {}
                 Some(Err(error)) => self.fail_check(tag.check_index, error),
                 None => {}
             }
         }
+        self.share.publish_usage();
     }
 
-    fn fail_check(&mut self, check_index: usize, error: Error) {
-        let earlier = match &self.checks[check_index] {
-            CheckState::Finished(Err(earlier)) => Some(earlier.clone()),
-            _ => None,
+    pub(super) fn fail_check(&mut self, check_index: usize, error: Error) {
+        let earlier = match &mut self.checks[check_index] {
+            CheckState::Finished(result) => result.as_ref().err().cloned(),
+            CheckState::Running(running) => {
+                self.share.set_held_bytes(&mut running.held_bytes, 0);
+                None
+            }
         };
         self.checks[check_index] = CheckState::Finished(Err(error.keep_more_severe(earlier)));
     }
@@ -294,6 +474,7 @@ impl<'a> CheckCall<'a> {
         state.filter_cache.lock().record_results(reads);
         let now = runtime.get_unix_time();
         running.check.set_client_time(now);
+        self.evaluated_bytes += running.held_bytes;
         if let Some(result) = running.check.handle_reads(reads) {
             if let Some(signers_time) = result.signers_time {
                 state.clock_alert.compare_clocks(
@@ -302,37 +483,68 @@ impl<'a> CheckCall<'a> {
                     runtime.get_time() - self.started_at,
                 );
             }
+            self.share.set_held_bytes(&mut running.held_bytes, 0);
             self.checks[check_index] = CheckState::Finished(Ok(result));
             self.decided_count += 1;
             return;
         }
         self.dependent_read_count += running.check.reads().len();
+        self.share.set_held_bytes(&mut running.held_bytes, estimate_check_bytes(&running.check));
         // After its second step a check holds a result for each group, so it goes first.
         match is_first_step {
             true => self.waiting_indexes.push_back(check_index),
             false => self.waiting_indexes.push_front(check_index),
         }
+        self.evict_waiting_checks();
     }
 
-    /// Repeats each first step that lacks only a read of its account from an unreachable cell, with
-    /// the filter of the document's shard instead. That may have become complete since the last read.
-    fn avoid_unreachable_accounts(&mut self) {
+    /// Repeats each first step that lacks only a read of its account on another shard, with the
+    /// filter of the document's shard instead. That may have become complete since the last read.
+    fn avoid_stalled_accounts(&mut self) {
         let context = self.reads.call.context;
-        for (check_index, state) in self.checks.iter_mut().enumerate() {
-            if let CheckState::Running(running @ RunningCheck { step_index: 0, .. }) = state
-                && let [Some(_), None, ..] = running.reads[..]
-                && context.state.is_unreachable(context.compute_shard(&running.check.reads()[1]))
+        for check_index in 0..self.checks.len() {
+            let CheckState::Running(RunningCheck { step_index: 0, reads, check, .. }) =
+                &self.checks[check_index]
+            else {
+                continue;
+            };
+            if let Some(is_complete) =
+                reads.iter().flatten().find_map(ProvenRead::is_filter_complete)
             {
-                running.check.use_only_document_filter();
-                // The results of the abandoned step then belong to an earlier one.
-                running.step_index += 1;
-                self.waiting_indexes.push_back(check_index);
+                context.state.record_filter_state(is_complete);
+            }
+            if matches!(reads[..], [Some(_), None, ..]) && context.may_avoid_read(&check.reads()[1])
+            {
+                self.repeat_with_document_filter(check_index);
             }
         }
     }
 
+    /// Does the same if `tag` is that of such a read, which has failed. Returns whether it was.
+    fn avoid_failed_account(&mut self, tag: ReadTag) -> bool {
+        let context = self.reads.call.context;
+        if let CheckState::Running(running) = &self.checks[tag.check_index]
+            && (tag.step_index, tag.read_index) == (0, 1)
+            && let [document, account, ..] = running.check.reads()
+            && context.compute_shard(document) != context.compute_shard(account)
+            && context.runtime.get_time() < context.deadline
+        {
+            self.repeat_with_document_filter(tag.check_index);
+            return true;
+        }
+        false
+    }
+
+    fn repeat_with_document_filter(&mut self, check_index: usize) {
+        let running = self.checks[check_index].unwrap_running();
+        running.check.use_only_document_filter();
+        // The results of the abandoned step then belong to an earlier one.
+        running.step_index += 1;
+        self.waiting_indexes.push_back(check_index);
+    }
+
     fn has_unsent_step(&self) -> bool {
-        !self.waiting_indexes.is_empty() || self.next_index < self.checks.len()
+        !self.waiting_indexes.is_empty() || !self.unstarted_indexes.is_empty()
     }
 
     pub(super) async fn run_steps(mut self) -> Vec<Result<CheckResult, Error>> {
@@ -343,9 +555,10 @@ impl<'a> CheckCall<'a> {
             (1..TIMEOUT_PART_COUNT).map(|index| started_at + timeout_part * index).peekable();
         while self.decided_count < self.checks.len() {
             while self.has_unsent_step() && !self.reads.wait_for_earlier_read().await {
-                match runtime.get_time() < deadline {
-                    true => self.start_round(),
-                    false => self.expire_unsent_steps(),
+                if runtime.get_time() >= deadline {
+                    self.expire_unsent_steps();
+                } else if !self.start_round() && self.wait_for_budget().await {
+                    break;
                 }
             }
             if let Some(&part_end) = part_ends.peek()
@@ -353,13 +566,23 @@ impl<'a> CheckCall<'a> {
                 && self.reads.call.has_pending_job()
             {
                 part_ends.next();
-                self.avoid_unreachable_accounts();
+                self.avoid_stalled_accounts();
                 continue;
             }
             let Some((tags, reads)) = self.reads.receive_reads().await else { break };
-            self.record_reads(tags, reads, |call, index, reads| call.finish_step(index, &reads));
+            self.record_reads(tags, reads, |call, index, reads| call.finish_step(index, &reads))
+                .await;
         }
         self.checks.into_iter().map(CheckState::unwrap_result).collect()
+    }
+}
+
+impl CallContext<'_> {
+    /// Returns whether a filter should replace a stalled `read` of an account. An incomplete one
+    /// leads to that read again, which would only delay a slow cell's answer.
+    fn may_avoid_read(self, read: &Read) -> bool {
+        self.state.is_filter_complete() != Some(false)
+            || self.state.is_unreachable(self.compute_shard(read))
     }
 }
 
@@ -371,7 +594,9 @@ impl Client {
         principal: &Principal,
     ) -> Result<CheckResult, Error> {
         let check = Check::new(document, principal.clone());
-        unwrap_single(CheckCall::with_account_filter(self.begin_call(), [check]).run_steps().await)
+        unwrap_single(
+            CheckCall::with_account_filter(self.begin_call(), None, [check]).run_steps().await,
+        )
     }
 
     /// Performs any number of checks, and returns a result for each, in order. Each allow rests on an
@@ -383,8 +608,20 @@ impl Client {
         &self,
         checks: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
+        self.with_check_budget(None).check_many(checks).await
+    }
+}
+
+impl BudgetedClient<'_> {
+    /// See [`Client::check_many`].
+    pub async fn check_many(
+        self,
+        checks: &[(Identifier, Principal)],
+    ) -> Vec<Result<CheckResult, Error>> {
         let checks =
             checks.iter().map(|(document, principal)| Check::new(document, principal.clone()));
-        CheckCall::with_account_filter(self.begin_call(), checks).run_steps().await
+        CheckCall::with_account_filter(self.client.begin_call(), self.budget, checks)
+            .run_steps()
+            .await
     }
 }

@@ -14,12 +14,15 @@ use freshledger_protocol::{Nonce, ObjectKey, ObjectKind, Read, ShardId};
 use freshledger_verifier::{CertifiedState, ProvenRead};
 use tokio::sync::mpsc;
 
+use super::check_budget::{BudgetShare, CheckBudget, ReadCharge};
 use super::checks::CheckCall;
 use crate::call::{Call, CallContext};
 use crate::job::{Step, Work};
 
 pub(super) struct FollowUps<'a> {
     call: Call<'a, (ShardId, Nonce, Vec<Read>), Vec<u8>>,
+    /// Every requested read stays counted as pending, because its result stays in `results`.
+    share: BudgetShare<'a>,
     /// Nothing is requested or awaited after this time.
     hold_deadline: Instant,
     /// For each shard, the nonce of the call's request for its head, and then the state at that head.
@@ -32,10 +35,15 @@ pub(super) struct FollowUps<'a> {
 }
 
 impl<'a> FollowUps<'a> {
-    pub(super) fn new(context: CallContext<'a>, hold_deadline: Instant) -> Self {
+    pub(super) fn new(
+        context: CallContext<'a>,
+        budget: Option<&'a CheckBudget>,
+        hold_deadline: Instant,
+    ) -> Self {
         let shard_count = context.state.shard_count.into();
         Self {
             call: Call::new(context),
+            share: BudgetShare::new(context, budget),
             hold_deadline,
             nonces: vec![None; shard_count],
             states: vec![None; shard_count],
@@ -123,11 +131,14 @@ impl<'a> FollowUps<'a> {
         for read in reads {
             let shard = context.compute_shard(read);
             if let Some(nonce) = self.nonces[shard.index()]
+                && self.share.admits_reads(context, &[*read])
                 && self.requested_reads.insert(*read, nonce) != Some(nonce)
             {
+                self.share.add_read(ReadCharge::new(context, read));
                 shard_reads.entry(shard).or_insert((nonce, Vec::new())).1.push(*read);
             }
         }
+        self.share.publish_usage();
         for (shard, (nonce, reads)) in shard_reads {
             for chunk in reads.chunks(SHARD_READS_MAX) {
                 let request = ShardRequest { reads: chunk.to_vec(), ..ShardRequest::new(shard, 0) };

@@ -40,9 +40,24 @@ impl ListingStream {
         object: ObjectKey,
         run_entry_count: usize,
     ) -> Result<Self, Error> {
+        let stream = Self::open_within(client, object, run_entry_count, usize::MAX).await?;
+        Ok(stream.expect("the steps have no limit"))
+    }
+
+    /// Returns `None` if the listing needs over `step_count_max` reads of pages or leaves.
+    async fn open_within(
+        client: &Client,
+        object: ObjectKey,
+        run_entry_count: usize,
+        step_count_max: usize,
+    ) -> Result<Option<Self>, Error> {
         let (mut scan, mut sorter) = (ListingScan::new(object), EntrySorter::new(run_entry_count));
-        let mut last_deadline = None;
+        let (mut last_deadline, mut step_count) = (None, 0);
         while let Some(step) = scan.step() {
+            if step_count == step_count_max {
+                return Ok(None);
+            }
+            step_count += 1;
             let context = client.begin_call();
             last_deadline = Some(context.deadline);
             match step {
@@ -61,7 +76,24 @@ impl ListingStream {
         let (written, filter) = (std::mem::take(&mut summary.entries), Arc::clone(&scan));
         let sorted = sorter.merge_entries(move |entry| filter.is_final(entry), written);
         let (client, batch) = (client.clone(), Vec::new());
-        Ok(Self { client, object, scan, summary, sorted, batch, first_timeout, failure: None })
+        Ok(Some(Self {
+            client,
+            object,
+            scan,
+            summary,
+            sorted,
+            batch,
+            first_timeout,
+            failure: None,
+        }))
+    }
+
+    async fn collect_entries(mut self) -> Result<Listing, Error> {
+        let mut entries = Vec::new();
+        while let Some(batch) = self.read_entries().await? {
+            entries.extend(batch);
+        }
+        Ok(Listing { entries, ..self.summary })
     }
 
     /// Returns the listing without its entries.
@@ -138,13 +170,17 @@ impl Client {
         self.list_entries(ObjectKey::for_group(group)).await
     }
 
-    async fn list_entries(&self, object: ObjectKey) -> Result<Listing, Error> {
-        let mut stream = ListingStream::open(self, object, usize::MAX).await?;
-        let mut entries = Vec::new();
-        while let Some(batch) = stream.read_entries().await? {
-            entries.extend(batch);
+    /// Like [`Self::list_acl`], but returns `None` if `document` has 256 grants or more.
+    pub async fn list_short_acl(&self, document: &Identifier) -> Result<Option<Listing>, Error> {
+        let object = ObjectKey::for_document(document);
+        match ListingStream::open_within(self, object, usize::MAX, 1).await? {
+            Some(stream) => stream.collect_entries().await.map(Some),
+            None => Ok(None),
         }
-        Ok(Listing { entries, ..stream.summary })
+    }
+
+    async fn list_entries(&self, object: ObjectKey) -> Result<Listing, Error> {
+        ListingStream::open(self, object, usize::MAX).await?.collect_entries().await
     }
 
     /// Reads one version of the entries of a document or group, each page under its own timeout.

@@ -1,6 +1,7 @@
 //! The calls of [`Client`](crate::Client), by topic.
 
 mod account_filter;
+mod check_budget;
 mod checks;
 mod entry_sorter;
 mod follow_ups;
@@ -26,6 +27,7 @@ mod write_times;
 mod writes;
 
 pub use account_filter::FilterActivation;
+pub use check_budget::{BudgetedClient, CheckBudget};
 pub use heads::{load_cursor, save_cursor};
 pub use listings::ListingStream;
 pub use parents::AncestorHeaders;

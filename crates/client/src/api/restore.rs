@@ -13,11 +13,12 @@ use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{Identifier, ObjectKey, Principal, Read, ShardId};
 use freshledger_verifier::{CertifiedHead, Check, CheckResult, ProvenRead, SavedHeads};
 
+use super::check_budget::{BudgetedClient, CheckBudget, estimate_record_bytes};
 use super::checks::CheckCall;
 use super::follow_ups::FollowUps;
 use crate::call::{Call, CallContext};
 use crate::job::{ShardResults, Work};
-use crate::{Client, Error};
+use crate::{Client, Error, Unavailable};
 
 /// Fewer checks share too few buckets. More do not fit into the first step, which has the follow-ups.
 const FILTERED_CHECK_COUNTS: RangeInclusive<usize> = 32..=512;
@@ -52,6 +53,7 @@ impl<'a> Restore<'a> {
     /// Returns the restore after its first step.
     async fn start(
         context: CallContext<'a>,
+        budget: Option<&'a CheckBudget>,
         mut checks: Vec<Check>,
         hold_deadline: Instant,
     ) -> Self {
@@ -59,18 +61,23 @@ impl<'a> Restore<'a> {
         if FILTERED_CHECK_COUNTS.contains(&checks.len()) && expects_complete_filter(context).await {
             accounts = read_marks_together(&mut checks, context.state.shard_count);
         }
-        let checks = CheckCall::new(context, checks);
+        let checks = CheckCall::with_budget(context, budget, checks);
         let mut restore = Self { checks, head_call: context.build_head_call(), heads: Vec::new() };
-        restore.run_first_step(hold_deadline, &accounts).await;
+        restore.run_first_step(budget, hold_deadline, &accounts).await;
         restore
     }
 
     /// Runs the first step of the checks with its follow-ups, at most until `hold_deadline`.
-    async fn run_first_step(&mut self, hold_deadline: Instant, accounts: &[ObjectKey]) {
+    async fn run_first_step(
+        &mut self,
+        budget: Option<&CheckBudget>,
+        hold_deadline: Instant,
+        accounts: &[ObjectKey],
+    ) {
         // One step, so that the heads and the checks share a request.
         let mut step = self.checks.reads.call.take_step();
         step.jobs.append(&mut self.head_call.take_step().jobs);
-        let mut follow_ups = FollowUps::new(self.head_call.context, hold_deadline);
+        let mut follow_ups = FollowUps::new(self.head_call.context, budget, hold_deadline);
         follow_ups.submit_with_hints(step, &mut self.checks, accounts).await;
 
         let mut incomplete_checks = self.receive_first_reads(hold_deadline).await;
@@ -83,13 +90,21 @@ impl<'a> Restore<'a> {
         while !incomplete_checks.is_empty() {
             let reads = incomplete_checks.iter().flat_map(|check| &check.dependent_reads);
             follow_ups.fetch_reads(reads.copied().collect()).await;
-            incomplete_checks.retain_mut(|check| self.extend_first_step(check, &follow_ups));
+            for mut check in std::mem::take(&mut incomplete_checks) {
+                if self.checks.yield_if_due().await {
+                    let error = Unavailable::Timeout(check.results[0].shard());
+                    self.checks.fail_check(check.check_index, error.into());
+                } else if self.extend_first_step(&mut check, &follow_ups) {
+                    incomplete_checks.push(check);
+                }
+            }
         }
+        drop(follow_ups);
         self.checks.start_round();
     }
 
     /// Adds the results of `follow_ups` that `incomplete` depends on. Returns whether they lead to
-    /// further reads, and otherwise finishes its first step.
+    /// further reads within the budget, and otherwise finishes its first step.
     fn extend_first_step(
         &mut self,
         incomplete: &mut IncompleteCheck,
@@ -109,7 +124,11 @@ impl<'a> Restore<'a> {
                 *dependent_reads = check.list_dependent_reads(results);
             }
         }
-        let is_incomplete = results.len() > first_count && !dependent_reads.is_empty();
+        let record_bytes: usize = results[first_count..].iter().map(estimate_record_bytes).sum();
+        let byte_count = record_bytes + size_of_val(&dependent_reads[..]);
+        let is_incomplete = self.checks.add_held_bytes(*check_index, byte_count)
+            && results.len() > first_count
+            && !dependent_reads.is_empty();
         if !is_incomplete {
             self.checks.finish_step(*check_index, results);
         }
@@ -122,17 +141,20 @@ impl<'a> Restore<'a> {
         while let Some((tags, result)) = checks.reads.call.receive_result_until(hold_deadline).await
         {
             let reads = result.map(|results| results.reads);
-            checks.record_reads(tags, reads, |call, check_index, results| {
-                let dependent_reads = call.get_check(check_index).list_dependent_reads(&results);
-                match dependent_reads.is_empty() {
-                    true => call.finish_step(check_index, &results),
-                    false => incomplete_checks.push(IncompleteCheck {
-                        check_index,
-                        results,
-                        dependent_reads,
-                    }),
-                }
-            });
+            checks
+                .record_reads(tags, reads, |call, check_index, results| {
+                    let dependent_reads =
+                        call.get_check(check_index).list_dependent_reads(&results);
+                    match dependent_reads.is_empty() {
+                        true => call.finish_step(check_index, &results),
+                        false => incomplete_checks.push(IncompleteCheck {
+                            check_index,
+                            results,
+                            dependent_reads,
+                        }),
+                    }
+                })
+                .await;
         }
         incomplete_checks
     }
@@ -187,7 +209,7 @@ impl Client {
             .map(|(document, principal)| Check::for_restore(document, principal.clone()));
         // The call ends with its slowest shard, so follow-ups need not give way early to new nonces.
         let hold_deadline = context.deadline - (context.deadline - context.runtime.get_time()) / 4;
-        Restore::start(context, checks.collect(), hold_deadline)
+        Restore::start(context, None, checks.collect(), hold_deadline)
             .await
             .collect_results(context)
             .await
@@ -200,7 +222,7 @@ impl Client {
         &self,
         working_set: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
-        self.run_restore_checks(working_set, Check::new).await
+        self.with_check_budget(None).restore_checks(working_set).await
     }
 
     /// Like [`Self::restore_checks`] without that further step, so such an allow may lack its version.
@@ -208,19 +230,37 @@ impl Client {
         &self,
         working_set: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
+        self.with_check_budget(None).restore_decisions(working_set).await
+    }
+}
+
+impl BudgetedClient<'_> {
+    /// See [`Client::restore_checks`].
+    pub async fn restore_checks(
+        self,
+        working_set: &[(Identifier, Principal)],
+    ) -> Vec<Result<CheckResult, Error>> {
+        self.run_restore_checks(working_set, Check::new).await
+    }
+
+    /// See [`Client::restore_decisions`].
+    pub async fn restore_decisions(
+        self,
+        working_set: &[(Identifier, Principal)],
+    ) -> Vec<Result<CheckResult, Error>> {
         self.run_restore_checks(working_set, Check::for_restore).await
     }
 
     async fn run_restore_checks(
-        &self,
+        self,
         working_set: &[(Identifier, Principal)],
         start_check: fn(&Identifier, Principal) -> Check,
     ) -> Vec<Result<CheckResult, Error>> {
-        let context = self.begin_call().with_class(Class::Restore);
+        let context = self.client.begin_call().with_class(Class::Restore);
         let checks = working_set
             .iter()
             .map(|(document, principal)| start_check(document, principal.clone()));
-        Restore::start(context, checks.collect(), context.compute_hold_deadline())
+        Restore::start(context, self.budget, checks.collect(), context.compute_hold_deadline())
             .await
             .checks
             .run_steps()

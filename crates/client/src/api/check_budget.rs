@@ -1,0 +1,196 @@
+//! Bounds the memory of the reads of concurrent batches of checks.
+//!
+//! The size of a record is unknown until it arrives. So a pending read counts with its largest
+//! possible result, in a pool of its cell, and an unavailable cell exhausts only its own pool. The
+//! records that checks hold count with their real size, in one further pool.
+//!
+//! A call may grow only while it uses less of a pool than is free, which leaves room for other calls.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, IDENTIFIER_BYTES_MAX, SHARD_COUNT_MAX};
+use freshledger_protocol::{Entry, Principal, Read};
+use freshledger_verifier::{Check, ProvenRead};
+
+use crate::Client;
+use crate::call::CallContext;
+
+/// The sum of the capacities of all cells' pools.
+const PENDING_BYTES_MAX: usize = 320 << 20;
+/// The capacity of the pool of held records.
+const HELD_BYTES_MAX: usize = 256 << 20;
+/// No check starts in this part of that pool, so that started ones can finish. It exceeds the records
+/// of the largest check.
+const HELD_RESERVE_BYTES: usize = 16 << 20;
+/// A document's header and grants, each in a response and decoded.
+const ACCESS_READ_BYTES: usize =
+    2 * ACCESS_RECORD_LIMIT as usize * (size_of::<Entry>() + IDENTIFIER_BYTES_MAX);
+/// Any other read of a check, with its proof.
+const OTHER_READ_BYTES: usize = 2 << 10;
+
+/// A bound of 576 MiB on the reads of all batches that share it. See [`Client::with_check_budget`].
+#[derive(Debug)]
+pub struct CheckBudget {
+    /// Indexed by cell.
+    pending_bytes: [AtomicUsize; SHARD_COUNT_MAX as usize],
+    held_bytes: AtomicUsize,
+}
+
+impl Default for CheckBudget {
+    fn default() -> Self {
+        let pending_bytes = std::array::from_fn(|_| AtomicUsize::new(0));
+        Self { pending_bytes, held_bytes: AtomicUsize::new(0) }
+    }
+}
+
+/// The batch calls of a [`Client`], within a [`CheckBudget`].
+#[derive(Debug, Clone, Copy)]
+pub struct BudgetedClient<'a> {
+    pub(super) client: &'a Client,
+    pub(super) budget: Option<&'a CheckBudget>,
+}
+
+impl Client {
+    /// Returns calls whose checks wait, as a part of their timeout, while `budget` is used up. With
+    /// `None`, they equal those of `self`, which bound only the number of reads in each round.
+    pub fn with_check_budget<'a>(&'a self, budget: Option<&'a CheckBudget>) -> BudgetedClient<'a> {
+        BudgetedClient { client: self, budget }
+    }
+}
+
+/// One call's part of one pool.
+struct PoolShare<'a> {
+    total_bytes: &'a AtomicUsize,
+    capacity: usize,
+    own_bytes: usize,
+    /// The value of `own_bytes` that `total_bytes` includes.
+    published_bytes: usize,
+}
+
+impl<'a> PoolShare<'a> {
+    fn new(total_bytes: &'a AtomicUsize, capacity: usize) -> Self {
+        Self { total_bytes, capacity, own_bytes: 0, published_bytes: 0 }
+    }
+
+    fn publish_usage(&mut self) {
+        // The addition wraps too, so it also applies a decrease.
+        let difference = self.own_bytes.wrapping_sub(self.published_bytes);
+        if difference != 0 {
+            self.total_bytes.fetch_add(difference, Ordering::Relaxed);
+            self.published_bytes = self.own_bytes;
+        }
+    }
+
+    fn count_free_bytes(&mut self) -> usize {
+        self.publish_usage();
+        self.capacity.saturating_sub(self.total_bytes.load(Ordering::Relaxed))
+    }
+}
+
+impl Drop for PoolShare<'_> {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.published_bytes, Ordering::Relaxed);
+    }
+}
+
+/// What a pending read counts in the pool of its cell.
+#[derive(Clone, Copy)]
+pub(super) struct ReadCharge {
+    cell_index: u8,
+    is_access: bool,
+}
+
+impl ReadCharge {
+    pub(super) fn new(context: CallContext<'_>, read: &Read) -> Self {
+        let cell_index = context.state.get_cell_index(context.compute_shard(read)) as u8;
+        Self { cell_index, is_access: matches!(read, Read::Access { .. }) }
+    }
+
+    fn get_byte_count(self) -> usize {
+        if self.is_access { ACCESS_READ_BYTES } else { OTHER_READ_BYTES }
+    }
+}
+
+/// One call's part of a [`CheckBudget`], until it is dropped. Without a budget, everything fits.
+#[derive(Default)]
+pub(super) struct BudgetShare<'a> {
+    pending: Vec<PoolShare<'a>>,
+    held: Option<PoolShare<'a>>,
+}
+
+impl<'a> BudgetShare<'a> {
+    pub(super) fn new(context: CallContext<'_>, budget: Option<&'a CheckBudget>) -> Self {
+        let Some(budget) = budget else { return Self::default() };
+        let capacity = PENDING_BYTES_MAX / context.state.get_manifest().cells.len();
+        Self {
+            pending: budget.pending_bytes.iter().map(|it| PoolShare::new(it, capacity)).collect(),
+            held: Some(PoolShare::new(&budget.held_bytes, HELD_BYTES_MAX)),
+        }
+    }
+
+    /// Returns whether the cell of each of `reads` may get further reads.
+    pub(super) fn admits_reads(&mut self, context: CallContext<'_>, reads: &[Read]) -> bool {
+        self.held.is_none()
+            || reads.iter().all(|read| {
+                let share =
+                    &mut self.pending[usize::from(ReadCharge::new(context, read).cell_index)];
+                share.own_bytes < share.count_free_bytes()
+            })
+    }
+
+    pub(super) fn add_read(&mut self, charge: ReadCharge) {
+        if let Some(share) = self.pending.get_mut(usize::from(charge.cell_index)) {
+            share.own_bytes += charge.get_byte_count();
+        }
+    }
+
+    pub(super) fn remove_read(&mut self, charge: ReadCharge) {
+        if let Some(share) = self.pending.get_mut(usize::from(charge.cell_index)) {
+            share.own_bytes -= charge.get_byte_count();
+        }
+    }
+
+    /// Replaces `held_bytes`, one check's part of the held records, by `byte_count`.
+    pub(super) fn set_held_bytes(&mut self, held_bytes: &mut usize, byte_count: usize) {
+        if let Some(share) = &mut self.held {
+            share.own_bytes = share.own_bytes - *held_bytes + byte_count;
+        }
+        *held_bytes = byte_count;
+    }
+
+    /// Returns whether a check may start. It holds well before [`Self::is_exceeded`] does, so that a
+    /// check is not restarted again and again.
+    pub(super) fn admits_check(&mut self) -> bool {
+        let share = self.held.as_mut();
+        share.is_none_or(|it| 2 * it.own_bytes + HELD_RESERVE_BYTES < it.count_free_bytes())
+    }
+
+    /// Returns whether the call must drop records.
+    pub(super) fn is_exceeded(&mut self) -> bool {
+        self.held.as_mut().is_some_and(|share| {
+            let free_bytes = share.count_free_bytes();
+            free_bytes == 0 || share.own_bytes > free_bytes.max(HELD_RESERVE_BYTES)
+        })
+    }
+
+    /// Lets other calls see the changes so far. Call it before waiting.
+    pub(super) fn publish_usage(&mut self) {
+        self.pending.iter_mut().chain(&mut self.held).for_each(PoolShare::publish_usage);
+    }
+}
+
+/// Estimates the memory of `record`.
+pub(super) fn estimate_record_bytes(record: &ProvenRead) -> usize {
+    let id_bytes = record.entries().iter().map(|entry| match &entry.principal {
+        Principal::User(id) | Principal::Service(id) | Principal::Group(id) => id.as_str().len(),
+        Principal::Anyone | Principal::Link(_) => 0,
+    });
+    let parent_bytes = record.parent().map_or(0, |parent| parent.document.as_str().len());
+    size_of::<ProvenRead>() + size_of_val(record.entries()) + id_bytes.sum::<usize>() + parent_bytes
+}
+
+/// Estimates the memory of `check` between two steps.
+pub(super) fn estimate_check_bytes(check: &Check) -> usize {
+    let record_bytes = check.earlier_records().iter().map(estimate_record_bytes);
+    size_of_val(check.reads()) + record_bytes.sum::<usize>()
+}
