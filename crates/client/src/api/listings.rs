@@ -1,7 +1,6 @@
 //! Complete listings of a document's ACL and of a group's members.
 
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -116,42 +115,61 @@ impl ListingStream {
         let first_deadline = self.first_timeout.take().map(|it| context.runtime.get_time() + it);
         let deadline = first_deadline.map_or(context.deadline, |it| it.min(context.deadline));
         let reads = self.scan.list_account_reads(&self.batch);
-        let results = CallContext { deadline, ..context }.read_accounts(&reads, self.object).await;
-        let results: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
+        let results =
+            CallContext { deadline, ..context }.read_accounts(&reads, self.object).await?;
         self.scan.mark_deleted_accounts(&mut self.batch, &results);
         Ok(Some(std::mem::take(&mut self.batch)).filter(|batch| !batch.is_empty()))
     }
 }
 
 impl CallContext<'_> {
-    /// Performs `reads` of accounts' headers. If they stall on an unreachable cell, the filter on
-    /// the shard of `object` answers for that cell, unless it marks one of those accounts.
+    /// Performs `reads` of accounts' headers. If they stall or a shard refuses them, the filter on
+    /// the shard of `object` answers for the accounts that it does not mark.
     async fn read_accounts(
         self,
         reads: &[Read],
         object: ObjectKey,
-    ) -> Vec<Result<ProvenRead, Error>> {
-        let mut headers = pin!(self.read_many(reads));
+    ) -> Result<Vec<ProvenRead>, Error> {
+        let filtered = async {
+            self.runtime.sleep_until(self.compute_hold_deadline()).await;
+            self.read_filtered_accounts(reads, object).await
+        };
+        let headers = async {
+            match self.read_many(reads).await.into_iter().collect() {
+                Err(error @ Error::Unavailable(_)) if self.runtime.get_time() < self.deadline => {
+                    self.read_filtered_accounts(reads, object).await.ok_or(error)
+                }
+                results => results,
+            }
+        };
         tokio::select! {
             biased;
-            results = &mut headers => return results,
-            () = self.runtime.sleep_until(self.compute_hold_deadline()) => {}
+            results = headers => results,
+            Some(results) = filtered => Ok(results),
         }
-        let replace_read = |read: &Read| match self.state.is_unreachable(self.compute_shard(read)) {
-            true => Read::Mark { object, fingerprint: Fingerprint::for_account(read.object()) },
-            false => *read,
-        };
-        let replacements = Vec::from_iter(reads.iter().map(replace_read));
-        if replacements != reads {
-            let results = self.read_many(&replacements).await;
-            if results
-                .iter()
-                .all(|result| result.as_ref().is_ok_and(|it| !it.is_inconclusive_mark()))
-            {
-                return results;
-            }
+    }
+
+    /// Reads the mark of each account of `reads`, and then the headers of the marked ones. Returns
+    /// `None` if the filter is incomplete, or a read fails.
+    async fn read_filtered_accounts(
+        self,
+        reads: &[Read],
+        object: ObjectKey,
+    ) -> Option<Vec<ProvenRead>> {
+        let marks = Vec::from_iter(reads.iter().map(|read| Read::Mark {
+            object,
+            fingerprint: Fingerprint::for_account(read.object()),
+        }));
+        // One read tells whether the others can help, which spares an overloaded shard.
+        self.read_one(*marks.first()?).await.ok()?.is_filter_complete().filter(|it| *it)?;
+        let mut results: Vec<_> =
+            self.read_many(&marks).await.into_iter().collect::<Result<_, _>>().ok()?;
+        let marked = results.iter_mut().zip(reads).filter(|(it, _)| it.is_inconclusive_mark());
+        let (slots, header_reads): (Vec<_>, Vec<Read>) = marked.unzip();
+        for (slot, header) in slots.into_iter().zip(self.read_many(&header_reads).await) {
+            *slot = header.ok()?;
         }
-        headers.await
+        Some(results)
     }
 }
 

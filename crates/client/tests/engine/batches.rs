@@ -196,3 +196,22 @@ fn check_avoids_an_unreachable_account_although_the_filter_was_incomplete() {
     stall_second_cell(&mut harness, TIMEOUT_MS);
     assert_eq!(result.take().unwrap().unwrap().decision, Decision::Denied);
 }
+
+#[test]
+fn check_avoids_an_account_whose_shard_is_fenced() {
+    let mut harness = Harness::new(0);
+    let is_remote = |user: &_| ObjectKey::for_account(user).compute_shard(3) == ShardId(2);
+    let (document, user) =
+        (list_documents(0).next().unwrap(), (0..).map(build_user).find(is_remote).unwrap());
+    let result = harness.start_call(async move |client| client.check(&document, &user).await);
+    for _ in 0..TIMEOUT_MS / 10 {
+        while let Some(request) = harness.requests.pop_front() {
+            match request.list_shard_requests().first().is_some_and(|it| it.shard == ShardId(2)) {
+                true => harness.send_refusal(&request, wire::Refusal::for_fenced_shard()),
+                false => harness.send_answer(&request),
+            }
+        }
+        harness.advance_ms(10);
+    }
+    assert_eq!(result.take().unwrap().unwrap().decision, Decision::Denied);
+}
