@@ -1,5 +1,6 @@
 """The agent against the OpenID AuthZEN Authorization API 1.0."""
 
+import json
 from collections.abc import Mapping
 
 import pytest
@@ -104,6 +105,25 @@ def test_missing_field_fails_a_single_evaluation(agent, field):
     missing = {name: value for name, value in complete.items() if name != field}
     for invalid in (missing, complete | {field: {}}):
         assert field in agent.post(EVALUATION, 400, **invalid)
+
+
+@pytest.mark.parametrize("field", ["subject", "action", "resource"])
+def test_missing_field_denies_only_its_item_of_a_batch(agent, document, field):
+    agent.post("/v1/grant", document=document, principal="anyone", role="owner")
+    complete = build_evaluation(document)
+    cases = {field: {name: value for name, value in complete.items() if name != field}}
+    for key in complete[field]:
+        partial = {name: value for name, value in complete[field].items() if name != key}
+        cases[f"{field}.{key}"] = complete | {field: partial}
+    body: object
+    for path, invalid in cases.items():
+        denial = {"decision": False, "context": {"reason": "missing_field", "message": path}}
+        for body in (
+            {"evaluations": [invalid, complete]},
+            invalid | {"evaluations": [{}, complete]},
+        ):
+            reply = agent.send_request("POST", EVALUATIONS, json.dumps(body))
+            assert reply.body == {"evaluations": [denial, {"decision": True}]}
 
 
 def test_request_id_is_echoed_on_success_and_error(agent):

@@ -1,7 +1,7 @@
 //! The OpenID AuthZEN Authorization API 1.0: evaluation, evaluations and discovery.
 //!
 //! Unlike the other endpoints, these ignore unknown fields, as the specification requires. A field
-//! that it defines must have its JSON type.
+//! that it defines must have its JSON type. An item of a batch that lacks one is denied.
 
 use freshledger_client::Decision;
 use freshledger_protocol::limits::IDENTIFIER_BYTES_MAX;
@@ -27,18 +27,20 @@ const ITEM_BYTES: usize = 128;
 /// A `context` or `properties` object. No decision depends on its members.
 type Attributes = Optional<Object<UniqueKeys>>;
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct Entity {
-    r#type: String,
-    id: String,
-    #[serde(default, rename = "properties")]
+    r#type: Optional<String>,
+    id: Optional<String>,
+    #[serde(rename = "properties")]
     _properties: Attributes,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct Action {
-    name: String,
-    #[serde(default, rename = "properties")]
+    name: Optional<String>,
+    #[serde(rename = "properties")]
     _properties: Attributes,
 }
 
@@ -100,6 +102,7 @@ enum Denial {
     UnknownSubjectType,
     UnknownResourceType,
     InvalidId(String),
+    MissingField(&'static str),
 }
 
 impl From<InputError> for Denial {
@@ -127,26 +130,34 @@ impl EvaluationOutput {
 
 /// An evaluation with its defaults applied.
 struct Evaluation<'a> {
-    subject: &'a Entity,
-    action: &'a Action,
-    resource: &'a Entity,
+    subject_type: &'a str,
+    subject_id: &'a str,
+    action_name: &'a str,
+    resource_type: &'a str,
+    resource_id: &'a str,
 }
 
 impl EvaluationInput {
-    /// The error is the name of a field that neither `self` nor `defaults` has.
+    /// An object of `self` replaces that of `defaults` as a whole. The error names a missing field.
     fn apply_defaults<'a>(&'a self, defaults: &'a Self) -> Result<Evaluation<'a>, &'static str> {
+        let subject = select_field(&self.subject, &defaults.subject).ok_or("subject")?;
+        let action = select_field(&self.action, &defaults.action).ok_or("action")?;
+        let resource = select_field(&self.resource, &defaults.resource).ok_or("resource")?;
         Ok(Evaluation {
-            subject: select_field(&self.subject, &defaults.subject).ok_or("subject")?,
-            action: select_field(&self.action, &defaults.action).ok_or("action")?,
-            resource: select_field(&self.resource, &defaults.resource).ok_or("resource")?,
+            subject_type: subject.r#type.0.as_deref().ok_or("subject.type")?,
+            subject_id: subject.id.0.as_deref().ok_or("subject.id")?,
+            action_name: action.name.0.as_deref().ok_or("action.name")?,
+            resource_type: resource.r#type.0.as_deref().ok_or("resource.type")?,
+            resource_id: resource.id.0.as_deref().ok_or("resource.id")?,
         })
     }
 
     /// Returns the bytes of the valid ids that `evaluation` has from the defaults, and not from `self`.
     fn count_inherited_bytes(&self, evaluation: &Evaluation<'_>) -> usize {
-        let entities = [(&self.subject, evaluation.subject), (&self.resource, evaluation.resource)];
-        let inherited = entities.into_iter().filter(|(own, _)| own.0.is_none());
-        inherited.map(|(_, entity)| entity.id.len().min(IDENTIFIER_BYTES_MAX)).sum()
+        let ids =
+            [(&self.subject, evaluation.subject_id), (&self.resource, evaluation.resource_id)];
+        let inherited = ids.into_iter().filter(|(own, _)| own.0.is_none());
+        inherited.map(|(_, id)| id.len().min(IDENTIFIER_BYTES_MAX)).sum()
     }
 }
 
@@ -160,7 +171,7 @@ fn select_field<'a, T>(
 impl Evaluation<'_> {
     /// Returns the check and its required role, or the denial that no record could change.
     fn to_check(&self) -> Result<((Identifier, Principal), Role), Denial> {
-        let name = self.action.name.as_str();
+        let name = self.action_name;
         let required_role = match name.strip_prefix("can_").unwrap_or(name) {
             "read" | "view" => Role::Viewer,
             "comment" => Role::Commenter,
@@ -168,26 +179,24 @@ impl Evaluation<'_> {
             "share" | "delete" => Role::Owner,
             _ => return Err(Denial::UnknownAction),
         };
-        let principal = match self.subject.r#type.as_str() {
+        let principal = match self.subject_type {
             "anyone" => Principal::Anyone,
             kind @ ("user" | "service" | "group" | "link") => {
-                format!("{kind}:{}", self.subject.parse_id("subject.id")?).parse()?
+                format!("{kind}:{}", parse_id("subject.id", self.subject_id)?).parse()?
             }
             _ => return Err(Denial::UnknownSubjectType),
         };
-        if self.resource.r#type != "document" {
+        if self.resource_type != "document" {
             return Err(Denial::UnknownResourceType);
         }
-        Ok(((self.resource.parse_id("resource.id")?, principal), required_role))
+        Ok(((parse_id("resource.id", self.resource_id)?, principal), required_role))
     }
 }
 
-impl Entity {
-    fn parse_id(&self, field: &'static str) -> Result<Identifier, InputError> {
-        // Checked before the copy, which a batch would make of an oversized default for every item.
-        InputError::check_limit(field, self.id.len(), "bytes", IDENTIFIER_BYTES_MAX)?;
-        Identifier::parse(field, &self.id)
-    }
+fn parse_id(field: &'static str, id: &str) -> Result<Identifier, InputError> {
+    // Checked before the copy, which a batch would make of an oversized default for every item.
+    InputError::check_limit(field, id.len(), "bytes", IDENTIFIER_BYTES_MAX)?;
+    Identifier::parse(field, id)
 }
 
 fn describe_missing_field(path: &str) -> ApiError {
@@ -219,12 +228,13 @@ pub(crate) async fn handle_evaluations(state: &State, input: EvaluationsInput) -
         Some(Semantic::PermitOnFirstPermit) => Some(true),
     };
     let (mut checks, mut required_roles, mut byte_count) = (Vec::new(), Vec::new(), 0);
-    for (index, item) in items.into_iter().enumerate() {
-        let evaluation = item
-            .apply_defaults(&defaults)
-            .map_err(|field| describe_missing_field(&format!("evaluations[{index}].{field}")))?;
-        byte_count += ITEM_BYTES + item.count_inherited_bytes(&evaluation);
-        required_roles.push(evaluation.to_check().map(|(check, role)| {
+    for item in items {
+        byte_count += ITEM_BYTES;
+        let check = item.apply_defaults(&defaults).map_err(Denial::MissingField).and_then(|it| {
+            byte_count += item.count_inherited_bytes(&it);
+            it.to_check()
+        });
+        required_roles.push(check.map(|(check, role)| {
             checks.push(check);
             role
         }));
