@@ -16,6 +16,11 @@ broken every batch that swaps two folders. A chain that is too long only because
 My first version waited for the whole batch. An independent model showed that one item for a stopped cell then kept a deferred
 revocation from being sent: `test_dependent_move_waits_for_no_item_of_the_stopped_cell`.
 
+My second version had one group of awaited writes, with the folders of all moves and the objects of all late items. Another model showed that a
+move or an expiring grant in a stopped cell still held the revocation. Now a deferred item has the set of the cells of its object and its possible
+ancestors, and waits only for writes that need no other cells. A move's set includes that of each move above it, so dependent moves
+are still validated together or in turn. `tests/python/test_batch_revocations.py` failed in all three cases without that.
+
 `test_move_that_depends_on_an_earlier_one_waits_for_it` shows it. The cost is one more validation and write for each level of dependence.
 
 ## The example

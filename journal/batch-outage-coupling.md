@@ -21,6 +21,10 @@ Independent models found two:
 - A batch with a new short link saved its other items whenever that link's read timed out, even with a short deadline on a healthy
   cluster. Invalid input must fail a whole batch, but while the link's cell is down nobody can tell whether it is invalid. Now only
   a cell without a reachable node lets the batch go on, and then only its narrowings. Any other failed read fails the batch.
+  A third model showed that a paused cell, whose connections stay open, then failed the revocations of other cells. A link's read that is
+  unanswered for half of the timeout, and at least 1 s, now counts as an outage too, but only if the batch has a narrowing for a cell that did not
+  fail a read. Otherwise the read is repeated as before, so that a stall of the only cell fails no item early. The price is that such a batch
+  can save its narrowings although its link is invalid. `test_short_link_in_a_paused_cell_fails_no_revocation` failed without the change.
 - An item failed at half of the timeout if its cell stalled for that long. Its reads are now repeated after the others have been sent,
   unless a later item has written its object.
 

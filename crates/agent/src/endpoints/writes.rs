@@ -1,13 +1,15 @@
 //! The writes: one endpoint for each single change, `/v1/write` and `/v1/writes`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_client::{
-    Client, Error, Receipt, TargetStatus, Unavailable, WriteRequest, validate_account_id,
+    Client, Error, ProvenRead, Receipt, TargetStatus, Unavailable, WriteRequest,
+    validate_account_id,
 };
 use freshledger_protocol::{
-    DocumentChange, GroupChange, InputError, Principal, ShardId, WriteBody,
+    DocumentChange, GroupChange, InputError, Principal, Read, ShardId, WriteBody,
 };
 use serde::Serialize;
 
@@ -24,6 +26,9 @@ use crate::input::{Document, Grantee, Group};
 use crate::json_types::Optional;
 use crate::pause_monitor::PauseCount;
 use crate::response::{ApiResult, build_success};
+
+/// A read that fails sooner shows a short deadline, and no outage of its cell.
+const OUTAGE_SILENCE_MIN: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]
 struct WriteOutput {
@@ -210,8 +215,9 @@ fn build_batch_item(write: WriteInput, has_exact_ids: bool) -> Result<WriteReque
 /// A short token is invalid input unless its link has a grant, which takes a read to find out. The
 /// client proves that again for each attempt.
 ///
-/// Returns the error of a read whose cell has no reachable node. That outage must not stop the
-/// batch's narrowings. Any other failed read fails the batch.
+/// Returns the error of a read whose cell has no reachable node, or is silent while the batch has a
+/// narrowing for another cell. That outage must not stop the batch's narrowings. Any other failed read
+/// fails the batch.
 async fn refuse_new_short_links(
     client: &Client,
     deadline: Deadline,
@@ -226,9 +232,14 @@ async fn refuse_new_short_links(
     }
     let remaining = deadline.to_instant()?.map(|deadline| deadline - Instant::now());
     let reader = client.with_timeout(remaining.unwrap_or(Duration::MAX).min(client.timeout()) / 2);
-    let is_outage =
-        |error: &Error| matches!(error, Error::Unavailable(Unavailable::NoConnection(..)));
     let mut results = reader.read_many(&reads).await;
+    let is_outage_assumed = reader.timeout() >= OUTAGE_SILENCE_MIN
+        && has_independent_narrowing(client, requests, &reads, &results);
+    let is_outage = |error: &Error| match error {
+        Error::Unavailable(Unavailable::NoConnection(..)) => true,
+        Error::Unavailable(_) => is_outage_assumed,
+        _ => false,
+    };
     if results.iter().any(|result| result.as_ref().is_err_and(|error| !is_outage(error))) {
         results = reader.read_many(&reads).await;
     }
@@ -242,6 +253,25 @@ async fn refuse_new_short_links(
         }
     }
     Ok(outage)
+}
+
+/// Returns whether one of `requests` is a narrowing in a cell where none of `reads` has failed.
+fn has_independent_narrowing(
+    client: &Client,
+    requests: &[WriteRequest],
+    reads: &[Read],
+    results: &[Result<ProvenRead, Error>],
+) -> bool {
+    let manifest = client.manifest();
+    let failed_reads = reads.iter().zip(results).filter(|(_, result)| result.is_err());
+    let failed_cells = BTreeSet::from_iter(failed_reads.map(|(read, _)| {
+        manifest.find_shard_cell(read.object().compute_shard(manifest.shard_count))
+    }));
+    requests.iter().map(WriteRequest::body).any(|body| {
+        body.is_only_narrowing()
+            && !failed_cells
+                .contains(&manifest.find_shard_cell(body.compute_shard(manifest.shard_count)))
+    })
 }
 
 fn build_item_error(index: usize, error: InputError) -> ApiError {

@@ -29,8 +29,21 @@ pub(super) struct MoveValidation {
     pub(super) errors: Vec<(usize, Error)>,
     /// The requests to validate again once the earlier moves have ended. The first move is never one.
     pub(super) deferred_indexes: BTreeSet<usize>,
-    /// The documents whose writes can change the validity of those requests.
-    pub(super) awaited_folders: Vec<ObjectKey>,
+    /// The present parent of each document that was read, and the parent of each of its moves.
+    possible_parents: BTreeMap<Identifier, Vec<Identifier>>,
+}
+
+impl MoveValidation {
+    /// Lists the documents whose writes can change the validity of the move in `body`, if it has one.
+    pub(super) fn list_possible_ancestors(&self, body: &WriteBody) -> Vec<ObjectKey> {
+        let mut unvisited = Vec::from_iter(find_move(body).and_then(|(_, parent)| parent));
+        let mut visited = BTreeSet::from_iter(unvisited.iter().copied());
+        while let Some(id) = unvisited.pop() {
+            let parents = self.possible_parents.get(id).into_iter().flatten();
+            unvisited.extend(parents.filter(|parent| visited.insert(*parent)));
+        }
+        visited.into_iter().map(ObjectKey::for_document).collect()
+    }
 }
 
 impl CallContext<'_> {
@@ -91,8 +104,12 @@ impl CallContext<'_> {
                 former_parents.entry(document.clone()).or_default().push(former);
             }
         }
-        if !validation.deferred_indexes.is_empty() {
-            validation.awaited_folders.extend(folders.keys().map(ObjectKey::for_document));
+        let present_parents = folders
+            .iter()
+            .filter_map(|(id, read)| Some((id, &read.as_ref().ok()?.parent()?.document)));
+        let moves = requests.iter().filter_map(|request| find_move(request.body()));
+        for (id, parent) in present_parents.chain(moves.filter_map(|(id, it)| Some((id, it?)))) {
+            validation.possible_parents.entry(id.clone()).or_default().push(parent.clone());
         }
         for parent in requests.iter_mut().filter_map(WriteRequest::find_new_parent_mut) {
             let chain = list_chain(&parents, &parent.document);

@@ -12,6 +12,13 @@ use super::{Receipt, unwrap_results};
 use crate::Error;
 use crate::call::CallContext;
 
+/// A bit for each cell index. A cluster has no more cells than shards.
+type CellMask = u64;
+/// The writes that deferred requests wait for, by their cell.
+type AwaitedWrites = BTreeMap<CellMask, Vec<(ShardId, PendingWrite)>>;
+/// Requests with their indexes, by the cells of their objects and of their possible ancestors.
+type DeferredRequests = BTreeMap<CellMask, Vec<(usize, WriteRequest)>>;
+
 impl<'a> WritePipeline<'a> {
     pub(super) async fn send_many(
         self,
@@ -19,24 +26,34 @@ impl<'a> WritePipeline<'a> {
     ) -> Vec<Result<Receipt, Error>> {
         let mut results = vec![None; requests.len()];
         let (mut errors, mut deferred_indexes) = self.prepare_requests(&mut requests).await;
-        let moves = self.halve_timeout().validate_moves(&mut requests).await;
-        errors.extend(moves.errors);
-        deferred_indexes.extend(moves.deferred_indexes);
+        let mut moves = self.halve_timeout().validate_moves(&mut requests).await;
+        errors.extend(moves.errors.drain(..));
+        deferred_indexes.append(&mut moves.deferred_indexes);
         // A deferred item waits only for writes to its own object, and to possible ancestors.
-        let deferred_keys = deferred_indexes.iter().map(|&it| compute_key(&requests[it]));
-        let awaited_objects = BTreeSet::from_iter(deferred_keys.chain(moves.awaited_folders));
+        let (mut awaited_objects, mut needed_cells) = (BTreeSet::new(), BTreeMap::new());
+        for request in deferred_indexes.iter().map(|&index| &requests[index]) {
+            let key = compute_key(request);
+            for object in moves.list_possible_ancestors(request.body()).into_iter().chain([key]) {
+                *needed_cells.entry(key).or_default() |= self.compute_cell_mask(object);
+                awaited_objects.insert(object);
+            }
+        }
         let (mut account_writes, mut writes) = (Vec::new(), Vec::with_capacity(requests.len()));
-        let (mut awaited_writes, mut deferred) = (Vec::new(), Vec::new());
+        let (mut awaited_writes, mut deferred) = (AwaitedWrites::new(), DeferredRequests::new());
         for (index, request) in requests.into_iter().enumerate() {
             match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
-                Ok(_) if deferred_indexes.contains(&index) => deferred.push((index, request)),
+                Ok(_) if deferred_indexes.contains(&index) => {
+                    let cells = needed_cells[&compute_key(&request)];
+                    deferred.entry(cells).or_default().push((index, request));
+                }
                 Ok(shard) => {
-                    let is_awaited = !awaited_objects.is_empty()
-                        && awaited_objects.contains(&compute_key(&request));
-                    let group = match is_account_write(request.body()) {
-                        true => &mut account_writes,
-                        false if is_awaited => &mut awaited_writes,
-                        false => &mut writes,
+                    let awaited_key = (!awaited_objects.is_empty())
+                        .then(|| compute_key(&request))
+                        .filter(|key| awaited_objects.contains(key));
+                    let group = match awaited_key {
+                        _ if is_account_write(request.body()) => &mut account_writes,
+                        Some(key) => awaited_writes.entry(self.compute_cell_mask(key)).or_default(),
+                        None => &mut writes,
                     };
                     group.push((shard, self.begin_write(index, request)));
                 }
@@ -95,22 +112,36 @@ impl<'a> WritePipeline<'a> {
         (errors, late_indexes)
     }
 
-    /// Sends `awaited_writes`, and then `deferred` as a new batch. The future's type is named, because
-    /// the recursion could otherwise not be proven to be `Send`.
+    /// Sends `awaited_writes`, and each group of `deferred` as a new batch once the writes that need
+    /// no other cells than it have ended. Those include every write that it depends on.
+    ///
+    /// The future's type is named, because the recursion could otherwise not be proven to be `Send`.
     fn send_deferred(
         self,
-        awaited_writes: Vec<(ShardId, PendingWrite)>,
-        deferred: Vec<(usize, WriteRequest)>,
+        awaited_writes: AwaitedWrites,
+        deferred: DeferredRequests,
     ) -> BoxFuture<'a, Vec<IndexedResult>> {
-        async move {
-            let mut results = self.write_to_shards(awaited_writes).await;
-            if !deferred.is_empty() {
-                let (indexes, requests): (Vec<_>, Vec<_>) = deferred.into_iter().unzip();
-                results.extend(indexes.into_iter().zip(self.send_many(requests).await));
-            }
-            results
+        let awaited = awaited_writes.into_iter();
+        let mut groups = Vec::from_iter(
+            awaited.map(|(cells, writes)| (cells, self.write_to_shards(writes).boxed().shared())),
+        );
+        // In ascending order, each mask follows its subsets.
+        for (cells, requests) in deferred {
+            let subsets = groups.iter().filter(|(other, _)| other & !cells == 0);
+            let earlier_groups = join_all(Vec::from_iter(subsets.map(|(_, group)| group.clone())));
+            let group = async move {
+                earlier_groups.await;
+                let (indexes, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+                indexes.into_iter().zip(self.send_many(requests).await).collect()
+            };
+            groups.push((cells, group.boxed().shared()));
         }
-        .boxed()
+        join_all(groups.into_iter().map(|(_, group)| group)).map(|results| results.concat()).boxed()
+    }
+
+    fn compute_cell_mask(self, object: ObjectKey) -> CellMask {
+        let state = self.context.state;
+        1 << state.get_cell_index(object.compute_shard(state.shard_count))
     }
 
     /// Returns the context for reads that precede a batch's writes. An unavailable shard must leave
