@@ -91,8 +91,10 @@ pub enum Unavailable {
     /// The answer was from another epoch, as it may be during a membership change.
     #[error("{0}")]
     OtherEpoch(VerifyError),
-    /// A node claimed that a write was outside its window, and a later head disproves that.
-    #[error("a node reported base_size {base_size} as unusable at size {size}")]
+    /// A write that is within its window got no leaf: it reuses a request id, or a node is faulty.
+    #[error(
+        "another write has this request id, or a node reported base_size {base_size} as unusable at size {size}"
+    )]
     UnusableBase {
         /// The write's base.
         base_size: u64,

@@ -19,7 +19,8 @@ pub struct ProvenResults {
     /// One result for each read, in the request's order.
     pub reads: Vec<ProvenRead>,
     /// One result for each write, in the request's order. `None` means that the outcome is unknown:
-    /// the node claims, without proof, that the write was outside the duplicate window.
+    /// the node claims, without proof, that the write was outside the duplicate window, or the log holds
+    /// another write with its request id.
     pub writes: Vec<Option<WriteReceipt>>,
     /// The leaves of the leaf read, without a gap: ascending for a range, descending for a history.
     pub leaves: Vec<ProvenLeaf>,

@@ -83,7 +83,8 @@ pub(crate) fn verify_leaves(
     let mut included = IncludedLeaves { shard, is_requested: vec![false; leaves.len()], leaves };
     let mut receipts = Vec::with_capacity(request.writes.len());
     for (write, leaf_index) in request.writes.iter().zip(write_leaf_indexes) {
-        receipts.push(leaf_index.map(|index| included.match_write(write, index)).transpose()?);
+        let receipt = leaf_index.map(|index| included.match_write(write, index)).transpose()?;
+        receipts.push(receipt.flatten());
     }
     let read_leaves = match request.leaf_read {
         Some(leaf_read) => included.take_leaves(leaf_read, head.size)?,
@@ -109,16 +110,23 @@ impl IncludedLeaves {
         Some(&mut self.leaves[offset].1)
     }
 
+    /// Returns `None` if the leaf holds another write with the id of `expected`. A correct node
+    /// answers with it if a caller has reused an id, so the other writes' receipts stay valid.
     fn match_write(
         &mut self,
         expected: &Write,
         leaf_index: u64,
-    ) -> Result<WriteReceipt, InvalidProof> {
+    ) -> Result<Option<WriteReceipt>, InvalidProof> {
         let shard = self.shard;
         let bytes =
             self.find_leaf(leaf_index).ok_or(InvalidProof::MissingLeaf(shard, leaf_index))?;
-        WriteReceipt::from_leaf(leaf_index, &decode(bytes)?, expected)
-            .ok_or(InvalidProof::WriteMismatch(shard))
+        let leaf: Leaf = decode(bytes)?;
+        match &leaf.content {
+            LeafContent::Write { write, .. } if write.request_id == expected.request_id => {
+                Ok(WriteReceipt::from_leaf(leaf_index, &leaf, expected))
+            }
+            _ => Err(InvalidProof::WriteMismatch(shard)),
+        }
     }
 
     fn take_leaves(&mut self, read: LeafRead, size: u64) -> Result<Vec<ProvenLeaf>, InvalidProof> {

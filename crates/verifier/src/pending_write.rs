@@ -15,7 +15,7 @@
 //!
 //! Each attempt consumes a new proof of the write's conditions, which also limits its base.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::hash::Hash;
 use std::mem::discriminant;
 use std::ops::Range;
@@ -23,7 +23,8 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{ATTEMPT_LIFETIME_MAX, CLOCK_ERROR_MAX, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{
-    Assignment, InputError, Outcome, Read, Rejection, RequestId, Write, WriteBody, compute_expiry,
+    Assignment, InputError, ObjectStatus, Outcome, Read, Rejection, RequestId, Write, WriteBody,
+    compute_expiry,
 };
 
 use crate::write_conditions::ConditionProof;
@@ -238,6 +239,35 @@ impl PendingWrite {
             !list_written_keys(write.body()).any(|key| written_keys.contains(&key))
         });
         independent.count()
+    }
+
+    /// Moves each pure narrowing of `writes` ahead of the other writes, unless its outcome depends on
+    /// their order. A full disk refuses only the others, and they are retried until the deadline.
+    pub fn order_narrowings_first(writes: &mut VecDeque<Self>) {
+        let (mut keys, mut objects, mut ordered_objects) =
+            (HashSet::new(), HashSet::new(), HashSet::new());
+        let is_first = Vec::from_iter(writes.iter().map(|write| {
+            let (body, object) = (write.body(), write.body().compute_object_key());
+            let is_deletion = body
+                .list_assignments()
+                .any(|it| matches!(it, Assignment::Status(ObjectStatus::Deleted)));
+            let is_ordered =
+                is_deletion || write.request.if_version.is_some() || !write.needs_base();
+            let is_first = body.is_only_narrowing()
+                && !(if is_ordered { &objects } else { &ordered_objects }).contains(&object)
+                && !list_written_keys(body).any(|key| keys.contains(&key));
+            if !is_first {
+                keys.extend(list_written_keys(body));
+                objects.insert(object);
+                ordered_objects.extend(is_ordered.then_some(object));
+            }
+            is_first
+        }));
+        drop(keys);
+        let mut is_first = is_first.into_iter();
+        let (first, mut others) = writes.drain(..).partition(|_| is_first.next() == Some(true));
+        *writes = first;
+        writes.append(&mut others);
     }
 
     /// Gives each of `writes` its next identity: the caller's, or else a generated id and `base.size`.

@@ -145,6 +145,7 @@ impl<'a> WritePipeline<'a> {
         mut queue: VecDeque<PendingWrite>,
     ) -> Vec<IndexedResult> {
         let count_max = (self.context.state.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
+        order_chunks(&mut queue, count_max);
         let mut results = Vec::with_capacity(queue.len());
         // Consecutive chunks with a recent base of which every write must be reissued.
         let mut rejection_count = 0;
@@ -395,6 +396,17 @@ pub(super) fn build_receipt(
     let WriteReceipt { leaf_index, outcome, is_first_write, .. } = receipt;
     let target = TargetStatus::new(body, outcome, is_first_write);
     Receipt { shard, leaf_index, size, is_changed: outcome == Outcome::Changed, target }
+}
+
+/// Keeps a refused grant from delaying the narrowings of later chunks. A caller that chooses every
+/// base decides the order itself.
+fn order_chunks(queue: &mut VecDeque<PendingWrite>, count_max: usize) {
+    if queue.len() > 1
+        && queue.iter().any(PendingWrite::needs_base)
+        && count_chunk_writes(queue, count_max) < queue.len()
+    {
+        PendingWrite::order_narrowings_first(queue);
+    }
 }
 
 /// Returns the length of the next chunk.

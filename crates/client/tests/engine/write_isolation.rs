@@ -40,6 +40,36 @@ fn grant_on_a_full_disk_fails_no_revocation_of_its_batch() {
 }
 
 #[test]
+fn grant_on_a_full_disk_delays_only_later_writes_to_its_own_record() {
+    let mut harness = Harness::new(0);
+    // The second write to the grant's record begins another chunk.
+    let mut requests = vec![build_grant(0, 0).into()];
+    requests.extend((0..3).map(build_revocation));
+    let results = harness.start_call(async |client| client.write_many(requests).await);
+    let refusal = Refusal::Storage(FULL_CELL_REASON.to_owned());
+    refuse_writes(&mut harness, &refusal, |write| !write.body.is_only_narrowing());
+    let results = results.take().unwrap();
+    assert!(matches!(results[..], [Err(_), Err(_), Ok(_), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn narrowing_overtakes_no_write_whose_outcome_it_would_change() {
+    let deletion =
+        WriteBody::Document { document: build_id(0), changes: vec![DocumentChange::Delete] };
+    let grant = WriteRequest::from(build_grant(0, 0));
+    for (first, last) in
+        [(grant.clone().if_version(None), build_revocation(1)), (grant, deletion.into())]
+    {
+        let mut harness = Harness::new(0);
+        let requests = vec![first, build_revocation(0), last];
+        let results = harness.start_call(async |client| client.write_many(requests).await);
+        harness.answer_requests();
+        let indexes = results.take().unwrap().into_iter().map(|it| it.unwrap().leaf_index);
+        assert!(indexes.is_sorted());
+    }
+}
+
+#[test]
 fn actor_below_format_version_3_fails_no_concurrent_revocation() {
     // With a cached base, both writes share a request.
     let mut harness = build_harness();
@@ -72,9 +102,7 @@ fn read_of_the_account_filter_is_refused_before_it_joins_a_request() {
     assert!(harness.requests.is_empty());
 }
 
-/// A known failure: see `journal/refused-write-kinds.md`.
 #[test]
-#[should_panic(expected = "the other revocation failed")]
 fn reused_request_id_fails_no_concurrent_revocation() {
     let mut harness = build_harness();
     let [first, reused] = [0, 1].map(|base_size| {
@@ -87,5 +115,6 @@ fn reused_request_id_fails_no_concurrent_revocation() {
     let results = harness
         .start_call(async |client| join_all(requests.map(|request| client.write(request))).await);
     refuse_writes(&mut harness, &Refusal::NotActive, |_| false);
-    assert!(results.take().unwrap()[1].is_ok(), "the other revocation failed");
+    let results = results.take().unwrap();
+    assert!(matches!(results[..], [Err(Error::OutcomeUnknown(_)), Ok(_)]), "{results:?}");
 }
