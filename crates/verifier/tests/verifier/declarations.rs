@@ -13,12 +13,14 @@ use crate::ledger::*;
 struct Connection {
     encoder: ResponseEncoder,
     decoder: ResponseDecoder,
+    /// The number of writes that the last answer has acknowledged.
+    receipt_count: usize,
 }
 
 impl Connection {
     fn new(dictionary: &Dictionary) -> Self {
         let decoder = ResponseDecoder::new(1, dictionary.clone());
-        Self { encoder: ResponseEncoder::new(WIRE_VERSION), decoder }
+        Self { receipt_count: 0, encoder: ResponseEncoder::new(WIRE_VERSION), decoder }
     }
 
     /// Asserts that the response is decoded exactly, and returns its encoding if `tracker` accepts it.
@@ -36,7 +38,8 @@ impl Connection {
         let frame = build_frame(Response::Certified(response.clone()));
         let payload = self.encoder.encode_frame(&frame);
         assert_eq!(self.decoder.decode_frame(&payload, |_| Some(pending.request())), Ok(frame));
-        expect_delivery(tracker.accept_answer(verify_single(&pending, response)?)?);
+        let answer = expect_delivery(tracker.accept_answer(verify_single(&pending, response)?)?);
+        self.receipt_count = answer.results().writes.iter().flatten().count();
         Ok(payload)
     }
 
@@ -132,7 +135,10 @@ fn write_is_not_sent_back_unless_its_leaf_holds_another() {
     assert_eq!(count_occurrences(&payload, &encode(&write.request_id)), 0);
     request.writes.truncate(1);
     request.writes[0].body = parse_body("untrash document");
-    assert!(connection.run_request(&mut ledger, &mut tracker, request).is_err());
+    assert_eq!(connection.receipt_count, 2);
+    let payload = connection.run_request(&mut ledger, &mut tracker, request).unwrap();
+    assert_eq!(count_occurrences(&payload, &encode(&write.request_id)), 1);
+    assert_eq!(connection.receipt_count, 0);
 }
 
 #[test]
@@ -141,7 +147,7 @@ fn frame_verifies_only_for_its_request_and_is_decoded_without_one() {
     let [original, other] = [(); 2].map(|()| begin_head_request(&tracker));
     let response = build_ledger(5).answer_request(original.request());
     let roots = [response.certificate.nonce_root, response.certificate.heads_root];
-    let Connection { mut encoder, decoder } = Connection::new(&Dictionary::default());
+    let Connection { mut encoder, decoder, .. } = Connection::new(&Dictionary::default());
     let payload = encoder.encode_frame(&build_frame(Response::Certified(response)));
     assert_eq!(roots.map(|root| count_occurrences(&payload, &root)), [0, 0]);
     for (pending, is_known, is_valid) in

@@ -188,7 +188,21 @@ fn leaf_with_the_same_id_but_another_body_acknowledges_nothing() {
         &mut ledger.create_tracker(),
         ShardRequest { writes, ..ShardRequest::new(SHARD, 0) },
     );
-    assert_eq!(result, Err(InvalidProof::WriteMismatch(SHARD).into()));
+    assert_eq!(result.unwrap().results().writes, [None]);
+}
+
+#[test]
+fn leaf_with_another_request_id_is_an_invalid_proof() {
+    let mut ledger = TestLedger::new(1, "");
+    let [other, write] =
+        ["grant d user:a viewer", "revoke d user:a"].map(|it| ledger.build_write(parse_body(it)));
+    let [other, request] =
+        [other, write].map(|it| ShardRequest { writes: vec![it], ..ShardRequest::new(SHARD, 0) });
+    let nonce = generate_nonce();
+    let [other, pending] =
+        [other, request].map(|it| ledger.create_tracker().begin_request(nonce, false, vec![it]));
+    let error = expect_invalid(&pending, ledger.answer_request(other.request()));
+    assert_eq!(error, InvalidProof::WriteMismatch(SHARD));
 }
 
 #[test]
