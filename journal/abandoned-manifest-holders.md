@@ -1,6 +1,6 @@
 # Learners and clients keep an abandoned manifest
 
-Found by an independent model. **Not fixed**; it fails closed.
+Found by independent models. For clients it was a regression of [the comparison of histories](head-file-links.md).
 
 ## How it showed
 
@@ -9,15 +9,29 @@ agent then failed every check with "the client's manifest is outdated", and the 
 
 ## Cause
 
-Both adopt a manifest from one node, and then accept only manifests that extend its history of members. The command cannot see who has
+Both adopt a manifest from one node, and then accepted only manifests that extend its history of members. The command cannot see who has
 adopted it.
 
-## What changed
+## Fix
 
-`cluster status` says that a learner holds an old manifest, and what to do. The deployment guide has the way out for both. Letting them
-drop a replacement whose epoch they have no head of would fix it, but changes the verifier, and there was no time to test that.
+Both may drop their manifest's last replacement of a cell for a higher version, unless they have a head of its epoch.
+
+For a client that makes a retired member count again, so one node's manifest does not suffice. It asks the other four members of the offered
+manifest, and adopts it once three hold it. Those three could certify under it by themselves, so the retired key adds nothing, and that
+node gets no credential before then. The client then overwrites the abandoned manifest in its files. A learner signs nothing, and needs no witnesses.
+
+| Rejected | Reason |
+| --- | --- |
+| Adopt any higher version before a head of the epoch | An idle client would trust a manifest from an outdated directory, on one node's word. |
+| Recognize an abandonment by the successor's unused id | A directory that lost `manifest.next` reuses the id. |
+| Ask three members of the client's own manifest | Only two of them are alive after an abandonment. |
 
 ## Tests
 
-In `crates/cli/tests/commands/blocked_replacements.rs`, `status_names_a_learner_with_an_abandoned_manifest_and_the_current_one_repairs_it`
-failed before the change, and `client_with_an_abandoned_manifest_follows_the_current_one` is an expected failure.
+`client_with_an_abandoned_manifest_follows_the_current_one` and `learner_with_an_abandoned_manifest_follows_the_current_one` in
+`crates/cli/tests/commands/blocked_replacements.rs` failed without the fix. `crates/client/tests/mock/shared_head_file.rs` has the limits of the rule.
+
+## Cost and limits
+
+No format or wire change. A client that is given the current manifest file while its head file still has the abandoned one refuses to start,
+because a file has no witnesses; its error says to rename the head file.

@@ -1,5 +1,7 @@
 # A signed replacement that no node accepted blocked all others
 
+Clients and learners now [leave an abandoned manifest](abandoned-manifest-holders.md) by themselves.
+
 Found by an independent model.
 
 ## How it showed

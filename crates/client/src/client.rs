@@ -59,7 +59,10 @@ impl Client {
         let head_store = Arc::new(head_store);
         let parts = ClientParts { credential, heads, seeds: config.seeds.clone() };
         let mut client = Self::on_tokio(parts, options);
-        client.add_learners(&config.load_learners());
+        if let Some(list) = config.load_learner_list() {
+            client.add_learners(&list.learners);
+            client.state.update_learner_list(list);
+        }
         client.add_frontiers(load_frontiers(&config.head_file));
         if client.validate_coordinator().is_err() {
             // The coordinator may have joined after the stored manifest was written.
@@ -70,8 +73,7 @@ impl Client {
         client.resolve_names().await;
         let flushes = Arc::clone(&head_store)
             .flush_periodically(Arc::clone(&client.state), Arc::clone(&client.runtime));
-        let reloads =
-            reload_periodically(Arc::clone(&client.state), config.credential_file.clone());
+        let reloads = reload_periodically(Arc::clone(&client.state), config.clone());
         let task = tokio::spawn(async { _ = tokio::join!(flushes, reloads) });
         client.head_store = Some((head_store, Arc::new(AbortOnDropHandle::new(task))));
         Ok(client)

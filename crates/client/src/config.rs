@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, NodeLocation, PublicKey, SignedLearnerList};
+use freshledger_protocol::{LearnerList, NodeId, NodeLocation, PublicKey, SignedLearnerList};
 use freshledger_transport::{FileError, LEARNERS_FILE, TextFile, read_text_file};
 use serde::{Deserialize, Serialize};
 
@@ -30,11 +30,13 @@ impl ClientConfig {
     /// Reads the optional list of learners beside `manifest_file`. Without a usable one, the client
     /// hears of the learners from the voters.
     pub fn load_learners(&self) -> Vec<NodeLocation> {
+        self.load_learner_list().map(|list| list.learners).unwrap_or_default()
+    }
+
+    pub(crate) fn load_learner_list(&self) -> Option<LearnerList> {
         let signed = SignedLearnerList::load(&self.manifest_file.with_file_name(LEARNERS_FILE));
         let list = signed.ok().map(SignedLearnerList::into_unverified);
         list.filter(|it| it.cluster_id == self.root_key.to_cluster_id())
-            .map(|it| it.learners)
-            .unwrap_or_default()
     }
 
     /// Reads the file at `path`. Relative paths in it resolve against its directory.

@@ -1,4 +1,4 @@
-//! Makes the client's credential follow its file.
+//! Makes the client's credential and its list of learners follow their files.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,20 +8,24 @@ use freshledger_protocol::SignedCredential;
 use freshledger_transport::{FileError, TextFile};
 use tokio::task::spawn_blocking;
 
+use crate::ClientConfig;
 use crate::credential::CurrentCredential;
 use crate::state::ClientState;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Adopts each new credential at `path`. The previous one stays in use while the file is invalid.
-pub(crate) async fn reload_periodically(state: Arc<ClientState>, path: PathBuf) {
+/// Adopts each new credential and list of `config`. The previous one stays in use while a file is invalid.
+pub(crate) async fn reload_periodically(state: Arc<ClientState>, config: ClientConfig) {
     let mut was_valid = true;
     loop {
         tokio::time::sleep(RELOAD_INTERVAL).await;
-        let (state, path) = (Arc::clone(&state), path.clone());
-        let Ok(result) = spawn_blocking(move || reload_credential(&state, path)).await else {
-            return;
+        let (state, config) = (Arc::clone(&state), config.clone());
+        let reload_files = move || {
+            // First, so that a learner whose removal caused a rotation does not get the new credential.
+            config.load_learner_list().into_iter().for_each(|it| state.update_learner_list(it));
+            reload_credential(&state, config.credential_file)
         };
+        let Ok(result) = spawn_blocking(reload_files).await else { return };
         if let (true, Err(error)) = (std::mem::replace(&mut was_valid, result.is_ok()), result) {
             tracing::warn!(%error, "keeping the previous credential");
         }

@@ -204,7 +204,9 @@ impl HeadStore {
             let mut merged = current.clone();
             if let Some(stored) = stored {
                 self.stored_size_sum.store(sum_sizes(&stored), Ordering::Relaxed);
-                if stored.manifest().conflicts_with(current.manifest()) {
+                if stored.manifest().conflicts_with(current.manifest())
+                    && !context.state.trust.lock().abandoned_manifests.contains(stored.manifest())
+                {
                     return Err(describe_manifest_conflict(&self.head_file).into());
                 }
                 if stored.manifest().version > current.manifest().version {

@@ -5,12 +5,14 @@ use std::sync::{Arc, OnceLock};
 
 use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
-    CredentialRole, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential, SignedManifest,
+    CredentialRole, LearnerList, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential,
+    SignedManifest,
 };
 use freshledger_verifier::{
     FilterCache, ForkEvidence, HeadTracker, SavedHeads, SignatureCache, TrustedManifest,
 };
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::api::ReceiptTime;
 use crate::clock_alert::ClockAlert;
@@ -41,11 +43,15 @@ pub(crate) struct ClientState {
     pub(crate) fixed_coordinator: Option<NodeId>,
     /// The learners that the client knows of before any greeting.
     pub(crate) learners: OnceLock<Vec<NodeLocation>>,
+    /// The newest list that the client's file has held. It shows which learners were removed.
+    learner_list: Mutex<Option<LearnerList>>,
     /// One for each cell that the cluster can grow to.
     pub(crate) cells: Vec<CellState>,
     /// The index in `cells` of each shard, in the manifest by which the engine routes.
     cell_indexes: Vec<AtomicU8>,
     pub(crate) trust: Mutex<Trust>,
+    /// The last manifest from a node that may have abandoned a replacement in the tracker's.
+    pub(crate) disputed_manifest: watch::Sender<Option<TrustedManifest>>,
     /// The version of the tracker's manifest, readable without the lock.
     pub(crate) manifest_version: AtomicU64,
     /// 0 while [`Self::is_filter_complete`] is `None`, 1 for `false` and 2 for `true`.
@@ -68,6 +74,8 @@ pub(crate) struct CellState {
 /// What the client has verified.
 pub(crate) struct Trust {
     pub(crate) tracker: HeadTracker,
+    /// The tracker's earlier manifests whose last replacement was abandoned.
+    pub(crate) abandoned_manifests: Vec<TrustedManifest>,
     pub(crate) growth: LogGrowth,
     /// From the last receipt, on any shard.
     pub(crate) time_sample: Option<ReceiptTime>,
@@ -80,6 +88,7 @@ impl ClientState {
         let manifest = parts.heads.manifest();
         let trust = Trust {
             tracker: HeadTracker::from_saved(&parts.heads),
+            abandoned_manifests: Vec::new(),
             growth: LogGrowth::new(manifest.shard_count),
             time_sample: None,
             cell_samples: vec![None; manifest.shard_count.into()],
@@ -92,9 +101,11 @@ impl ClientState {
             seeds: parts.seeds,
             fixed_coordinator,
             learners: OnceLock::new(),
+            learner_list: Mutex::default(),
             cells: (0..manifest.shard_count).map(|_| CellState::default()).collect(),
             cell_indexes: list_cell_indexes(manifest).map(AtomicU8::new).collect(),
             trust: Mutex::new(trust),
+            disputed_manifest: watch::Sender::default(),
             manifest_version: AtomicU64::new(manifest.version),
             filter_state: AtomicU8::new(0),
             filter_cache: Mutex::default(),
@@ -147,6 +158,21 @@ impl ClientState {
         Arc::clone(&self.credential.lock())
     }
 
+    pub(crate) fn update_learner_list(&self, list: LearnerList) {
+        let mut newest = self.learner_list.lock();
+        if newest.as_ref().is_none_or(|newest| newest.version < list.version) {
+            *newest = Some(list);
+        }
+    }
+
+    /// Returns whether `node` is a retired member or a removed learner.
+    pub(crate) fn is_removed(&self, node: NodeId) -> bool {
+        let manifest = self.get_manifest();
+        let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
+        replacements.any(|replacement| replacement.retired.id == node)
+            || self.learner_list.lock().as_ref().is_some_and(|it| it.is_removed(node, &manifest))
+    }
+
     pub(crate) fn get_manifest(&self) -> TrustedManifest {
         self.trust.lock().tracker.manifest().clone()
     }
@@ -161,11 +187,29 @@ impl ClientState {
             .map_err(|error| Error::InvalidProof(error.into()))?;
         if self.trust.lock().tracker.update_manifest(manifest.clone()) {
             self.manifest_version.fetch_max(manifest.version, Ordering::Relaxed);
+        } else if self.trust.lock().tracker.list_abandonment_witnesses(&manifest).is_some() {
+            self.disputed_manifest.send_replace(Some(manifest.clone()));
         } else if manifest.conflicts_with(&current) {
             let version = manifest.version;
             tracing::warn!(version, "ignoring a manifest with another history of members");
         }
         Ok(manifest)
+    }
+
+    /// See [`HeadTracker::abandon_replacement`].
+    pub(crate) fn abandon_replacement(
+        &self,
+        manifest: &TrustedManifest,
+        holders: &[NodeId],
+    ) -> bool {
+        let mut trust = self.trust.lock();
+        let previous = trust.tracker.manifest().clone();
+        let is_adopted = trust.tracker.abandon_replacement(manifest.clone(), holders);
+        if is_adopted {
+            trust.abandoned_manifests.push(previous);
+            self.manifest_version.fetch_max(manifest.version, Ordering::Relaxed);
+        }
+        is_adopted
     }
 
     pub(crate) fn schedule_fork_report(&self, evidence: &Arc<ForkEvidence>, heads: ReportedHeads) {

@@ -107,6 +107,14 @@ impl LearnerList {
         self.learners.iter().find(|learner| learner.id == node)
     }
 
+    /// Returns whether the id `node` was assigned before this version, and is neither a learner's nor
+    /// in `manifest`. A member that is newer than `manifest` but older than this list is such a node too.
+    pub fn is_removed(&self, node: NodeId, manifest: &Manifest) -> bool {
+        node <= self.last_node_id
+            && self.find_learner(node).is_none()
+            && manifest.find_host_cell(node).is_none()
+    }
+
     /// Iterates over the learners of the cell with index `cell`.
     pub fn list_cell_learners(&self, cell: usize) -> impl Iterator<Item = &NodeLocation> {
         self.learners.iter().filter(move |learner| learner.cell == cell)

@@ -44,6 +44,15 @@ impl Cell {
         self.list_members_since(FIRST_EPOCH).find(|member| member.id == node)
     }
 
+    /// Returns this cell as it was before its last replacement, if it has had one.
+    pub fn undo_replacement(&self) -> Option<Self> {
+        let mut cell = self.clone();
+        let Replacement { retired, successor } = cell.replacements.pop()?;
+        *cell.members.iter_mut().find(|member| member.id == successor)? = retired;
+        cell.epoch = Epoch(cell.epoch.0.checked_sub(1)?);
+        Some(cell)
+    }
+
     /// Returns whether this cell has the history of members and keys of `older`, and no further shard.
     pub fn extends(&self, older: &Self) -> bool {
         let is_same = |(a, b): (&Member, &Member)| (a.id, a.public_key) == (b.id, b.public_key);

@@ -36,7 +36,7 @@ impl TrustedManifest {
     }
 
     pub(crate) fn get_epoch(&self, shard: ShardId) -> Option<Epoch> {
-        Some(self.cells[self.find_shard_cell(shard)?].epoch)
+        get_epoch(self, shard)
     }
 
     /// Returns whether this is a higher version of `older` that has all its cells with their
@@ -54,12 +54,22 @@ impl TrustedManifest {
         }
     }
 
-    fn has_history_of(&self, older: &Self) -> bool {
+    /// Returns the index of a cell if this is a higher version of `older` that continues its history
+    /// except for that cell's last replacement.
+    pub(crate) fn find_abandoning_cell(&self, older: &Self) -> Option<usize> {
+        let mut cells = self.cells.iter().zip(&older.cells);
+        let cell_index = cells.position(|(cell, older)| !cell.extends(older))?;
+        let mut base = Manifest::clone(older);
+        base.cells[cell_index] = base.cells[cell_index].undo_replacement()?;
+        (self.version > older.version && self.has_history_of(&base)).then_some(cell_index)
+    }
+
+    fn has_history_of(&self, older: &Manifest) -> bool {
         (self.cluster_id, self.shard_count, self.window)
             == (older.cluster_id, older.shard_count, older.window)
             && self.cells.len() >= older.cells.len()
             && self.cells.iter().zip(&older.cells).all(|(cell, older)| cell.extends(older))
-            && self.shards().iter().all(|shard| self.get_epoch(shard) >= older.get_epoch(shard))
+            && self.shards().iter().all(|shard| self.get_epoch(shard) >= get_epoch(older, shard))
     }
 
     /// Returns whether `shard` holds the records of `object`.
@@ -68,6 +78,10 @@ impl TrustedManifest {
             || *object == freshledger_protocol::principal_index::OBJECT
             || object.compute_shard(self.shard_count) == shard
     }
+}
+
+fn get_epoch(manifest: &Manifest, shard: ShardId) -> Option<Epoch> {
+    Some(manifest.cells[manifest.find_shard_cell(shard)?].epoch)
 }
 
 impl Deref for TrustedManifest {

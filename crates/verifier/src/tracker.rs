@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshledger_proof::Hash;
+use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::{CertifiedRequest, Request, ShardRequest};
-use freshledger_protocol::{Greeting, Head, InputError, NodeId, Nonce, ShardId, ShardMask};
+use freshledger_protocol::{Greeting, Head, InputError, Member, NodeId, Nonce, ShardId, ShardMask};
 
 use crate::answer::Link;
 use crate::attested_sizes::AttestedSizes;
@@ -126,11 +127,42 @@ impl HeadTracker {
     pub fn update_manifest(&mut self, manifest: TrustedManifest) -> bool {
         let is_successor = manifest.is_successor_of(&self.manifest);
         if is_successor {
-            let current = self.attested_sizes.iter().filter(|sizes| sizes.is_current(&manifest));
-            self.attested_sizes = current.cloned().collect();
-            self.manifest = manifest;
+            self.set_manifest(manifest);
         }
         is_successor
+    }
+
+    /// Returns the members that can confirm that `manifest` has abandoned the last replacement of a
+    /// cell in the current one: those of that cell, except the one that the replacement retires.
+    ///
+    /// Returns `None` if `manifest` differs in another way, or a head shows that the replacement began.
+    pub fn list_abandonment_witnesses(&self, manifest: &TrustedManifest) -> Option<Vec<Member>> {
+        let cell_index = manifest.find_abandoning_cell(&self.manifest)?;
+        let cell = &self.manifest.cells[cell_index];
+        let mut heads = cell.shards.iter().filter_map(|shard| self.get_head(shard));
+        let retired = cell.replacements.last()?.retired.id;
+        let members = manifest.cells[cell_index].members.iter().filter(|it| it.id != retired);
+        heads.all(|head| head.epoch < cell.epoch).then(|| members.cloned().collect())
+    }
+
+    /// Adopts `manifest` if `holders`, whose identities TLS must have verified, include three of its
+    /// [witnesses](Self::list_abandonment_witnesses), and returns whether it did.
+    ///
+    /// Those three could certify under `manifest` by themselves, so the key that counts again adds nothing.
+    pub fn abandon_replacement(&mut self, manifest: TrustedManifest, holders: &[NodeId]) -> bool {
+        let witnesses = self.list_abandonment_witnesses(&manifest).unwrap_or_default();
+        let is_confirmed = witnesses.iter().filter(|it| holders.contains(&it.id)).count() >= QUORUM;
+        if is_confirmed {
+            self.attested_sizes = Arc::default();
+            self.set_manifest(manifest);
+        }
+        is_confirmed
+    }
+
+    fn set_manifest(&mut self, manifest: TrustedManifest) {
+        let current = self.attested_sizes.iter().filter(|sizes| sizes.is_current(&manifest));
+        self.attested_sizes = current.cloned().collect();
+        self.manifest = manifest;
     }
 
     /// Lets later requests use the `greeting` of `node`, whose identity TLS must have verified.

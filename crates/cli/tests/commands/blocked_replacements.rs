@@ -91,10 +91,17 @@ fn abandon_replacement() -> TestCluster {
 }
 
 #[test]
-fn status_names_a_learner_with_an_abandoned_manifest_and_the_current_one_repairs_it() {
+fn status_names_a_learner_with_another_history_and_the_current_one_repairs_it() {
     let (cluster, learner) = (abandon_replacement(), NodeId(6));
     let read_report = || cluster.read_status()["nodes"][3].clone();
-    cluster.write_file("nodes/6/manifest", cluster.read_file("abandoned"));
+    // A learner drops only its manifest's last replacement, and this one has two unknown ones.
+    let abandoned = SignedManifest::load(&cluster.path().join("abandoned")).unwrap();
+    let abandoned = abandoned.open(&cluster.root_key()).unwrap();
+    let (id, public_key) = (NodeId(99), PrivateKey::generate().to_public_key());
+    let successor = Member { id, public_key, ..abandoned.cells[0].members[0].clone() };
+    let other = Manifest { version: 2, ..abandoned.replace_member(NodeId(1), successor).unwrap() };
+    let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
+    SignedManifest::new(other, &key).save(&cluster.path().join("nodes/6/manifest")).unwrap();
     cluster.start_node(learner).unwrap();
     wait_until(|| read_report()["manifest_version"] == 2);
     let detail = read_report()["detail"].to_string();
@@ -108,11 +115,26 @@ fn status_names_a_learner_with_an_abandoned_manifest_and_the_current_one_repairs
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn client_with_an_abandoned_manifest_follows_the_current_one() {
     let cluster = abandon_replacement();
     cluster.write_file("clients/reader/manifest", cluster.read_file("abandoned"));
-    let output = cluster.run_command("check plan user:alice --config reader.toml --json");
-    assert!(!output.stdout.contains("manifest is outdated"), "known issue: {output:?}");
-    output.expect_json(0);
+    // The first call stores that manifest in the head file too.
+    cluster.kill_nodes(&[NodeId(8), NodeId(9)]).unwrap();
+    let command = "check plan user:alice --config reader.toml";
+    cluster.run_command(&format!("{command} --json --timeout 2s")).expect_error(3, "");
+
+    cluster.start_node(NodeId(8)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(cluster.run_successfully(command)["role"], "editor");
+    }
+    assert_eq!(cluster.read_file("clients/reader/manifest"), cluster.read_file("manifest"));
+}
+
+#[test]
+fn learner_with_an_abandoned_manifest_follows_the_current_one() {
+    let cluster = abandon_replacement();
+    cluster.write_file("nodes/6/manifest", cluster.read_file("abandoned"));
+    cluster.start_node(NodeId(6)).unwrap();
+    wait_until(|| cluster.read_status()["nodes"][3]["state"] == "active");
+    assert_eq!(cluster.check_access("plan user:alice --node 6"), "editor");
 }

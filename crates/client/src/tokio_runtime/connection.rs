@@ -54,16 +54,15 @@ pub(crate) struct Connection {
 impl Connection {
     /// Queues the [`Hello`], which leaves together with the first request.
     ///
-    /// It fails if the manifest retires the node. The `Hello` holds a bearer credential, and a retired
-    /// node's certificate stays valid. A node that the manifest does not know may be a newer member.
+    /// It fails for a retired member or a removed learner. The `Hello` holds a bearer credential, and
+    /// their certificates stay valid. A node that the client does not know may be a newer one.
     pub(crate) fn new(
         stream: TlsStream,
         state: &ClientState,
         wire_version: u16,
     ) -> io::Result<Self> {
-        let (node, manifest) = (get_remote_node(&stream)?, state.get_manifest());
-        let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
-        if replacements.any(|replacement| replacement.retired.id == node) {
+        let node = get_remote_node(&stream)?;
+        if state.is_removed(node) {
             return Err(io::Error::other(format!("node {node} is retired")));
         }
         let descriptor = stream.get_ref().0.as_raw_fd();

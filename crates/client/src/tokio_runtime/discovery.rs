@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshledger_protocol::wire::{
     Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION_MIN,
 };
-use freshledger_protocol::{NodeId, decode, encode};
+use freshledger_protocol::{Member, NodeId, decode, encode};
 use freshledger_transport::{
     ClientTls, ConnectStep, FrameError, connect_client_socket, get_remote_node, resolve_address,
 };
@@ -134,6 +134,36 @@ pub(crate) async fn discover_manifest(
         {
             tracing::warn!(%error, "a node sent an unusable manifest");
         }
+    }
+}
+
+/// Adopts each disputed manifest that three of its members hold. One node's manifest does not suffice,
+/// because it makes a retired member count again.
+pub(super) async fn resolve_manifest_disputes(state: Arc<ClientState>) {
+    let mut disputes = state.disputed_manifest.subscribe();
+    // A dispute may precede this task.
+    disputes.mark_changed();
+    while disputes.changed().await.is_ok() {
+        let Some(manifest) = disputes.borrow_and_update().clone() else { continue };
+        let witnesses = state.trust.lock().tracker.list_abandonment_witnesses(&manifest);
+        let mut responses = FuturesUnordered::new();
+        for Member { id, address, .. } in witnesses.iter().flatten() {
+            let timeout = DISCOVERY_REQUEST_TIMEOUT;
+            let response = send_request(&state, address, Some(*id), Request::GetManifest, timeout);
+            responses.push(response.map(|response| (*id, response)));
+        }
+        let mut holders = Vec::new();
+        while let Some((node, response)) = responses.next().await {
+            if matches!(response, Ok(Response::Manifest(held)) if held == *manifest.signed()) {
+                holders.push(node);
+            }
+            if state.abandon_replacement(&manifest, &holders) {
+                tracing::warn!(version = manifest.version, "a replacement was abandoned");
+                break;
+            }
+        }
+        drop(responses);
+        tokio::time::sleep(DISCOVERY_INTERVAL).await;
     }
 }
 

@@ -13,6 +13,7 @@ use futures_util::future::BoxFuture;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::discovery::resolve_manifest_disputes;
 pub(crate) use self::discovery::{discover_manifest, send_request};
 use self::driver::run_driver;
 use self::fork_reports::report_forks_persistently;
@@ -26,7 +27,7 @@ pub(crate) struct TokioRuntime {
     state: Arc<ClientState>,
     /// The tasks start with the first call, so a client can be created outside a runtime. The queue
     /// holds at most one step for each waiting call.
-    driver: OnceLock<(UnboundedSender<Step>, [AbortOnDropHandle<()>; 2])>,
+    driver: OnceLock<(UnboundedSender<Step>, [AbortOnDropHandle<()>; 3])>,
 }
 
 impl TokioRuntime {
@@ -66,7 +67,8 @@ impl Runtime for TokioRuntime {
                 Engine::new(Arc::clone(&self.state), self.get_time(), Box::new(generate_seed));
             let driver = tokio::spawn(run_driver(Arc::clone(&self.state), engine, receiver));
             let reporter = tokio::spawn(report_forks_persistently(Arc::clone(&self.state)));
-            (sender, [driver, reporter].map(AbortOnDropHandle::new))
+            let resolver = tokio::spawn(resolve_manifest_disputes(Arc::clone(&self.state)));
+            (sender, [driver, reporter, resolver].map(AbortOnDropHandle::new))
         });
         // The task ends only with its runtime. The step's jobs then time out.
         drop(steps.send(step));

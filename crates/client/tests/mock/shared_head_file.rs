@@ -124,3 +124,20 @@ async fn conflicting_history_of_members_is_adopted_from_no_node() {
     assert!(tracker.update_manifest(known));
     assert!(!tracker.update_manifest(conflicting));
 }
+
+#[tokio::test]
+async fn replacement_is_abandoned_only_for_three_unretired_members_and_before_its_first_head() {
+    let cluster = Cluster::start(1).await;
+    let [known, conflicting] = build_conflicting_manifests(&cluster);
+    let mut tracker = HeadTracker::from_saved(&SavedHeads::new(known.clone(), []));
+    let mut activated_tracker = tracker.clone();
+    // `known` retires node 1, and `conflicting` node 2.
+    assert!(!tracker.abandon_replacement(conflicting.clone(), &[1, 2, 3, 4, 4].map(NodeId)));
+    assert!(tracker.abandon_replacement(conflicting.clone(), &[3, 4, 5].map(NodeId)));
+    assert!(!tracker.abandon_replacement(known.clone(), &[3, 4, 5].map(NodeId)));
+
+    let mut head = *cluster.create_client().fetch_head(ShardId(0)).await.unwrap().head();
+    head.epoch = known.cells[0].epoch;
+    activated_tracker.pin_head(head).unwrap();
+    assert!(!activated_tracker.abandon_replacement(conflicting, &[3, 4, 5].map(NodeId)));
+}

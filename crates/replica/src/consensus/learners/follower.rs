@@ -284,12 +284,17 @@ impl Follower {
         &mut self,
         manifest: SignedManifest,
     ) -> Result<(), MembershipError> {
-        let current = (&self.manifest, self.manifest_version, &self.cell);
+        // A replacement whose epoch no shard has reached may have been abandoned.
+        let may_be_abandoned = self.shards.values().all(|shard| shard.head.epoch < self.cell.epoch);
+        let base_cell = self.cell.undo_replacement().filter(|_| may_be_abandoned);
+        let current =
+            (&self.manifest, self.manifest_version, base_cell.as_ref().unwrap_or(&self.cell));
         if let Some((contents, cell)) = open_newer_manifest(&manifest, &self.root_key, current)? {
-            if (cell.epoch, cell.shards) != (self.cell.epoch, self.cell.shards) {
+            let has_other_voters = cell.epoch != self.cell.epoch || !cell.extends(&self.cell);
+            if has_other_voters || cell.shards != self.cell.shards {
                 self.sizes = GreetingSizes::default();
             }
-            if cell.epoch != self.cell.epoch {
+            if has_other_voters {
                 self.voters = Voters::default();
             }
             self.shards.retain(|shard, _| cell.shards.contains(*shard));
