@@ -3,6 +3,7 @@
 import re
 import sqlite3
 import sys
+import time
 import urllib.request
 from collections import Counter
 from collections.abc import Iterator
@@ -15,6 +16,9 @@ from local_agent import Agent, build_evaluation, build_grant, build_write, start
 from local_cluster import REPOSITORY, Cluster, start_cluster, start_process, wait_until
 
 CELL_COUNT = 2
+# After these, the agent's readiness fetches the first heads by itself, and probes its credential.
+FIRST_CALL_TIMEOUT_SECONDS = 0.5
+ANSWER_AGE_SECONDS_MAX = 1
 CHECKS = [{"document": f"d{index}", "principal": "user:ann"} for index in range(256)]
 
 
@@ -79,15 +83,23 @@ def test_first_call_and_readiness_share_one_certificate(
     cluster: Cluster, config_path: Path, kind: str
 ) -> None:
     counter = RequestCounter(cluster)
+    # A node can count a request that was moved away from it after that agent has exited.
+    retry_counts = []
 
     def restore_agent() -> bool:
+        """Return False only if a late call, a refusal or a retry explains further requests."""
+        started_at = time.monotonic()
         with start_agent(config_path) as agent:
             send_first_call(agent, kind)
+            is_late = time.monotonic() - started_at >= FIRST_CALL_TIMEOUT_SECONDS
             wait_until(lambda: agent.get("/ready").status == 200)
+            is_late |= time.monotonic() - started_at >= ANSWER_AGE_SECONDS_MAX
+            retry_counts.append(agent.fetch_samples()["node_retries_total"])
         counts = counter.take_counts()
-        return counts["nonces"] == CELL_COUNT and set(counts) == {"nonces", "restore"}
+        is_shared = counts["nonces"] == CELL_COUNT and set(counts) == {"nonces", "restore"}
+        assert is_shared or is_late or counts["refusals"] or any(retry_counts[-2:]), counts
+        return is_shared
 
-    # On a busy machine the first call can be late, or a follow-up can miss its certificate.
     wait_until(restore_agent)
 
 
@@ -120,6 +132,8 @@ def test_checks_leave_the_restore_class(cluster: Cluster, config_path: Path) -> 
         agent.post("/v1/checks", checks=(CHECKS * 40)[:10_000])
         assert counter.take_counts()["restore"] > 0
 
+        deadline = time.monotonic() + 60
+
         def has_only_reads() -> bool:
             for kind in ("checks", "check", "evaluation", "reconcile"):
                 send_first_call(agent, kind)
@@ -127,7 +141,10 @@ def test_checks_leave_the_restore_class(cluster: Cluster, config_path: Path) -> 
 
         # The nodes may count the last requests of the restore after the agent has answered.
         has_only_reads()
-        assert has_only_reads()
+        # A request that was retried elsewhere can be counted at any later time.
+        while not has_only_reads():
+            assert agent.fetch_samples()["node_retries_total"] > 0
+            assert time.monotonic() < deadline
 
 
 def test_acls_are_those_of_single_requests(config_path: Path) -> None:
