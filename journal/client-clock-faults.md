@@ -44,6 +44,12 @@ leader enforces, which is a new format, or a read of the signers' time before ev
 `grant_whose_base_is_fetched_after_both_clocks_stood_still_is_not_applied` is expected to fail. Two clocks that jump forward together
 still overstate a send time.
 
+The price of fix 2 also remains: a client that has no receipt yet, and whose clock is behind by more than its deadline, fails its first
+contended write as unavailable. Its inputs are those of a client whose clocks both stopped during the call, and only a sample of the ledger's time from
+*before* the call separates the two. I considered three sources, and built none. A time read at the call's start follows the pause, and would
+undo fix 2 for a first write. A read at each client's start adds a certificate to every restore. A time in the greeting changes the wire.
+The late grant is the worse bug, so the fix stays, and `first_write_of_a_client_with_a_slow_clock_is_reissued` is expected to fail.
+
 ## Tests
 
 `crates/client/tests/engine/clock_faults.rs`, and the last two tests of `revoke_all.rs` beside it.

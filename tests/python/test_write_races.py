@@ -81,12 +81,21 @@ def test_grant_is_not_reissued_for_a_revocation_before_its_call(
 
     def is_applied_at_once() -> bool:
         name = next(names)
+        started_at = time.monotonic()
         agent.post("/v1/grant", document=name, principal="user:ann", role="owner")
+        first_seconds = time.monotonic() - started_at
         revocation = cluster.run_client("revoke", name, "user:bob")
-        time.sleep(0.3)
+        # The agent's next send time can be too early by the duration of its last write.
+        time.sleep(0.3 + first_seconds)
+        resumed_at = time.monotonic()
         grant = agent.post("/v1/grant", document=name, principal="user:eve", role="viewer")
-        # An attempt that takes over 400 ms is rejected, and adds a leaf between the two.
-        return bool(grant["leaf_index"] == revocation["leaf_index"] + 1)
+        ended_at = time.monotonic()
+        is_applied = bool(grant["leaf_index"] == revocation["leaf_index"] + 1)
+        # Only an attempt that outlasts its lifetime, or lacks a recent receipt, may be rejected.
+        attempt_ms = 1_000 * (first_seconds + ended_at - resumed_at)
+        is_slow = attempt_ms > ATTEMPT_LIFETIME_MS_MAX - 50 or ended_at - started_at > 7
+        assert is_applied or is_slow, f"an attempt of {attempt_ms:.0f} ms was reissued"
+        return is_applied
 
     # A single grant can also get a base after the revocation, from the agent's periodic heads.
     wait_until(lambda: all(is_applied_at_once() for _ in range(8)), timeout_seconds=120)

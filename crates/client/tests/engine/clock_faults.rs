@@ -1,6 +1,6 @@
 //! Grants of a client whose monotonic clock stops or jumps.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use freshledger_client::engine::Runtime;
 use freshledger_client::{Error, Receipt, Unavailable};
@@ -123,6 +123,27 @@ fn send_time_from_one_cell_reaches_another_only_while_they_compare_clocks() {
         let mut requests = harness.requests.iter().flat_map(Received::list_shard_requests);
         assert_eq!(requests.all(|request| request.writes.is_empty()), is_move_complete);
     }
+}
+
+/// A known failure: see `journal/client-clock-faults.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn first_write_of_a_client_with_a_slow_clock_is_reissued() {
+    let mut harness = Harness::new(0);
+    // The client's wall clock shows the Unix epoch, and the ledger's is 10 s ahead of it.
+    let wall_time = harness.runtime.get_wall_time().unwrap().duration_since(UNIX_EPOCH).unwrap();
+    harness.runtime.shift_wall_time(-(wall_time.as_millis() as i64));
+    shift_ledger_time(&mut harness, 10_000);
+    for shard in 0..3 {
+        harness.start_head_call(shard);
+        harness.answer_requests();
+    }
+    revoke_user(&mut harness, 0);
+    let result = start_grant(&mut harness);
+    harness.answer_requests();
+    let result = result.take().unwrap();
+    assert_ne!(result, Err(Unavailable::DeadlinePassed.into()), "known issue");
+    result.unwrap();
 }
 
 /// A known failure: see `journal/client-clock-faults.md`.

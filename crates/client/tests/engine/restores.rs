@@ -244,6 +244,35 @@ fn three_folders_and_their_group_are_requested_before_any_certificate_and_need_n
 }
 
 #[test]
+fn restore_that_waits_in_a_queue_leaves_a_node_that_its_spare_reports_as_slow() {
+    let mut harness = Harness::new(0);
+    let _result = start_restore(&mut harness);
+    let requests = std::mem::take(&mut harness.requests);
+    for _ in 0..12 {
+        requests.iter().for_each(|request| harness.send_response(request, Response::Pending, None));
+        harness.advance_ms(100);
+    }
+    harness.requests = requests;
+    let [_, queued] = send_hints(&mut harness, vec![build_membership_read(&find_user())]);
+    harness.take_request();
+    harness.advance_ms(10);
+    let is_spare =
+        |node: &&NodeId| **node != queued.node && harness.connections[node].watch.is_some();
+    let manifest = harness.client.manifest();
+    let mut spares = harness.connections.keys().filter(is_spare);
+    let spare = *spares.find(|node| manifest.find_node_cell(**node) == Some(1)).expect("no spare");
+    harness.send_watch_response(spare, Response::MemberSlow);
+    for _ in 0..10 {
+        harness.send_response(&queued, Response::Pending, None);
+        harness.advance_ms(100);
+        if harness.requests.iter().any(|request| request.node == spare) {
+            return;
+        }
+    }
+    panic!("the restore stayed on node {} for 1 s", queued.node);
+}
+
+#[test]
 fn restore_that_waits_in_a_queue_opens_a_spare() {
     let mut harness = Harness::new(0);
     let _result = start_restore(&mut harness);

@@ -36,6 +36,18 @@ fn three_members_keep_their_leases_when_idle_and_under_writes() {
 }
 
 #[test]
+fn a_restarted_member_has_a_lease_within_200_ms_of_becoming_active() {
+    for node in NODES {
+        let mut cluster = wait_until_leased(Cluster::start());
+        cluster.kill_nodes(&[node]);
+        cluster.start_nodes(&[node]);
+        cluster.wait_until_active(&NODES);
+        cluster.run_for_ms(200);
+        assert_eq!(list_lease_holders(&cluster), NODES, "node {node}");
+    }
+}
+
+#[test]
 fn a_minority_loses_its_leases_until_the_partition_heals() {
     for cluster in [Cluster::start(), start_old_cell(&[5])] {
         let mut cluster = wait_until_leased(cluster);
