@@ -1,5 +1,6 @@
 //! The options of every client command, and the lifecycle of its client.
 
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -141,7 +142,7 @@ impl ClientArguments {
             };
             let error = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
             if let Some(evidence) = error.and_then(find_fork_evidence) {
-                report_fork(&client, evidence).await;
+                print_fork_report(evidence, client.report_fork(evidence).await);
             }
             result
         });
@@ -179,9 +180,9 @@ fn find_fork_evidence(error: &Error) -> Option<&ForkEvidence> {
     }
 }
 
-async fn report_fork(client: &Client, evidence: &ForkEvidence) {
+pub(crate) fn print_fork_report(evidence: &ForkEvidence, report: Result<ForkReport, impl Display>) {
     let shard = evidence.heads().larger().shard;
-    print_diagnostic(&match client.report_fork(evidence).await {
+    print_diagnostic(&match report {
         Ok(ForkReport::Fenced) => {
             format!("The nodes verified the evidence and fenced shard {shard}.")
         }

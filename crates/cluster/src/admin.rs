@@ -41,11 +41,17 @@ impl ClusterDirectory {
         manifest: &TrustedManifest,
         timeout: Duration,
     ) -> Result<Client, ClusterError> {
-        let parts = ClientParts {
-            credential: self.load_admin_credential()?,
-            heads: SavedHeads::new(manifest.clone(), []),
-            seeds: Vec::new(),
-        };
+        self.create_client_with_heads(SavedHeads::new(manifest.clone(), []), timeout)
+    }
+
+    /// Like [`Self::create_admin_client`], but every answer must extend `heads`.
+    pub(crate) fn create_client_with_heads(
+        &self,
+        heads: SavedHeads,
+        timeout: Duration,
+    ) -> Result<Client, ClusterError> {
+        let parts =
+            ClientParts { credential: self.load_admin_credential()?, heads, seeds: Vec::new() };
         let learners = self.load_learners()?.learners;
         Ok(Client::from_parts_with_learners(
             parts,

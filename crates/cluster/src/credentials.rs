@@ -1,20 +1,26 @@
 //! Issuing credentials, and the client configurations that use them.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use freshledger_client::ClientConfig;
 use freshledger_protocol::{
     Credential, CredentialId, CredentialRole, InputError, SignedCredential,
 };
-use freshledger_transport::{PrivateKey, TextFile};
+use freshledger_transport::{FileAccess, PrivateKey, TextFile, write_file_atomically};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{CLIENT_CONFIG_FILE, CLIENTS_DIRECTORY, MANIFEST_FILE};
-use crate::files::{create_private_directory, read_toml, sync_parent_directory, write_toml};
+use crate::error::WithPath;
+use crate::files::{
+    create_private_directory, is_present, read_toml, sync_parent_directory, write_toml,
+};
 use crate::{ClusterDirectory, ClusterError};
 
 const CREDENTIAL_FILE: &str = "credential";
 const HEAD_FILE: &str = "heads";
+/// Holds an empty file for each revoked id, so that a revocation needs no lock.
+const REVOCATIONS_DIRECTORY: &str = "revoked-credentials";
 const NAME_BYTES_MAX: usize = 64;
 
 /// An issued credential, without its secret.
@@ -86,6 +92,32 @@ impl ClusterDirectory {
             config = ClientConfig { credential_file: config.credential_file, ..read_toml(&path)? };
         }
         write_toml(&path, &config)
+    }
+
+    /// Durably records that `credential` is to be revoked, so that a restore of an earlier backup
+    /// revokes it again.
+    pub fn record_revocation(&self, credential: CredentialId) -> Result<(), ClusterError> {
+        let directory = self.path.join(REVOCATIONS_DIRECTORY);
+        create_private_directory(&directory)?;
+        sync_parent_directory(&directory)?;
+        Ok(write_file_atomically(
+            &directory.join(credential.0.to_string()),
+            &[],
+            FileAccess::Private,
+        )?)
+    }
+
+    /// Lists the credentials of [`Self::record_revocation`].
+    pub fn list_revocations(&self) -> Result<Vec<CredentialId>, ClusterError> {
+        let (directory, mut credentials) = (self.path.join(REVOCATIONS_DIRECTORY), Vec::new());
+        if is_present(&directory)? {
+            for entry in fs::read_dir(&directory).with_path(&directory)? {
+                // Any other name is that of a temporary file.
+                let name = entry.with_path(&directory)?.file_name();
+                credentials.extend(name.to_string_lossy().parse().map(CredentialId));
+            }
+        }
+        Ok(credentials)
     }
 
     /// Reads the credential of `admin.toml`.

@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::client_arguments::{ActorArgument, ClientArguments};
 use crate::cluster_arguments::DirectoryArgument;
 use crate::exit::LateFailure;
-use crate::output::{Report, format_table};
+use crate::output::{Report, format_table, print_diagnostic};
 use crate::values::{parse_duration, parse_keyword};
 
 #[derive(Debug, Subcommand)]
@@ -107,6 +107,13 @@ fn revoke_credential(
         cluster.load_admin_credential()?.verify(&cluster.root_key())?.id != id,
         "admin.toml uses credential {id}; first run `credential issue NAME --role admin --default`"
     );
+    actor.parse_actor()?;
+    // A read-only directory must not prevent the revocation.
+    if let Err(error) = cluster.record_revocation(id) {
+        print_diagnostic(&format!(
+            "warning: a restore of an earlier backup will undo this revocation; back up now: {error}"
+        ));
+    }
     admin.run_operation(async |client| {
         let results = actor.build_client(client)?.revoke_credential(id).await;
         let has_effect =

@@ -213,6 +213,8 @@ async fn restore_completes_deletions_and_revocations_that_the_head_of_one_shard_
     // A backup has these heads if shard 0 answers before the second script, and the others after it.
     let heads = earlier.heads()[..1].iter().chain(&later.heads()[1..]).cloned();
     save_cursor(&heads_path, &SavedHeads::new(later.manifest().clone(), heads)).unwrap();
+    // Only the backup may tell the restore of the credential's revocation.
+    fs::remove_dir_all(cluster.path().join("revoked-credentials")).unwrap();
 
     lose_all_disks(&cluster);
     restore_and_start(&cluster);

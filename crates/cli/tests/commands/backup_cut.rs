@@ -18,9 +18,9 @@ use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
 use crate::raw_connection::{SHARD_COUNT, find_document};
 use crate::support::{TestCluster, build_command};
 
-const PREVIEW: &str = "cluster restore --dir . --from backup --json";
+pub(crate) const PREVIEW: &str = "cluster restore --dir . --from backup --json";
 
-fn start_two_cells() -> TestCluster {
+pub(crate) fn start_two_cells() -> TestCluster {
     let options = InitOptions { node_count: 10, shard_count: SHARD_COUNT, ..Default::default() };
     TestCluster::start_with_options(options)
 }
@@ -39,7 +39,7 @@ fn parse_reported_time(report: &Value) -> SystemTime {
 type CutLeaves = BTreeMap<ShardId, (u64, Vec<Vec<u8>>)>;
 
 /// Stores the cut that the backup would have, had all later writes preceded its second fetch.
-async fn extend_cut(cluster: &TestCluster, edit_leaves: impl FnOnce(&mut CutLeaves)) {
+pub(crate) async fn extend_cut(cluster: &TestCluster, edit_leaves: impl FnOnce(&mut CutLeaves)) {
     let heads_path = cluster.path().join("backup/heads.json");
     let heads = load_cursor(&heads_path, &cluster.root_key()).unwrap();
     let client = cluster.open_client().await;
@@ -118,6 +118,8 @@ async fn restore_gives_each_key_its_lowest_value_in_the_cut() {
          trash trashed; trash untrashed; untrash untrashed; delete purged; \
          set-parent moved other; clear-parent detached; credential revoke app --dir .",
     );
+    // Only the cut may tell the restore of the credential's revocation.
+    fs::remove_dir_all(cluster.path().join("revoked-credentials")).unwrap();
     extend_cut(&cluster, |leaves| drop(leaves.values_mut().next().unwrap().1.pop())).await;
     cluster.run_command(PREVIEW).expect_error(4, "do not give the certified root");
     extend_cut(&cluster, |_| {}).await;

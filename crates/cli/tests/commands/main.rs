@@ -48,6 +48,7 @@ mod name_lookup;
 mod node_process;
 mod old_move_states;
 mod outdated_directory;
+mod partial_backup;
 mod proxy;
 mod raw_connection;
 mod read_errors;

@@ -52,6 +52,16 @@ impl CrossShardState {
         }
     }
 
+    /// Adds a revocation that no leaf may hold.
+    pub(super) fn add_revocation(&mut self, credential: CredentialId) {
+        self.revocations.entry(credential).or_default();
+    }
+
+    /// Keeps the revocations for an earlier backup, whose logs may lack them.
+    pub(super) fn forget_revoking_shards(&mut self) {
+        self.revocations.values_mut().for_each(|shards| *shards = ShardMask::EMPTY);
+    }
+
     /// Returns the id that the restore's writes record: the highest that no shard rejects.
     pub(super) fn choose_credential(&self) -> CredentialId {
         let mut ids = (0..=u32::MAX).rev().map(CredentialId);

@@ -9,6 +9,9 @@
 //! Descendants inherit a deletion or a trash, so the restore must also know every move that preceded
 //! one. If the cut holds either, it therefore extends to a third fetch. Of the further leaves, only the
 //! moves count.
+//!
+//! No cut bounds a [stale shard](super::head_fetcher). So the cut of a partial backup also holds the
+//! heads of the last complete one, which name that backup's cut.
 
 use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -20,6 +23,7 @@ use freshledger_proof::log::{Frontier, hash_leaf};
 use freshledger_protocol::{Leaf, PublicKey, ShardId, ShardMask, decode, encode};
 
 use super::BackupStore;
+use super::head_fetcher::{HeadFetcher, StaleShards};
 use super::narrowings::{find_move, is_inherited};
 use super::store::{LogPrefix, OBJECT_BYTES_MAX};
 use crate::ClusterError;
@@ -36,6 +40,8 @@ const ATTEMPT_COUNT_MAX: usize = 16;
 type EncodedLeaves = BTreeMap<ShardId, (u64, Vec<Vec<u8>>)>;
 /// The magic, the start time, the fenced shards, the later heads as a cursor, and the leaves.
 type StoredCut = ([u8; 8], u64, ShardMask, String, EncodedLeaves);
+/// Follows a [`StoredCut`] in a partial backup: the unavailable shards, and the complete heads.
+type StoredPartialCut = (ShardMask, String);
 
 /// A backup's heads, and the leaves that were applied while it fetched them.
 #[derive(Debug)]
@@ -44,8 +50,9 @@ pub(super) struct Cut {
     /// The Unix time on the backup's machine before it fetched `heads`. It is `None` in a backup
     /// that has no cut.
     pub(super) start_ms: Option<u64>,
-    /// The shards that have an earlier head, because they are fenced.
-    pub(super) fenced_shards: ShardMask,
+    pub(super) stale_shards: StaleShards,
+    /// The heads of the last complete backup, if this one is partial and has a cut.
+    pub(super) complete_heads: Option<SavedHeads>,
     later_heads: SavedHeads,
     leaves: EncodedLeaves,
 }
@@ -59,15 +66,17 @@ pub(super) struct CutLeaves {
 }
 
 impl Cut {
-    /// Returns a fresh cut whose heads extend `earlier`, which `client` has just fetched. The client
-    /// is thus connected to every cell, so few leaves lie between two of its fetches.
+    /// Returns a fresh cut whose heads extend `previous`, which `client` trusts.
     pub(super) async fn fetch_cut(
         client: &Client,
-        earlier: &SavedHeads,
+        previous: Option<&SavedHeads>,
     ) -> Result<Self, ClusterError> {
+        let mut fetcher = HeadFetcher::new(client, previous);
+        // This connects the client to every cell, so few leaves lie between two later fetches.
+        fetcher.fetch_heads().await?;
         let mut best: Option<(usize, Self)> = None;
         for _ in 0..ATTEMPT_COUNT_MAX {
-            let Some(cut) = Self::attempt_cut(client, earlier).await? else { continue };
+            let Some(cut) = Self::attempt_cut(client, &mut fetcher).await? else { continue };
             let leaves = cut.leaves.values().flat_map(|(_, leaves)| leaves);
             let leaves = leaves.filter_map(|leaf| decode(leaf).ok());
             let move_count = leaves.filter(|leaf| find_move(leaf).is_some()).count();
@@ -81,21 +90,24 @@ impl Cut {
         best.map(|(_, cut)| cut).ok_or_else(|| ClusterError::Unavailable {
             reason: format!(
                 "in each of {ATTEMPT_COUNT_MAX} attempts, over {LEAF_BYTES_MAX} bytes were written \
-                 between two fetches of the heads; repeat the command"
+                 between two fetches of the heads, or a shard stopped answering; repeat the command"
             ),
         })
     }
 
-    /// Returns `None` if the leaves exceed [`LEAF_BYTES_MAX`].
+    /// Returns `None` if the leaves exceed [`LEAF_BYTES_MAX`], or if a shard becomes stale meanwhile.
     async fn attempt_cut(
         client: &Client,
-        earlier: &SavedHeads,
+        fetcher: &mut HeadFetcher<'_>,
     ) -> Result<Option<Self>, ClusterError> {
         let start_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let (heads, fenced_shards) = client.fetch_unfenced_heads_since(earlier).await?;
-        let (second_heads, _) = client.fetch_unfenced_heads_since(&heads).await?;
-        let (third_heads, later_fenced_shards) =
-            client.fetch_unfenced_heads_since(&second_heads).await?;
+        let heads = fetcher.fetch_heads().await?;
+        let stale_shards = fetcher.stale_shards;
+        let second_heads = fetcher.fetch_heads().await?;
+        let third_heads = fetcher.fetch_heads().await?;
+        if fetcher.stale_shards != stale_shards {
+            return Ok(None);
+        }
         let (mut leaves, mut free_bytes) = (EncodedLeaves::new(), LEAF_BYTES_MAX);
         if !read_leaves(client, [&heads, &second_heads], &mut leaves, &mut free_bytes).await? {
             return Ok(None);
@@ -110,10 +122,23 @@ impl Cut {
         Ok(Some(Self {
             heads,
             start_ms: Some(start_time.as_millis() as u64),
-            fenced_shards: fenced_shards | later_fenced_shards,
+            stale_shards,
+            complete_heads: None,
             later_heads: later_heads.clone(),
             leaves,
         }))
+    }
+
+    /// Completes the cut of a partial backup with that of the `previous` one, whose leaves still
+    /// follow the heads of the stale shards.
+    pub(super) fn inherit_stale_shards(&mut self, previous: Self) {
+        let stale_mask = self.stale_shards.to_mask();
+        let inherited = previous.later_heads.heads().iter();
+        let inherited = inherited.filter(|head| stale_mask.contains(head.shard));
+        let later_heads = self.later_heads.heads().iter().chain(inherited).cloned();
+        self.later_heads = SavedHeads::new(self.later_heads.manifest().clone(), later_heads);
+        self.leaves.extend(previous.leaves.into_iter().filter(|it| stale_mask.contains(it.0)));
+        self.complete_heads = Some(previous.complete_heads.unwrap_or(previous.heads));
     }
 }
 
@@ -145,8 +170,11 @@ impl BackupStore {
         let later_heads = later_heads.filter(|head| cut.leaves.contains_key(&head.shard)).cloned();
         let later_heads = SavedHeads::new(cut.later_heads.manifest().clone(), later_heads);
         let start_ms = cut.start_ms.unwrap_or_default();
-        let body = (CUT_MAGIC, start_ms, cut.fenced_shards, later_heads.to_json(), &cut.leaves);
-        let mut bytes = encode(&body);
+        let StaleShards { fenced, unavailable } = cut.stale_shards;
+        let mut bytes = encode(&(CUT_MAGIC, start_ms, fenced, later_heads.to_json(), &cut.leaves));
+        if let Some(complete_heads) = &cut.complete_heads {
+            bytes.extend(encode::<StoredPartialCut>(&(unavailable, complete_heads.to_json())));
+        }
         bytes.extend(hash_leaf(&bytes));
         Ok(self.archive.replace_object(&get_cut_name(&cut.heads), &bytes)?)
     }
@@ -160,21 +188,45 @@ impl BackupStore {
         let Some(bytes) = self.archive.read_object(&get_cut_name(&heads), OBJECT_BYTES_MAX)? else {
             let mask = self.archive.read_object(FENCED_SHARDS_OBJECT, OBJECT_BYTES_MAX)?;
             // A damaged mask stands for every shard.
-            let fenced_shards = mask
+            let fenced = mask
                 .map_or(ShardMask::EMPTY, |bytes| decode(&bytes).unwrap_or(ShardMask(u64::MAX)));
-            let (later_heads, leaves) = (heads.clone(), EncodedLeaves::new());
-            return Ok(Cut { heads, start_ms: None, fenced_shards, later_heads, leaves });
+            return Ok(Cut {
+                later_heads: heads.clone(),
+                heads,
+                start_ms: None,
+                stale_shards: StaleShards { fenced, ..StaleShards::NONE },
+                complete_heads: None,
+                leaves: EncodedLeaves::new(),
+            });
         };
         let body = bytes.split_last_chunk::<{ size_of::<Hash>() }>();
         let body = body.filter(|(body, checksum)| hash_leaf(body) == **checksum);
-        let Some((CUT_MAGIC, start_ms, fenced_shards, later_heads, leaves)) =
-            body.and_then(|(body, _)| decode::<StoredCut>(body).ok())
+        let Some(((CUT_MAGIC, start_ms, fenced, later_heads, leaves), partial)) =
+            body.and_then(|(body, _)| decode_cut(body))
         else {
             return Err(self.build_cut_error(&heads, "the cut is truncated or altered"));
         };
-        let later_heads = SavedHeads::from_json(&later_heads, root_key)
-            .map_err(|error| self.build_cut_error(&heads, error))?;
-        Ok(Cut { heads, start_ms: Some(start_ms), fenced_shards, later_heads, leaves })
+        let parse_heads = |json: String| {
+            SavedHeads::from_json(&json, root_key).map_err(|it| self.build_cut_error(&heads, it))
+        };
+        let (unavailable, complete_heads) = partial.unzip();
+        let complete_heads = complete_heads.map(parse_heads).transpose()?;
+        if complete_heads.as_ref().is_some_and(|it| it.heads().len() != heads.heads().len()) {
+            return Err(
+                self.build_cut_error(&heads, "the complete backup lacks the head of a shard")
+            );
+        }
+        Ok(Cut {
+            start_ms: Some(start_ms),
+            stale_shards: StaleShards {
+                fenced,
+                unavailable: unavailable.unwrap_or(ShardMask::EMPTY),
+            },
+            complete_heads,
+            later_heads: parse_heads(later_heads)?,
+            leaves,
+            heads,
+        })
     }
 
     /// Returns the leaves of `shard` in `cut`, given the `frontier` of its head.
@@ -205,7 +257,12 @@ impl BackupStore {
     }
 }
 
-fn get_cut_name(heads: &SavedHeads) -> String {
+fn decode_cut(body: &[u8]) -> Option<(StoredCut, Option<StoredPartialCut>)> {
+    let complete = decode(body).map(|cut| (cut, None));
+    complete.or_else(|_| decode(body).map(|(cut, partial)| (cut, Some(partial)))).ok()
+}
+
+pub(super) fn get_cut_name(heads: &SavedHeads) -> String {
     let roots = Vec::from_iter(heads.heads().iter().flat_map(|head| head.log_root));
     format!("{}.cut", hex::encode(hash_leaf(&roots)))
 }

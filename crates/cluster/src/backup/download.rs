@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use freshledger_audit::RangeReader;
-use freshledger_client::{Client, SavedHeads};
+use freshledger_client::{Client, ForkEvidence, ForkReport, SavedHeads};
 use freshledger_protocol::{Head, ShardMask};
 
-use super::cut::Cut;
+use super::cut::{Cut, get_cut_name};
+use super::head_fetcher::StaleShards;
 use super::store::{CHUNK_BYTES_TARGET, Chunk, LogPrefix};
 use super::{BackupStore, map_in_parallel};
+use crate::wait::block_on;
 use crate::{ClusterDirectory, ClusterError};
 
 /// The result of [`ClusterDirectory::update_backup`].
@@ -18,13 +20,13 @@ pub struct BackupSummary {
     pub heads: SavedHeads,
     /// The leaves that the previous backup lacked.
     pub added_leaf_count: u64,
-    /// The shards that stay at the previous backup's heads, because they are fenced.
-    pub fenced_shards: ShardMask,
+    /// The shards that stay at the previous backup's heads.
+    pub stale_shards: StaleShards,
 }
 
 impl ClusterDirectory {
-    /// Makes `store` hold every write that was acknowledged before the call, except on a fenced shard.
-    /// `timeout` limits each request. After an error, `store` still holds its previous backup.
+    /// Makes `store` hold every write that was acknowledged before the call, except on a shard that
+    /// is fenced or unavailable. `timeout` limits each request. After an error, `store` still holds its previous backup.
     pub fn update_backup(
         &self,
         store: &BackupStore,
@@ -34,14 +36,19 @@ impl ClusterDirectory {
         let previous = store.load_heads(&self.root_key)?;
         self.require_same_location(store, previous.as_ref().map(|it| &it.heads))?;
         store.require_conditional_writes()?;
-        let client = self.create_admin_client(&self.load_manifest()?, timeout)?;
-        let cut = store.runtime.block_on(async {
-            let earlier = match &previous {
-                Some(previous) => client.fetch_unfenced_heads_since(&previous.heads).await?.0,
-                None => client.fetch_heads().await?,
-            };
-            Cut::fetch_cut(&client, &earlier).await
-        })?;
+        let (manifest, previous_heads) =
+            (self.load_manifest()?, previous.as_ref().map(|it| &it.heads));
+        let trusted = previous_heads.map_or(&[][..], SavedHeads::heads).iter().cloned();
+        let client = self.create_client_with_heads(SavedHeads::new(manifest, trusted), timeout)?;
+        let mut cut = store.runtime.block_on(Cut::fetch_cut(&client, previous_heads))?;
+        let stale_shards = cut.stale_shards;
+        if let Some(heads) = previous_heads.filter(|_| stale_shards.to_mask() != ShardMask::EMPTY) {
+            // The previous cut has the same name, and may be that of a complete backup.
+            if get_cut_name(heads) == get_cut_name(&cut.heads) {
+                return Ok(BackupSummary { heads: cut.heads, added_leaf_count: 0, stale_shards });
+            }
+            cut.inherit_stale_shards(store.load_cut(heads.clone(), &self.root_key)?);
+        }
         let leaf_counts = map_in_parallel(cut.heads.heads(), |head| {
             let stored = previous.as_ref().and_then(|it| it.heads.get_head(head.shard));
             download_shard(&client, store, stored.map(|it| it.head()), head)
@@ -49,8 +56,21 @@ impl ClusterDirectory {
         store.save_cut(&cut)?;
         store.save_heads(previous.as_ref(), &cut.heads)?;
         self.record_location(store, &cut.heads)?;
-        let Cut { heads, fenced_shards, .. } = cut;
-        Ok(BackupSummary { heads, added_leaf_count: leaf_counts.iter().sum(), fenced_shards })
+        let added_leaf_count = leaf_counts.iter().sum();
+        Ok(BackupSummary { heads: cut.heads, added_leaf_count, stale_shards })
+    }
+
+    /// Gives the `evidence` of a failed [`Self::update_backup`] to its cell, and waits for the decision.
+    pub fn report_fork(
+        &self,
+        evidence: &ForkEvidence,
+        timeout: Duration,
+    ) -> Result<ForkReport, ClusterError> {
+        let heads = SavedHeads::new(self.load_manifest()?, [])
+            .with_newer_manifest(evidence.heads().smaller().manifest())
+            .with_newer_manifest(evidence.heads().larger().manifest());
+        let client = self.create_client_with_heads(heads, timeout)?;
+        Ok(block_on(async || client.report_fork(evidence).await)?)
     }
 }
 

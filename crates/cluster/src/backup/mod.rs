@@ -1,12 +1,15 @@
 //! Backups of a cluster's logs, and the restore of a whole cluster. See `docs/guide/backup.md`.
 
+mod comparison;
 mod cross_shard;
 mod cut;
 mod download;
 mod generation;
+mod head_fetcher;
 mod narrowings;
 mod rehearsal;
 mod restore;
+mod stopped_nodes;
 mod store;
 mod used_locations;
 mod verification;

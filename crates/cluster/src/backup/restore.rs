@@ -15,6 +15,7 @@ use freshledger_server::NodeConfig;
 use freshledger_transport::{FileAccess, PrivateKey, TextFile, write_file_atomically};
 
 use super::VerifiedBackup;
+use super::comparison::OBSERVED_HEADS_FILE;
 use super::generation::Generation;
 use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::error::WithPath;
@@ -115,7 +116,7 @@ impl ClusterDirectory {
     }
 
     /// The backup's manifest is the newest if this directory is itself an old copy.
-    fn select_newest_manifest(
+    pub(super) fn select_newest_manifest(
         &self,
         backup: &VerifiedBackup,
     ) -> Result<TrustedManifest, ClusterError> {
@@ -247,6 +248,7 @@ impl ClusterDirectory {
         }
         self.copy_manifest_to_clients(manifest.signed())?;
         let newer_head_files = self.list_newer_head_files(backup)?;
+        remove_file_durably(&self.path.join(OBSERVED_HEADS_FILE))?;
         remove_file_durably(&self.path.join(MARKER_FILE))?;
         Ok(RestoreSummary { manifest: Manifest::clone(manifest), newer_head_files })
     }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use freshledger_client::SavedHeads;
-use freshledger_proof::log::Frontier;
+use freshledger_proof::Hash;
+use freshledger_proof::log::{EMPTY_ROOT, Frontier};
 use freshledger_protocol::limits::ANCESTORS_MAX;
-use freshledger_protocol::{Head, Leaf, PublicKey, ShardId, ShardMask, decode};
+use freshledger_protocol::{CredentialId, Head, Leaf, PublicKey, ShardId, ShardMask, decode};
 
 use super::cross_shard::CrossShardState;
 use super::cut::{Cut, CutLeaves};
+use super::head_fetcher::StaleShards;
 use super::narrowings::{ConcurrentMove, find_move};
 use super::store::LogPrefix;
 use super::{BackupStore, map_in_parallel};
@@ -25,7 +27,8 @@ pub struct VerifiedBackup<'a> {
     pub(super) shards: Vec<VerifiedShard>,
     pub(super) cross_shard: CrossShardState,
     pub(super) concurrent_moves: Vec<ConcurrentMove>,
-    fenced_shards: ShardMask,
+    stale_shards: StaleShards,
+    complete_heads: Option<SavedHeads>,
     start_ms: Option<u64>,
 }
 
@@ -46,13 +49,20 @@ impl VerifiedBackup<'_> {
 
     /// Returns a Unix time before which no acknowledged write is lost, or `None` if none is known.
     ///
-    /// A head was fetched after its shard's last leaf, which is all that is known of a fenced shard
+    /// A head was fetched after its shard's last leaf, which is all that is known of a stale shard
     /// or a backup without a cut. The latest leaf bounds a start time from a fast clock.
     pub fn find_last_timestamp_ms(&self) -> Option<u64> {
         let timestamps = self.shards.iter().map(|shard| shard.last_timestamp_ms);
-        let Some(start_ms) = self.start_ms else { return timestamps.min()? };
-        let fenced_timestamps = self.list_fenced_shards().map(|(_, timestamp_ms)| timestamp_ms);
-        fenced_timestamps.chain([Some(start_ms), timestamps.max()?]).min()?
+        if !self.has_cut() {
+            return timestamps.min()?;
+        }
+        let stale_shards = self.list_shard_times(self.stale_shards.to_mask());
+        stale_shards.map(|(_, time_ms)| time_ms).chain([self.find_newer_timestamp_ms()]).min()?
+    }
+
+    /// Like [`Self::find_last_timestamp_ms`], for the shards that are not stale in a backup with a cut.
+    pub fn find_newer_timestamp_ms(&self) -> Option<u64> {
+        self.start_ms.min(self.shards.iter().map(|shard| shard.last_timestamp_ms).max()?)
     }
 
     /// Returns whether the backup has a cut, without which its shards may not agree with each other.
@@ -66,11 +76,52 @@ impl VerifiedBackup<'_> {
         &self.concurrent_moves
     }
 
-    /// Lists the shards that were fenced during the last backup, and so are older than the others.
-    /// Each has the Unix time of its last leaf.
-    pub fn list_fenced_shards(&self) -> impl Iterator<Item = (ShardId, Option<u64>)> {
-        let shards = (self.fenced_shards & self.heads.manifest().shards()).iter();
+    /// Returns the shards that the last backup could not update, and so are older than the others.
+    pub fn get_stale_shards(&self) -> StaleShards {
+        self.stale_shards
+    }
+
+    /// Lists each of `shards` with the Unix time of its last leaf.
+    pub fn list_shard_times(
+        &self,
+        shards: ShardMask,
+    ) -> impl Iterator<Item = (ShardId, Option<u64>)> {
+        let shards = (shards & self.heads.manifest().shards()).iter();
         shards.map(|shard| (shard, self.shards[shard.index()].last_timestamp_ms))
+    }
+
+    /// Returns whether the backup is partial, and its store also holds an earlier, complete one.
+    pub fn has_earlier_complete_backup(&self) -> bool {
+        self.complete_heads.is_some()
+    }
+
+    /// Verifies and returns the store's last complete backup. That keeps the credential revocations,
+    /// marks and notices of this one.
+    pub fn select_last_complete(self) -> Result<Self, ClusterError> {
+        let Some(heads) = self.complete_heads else { return Ok(self) };
+        let heads = heads.with_newer_manifest(self.heads.manifest());
+        self.store.verify_heads(heads, self.heads.manifest().root_key(), self.cross_shard)
+    }
+
+    /// Makes a restore revoke `credentials` on every shard.
+    pub fn add_revocations(&mut self, credentials: Vec<CredentialId>) {
+        credentials.into_iter().for_each(|it| self.cross_shard.add_revocation(it));
+    }
+
+    /// Returns the root of the first `size` leaves of `shard`, or `None` if the backup has fewer.
+    pub(super) fn compute_log_root(
+        &self,
+        shard: ShardId,
+        size: u64,
+    ) -> Result<Option<Hash>, ClusterError> {
+        if size == 0 {
+            return Ok(Some(EMPTY_ROOT));
+        }
+        let mut ends = self.shards.get(shard.index()).into_iter().flat_map(|it| &it.chunk_ends);
+        let Some(end) = ends.find(|end| end.size >= size) else { return Ok(None) };
+        let mut chunk = self.store.load_chunk(*end)?;
+        chunk.leaves.truncate((size - chunk.start.size()) as usize);
+        Ok(Some(chunk.compute_end().root()))
     }
 }
 
@@ -79,20 +130,32 @@ impl BackupStore {
     pub fn verify_backup(&self, root_key: &PublicKey) -> Result<VerifiedBackup<'_>, ClusterError> {
         let heads = self.load_heads(root_key)?;
         let stored = heads.ok_or("it holds no complete backup").with_path(self.location())?;
-        let (cut, cross_shard) = (self.load_cut(stored.heads, root_key)?, Mutex::default());
+        self.verify_heads(stored.heads, root_key, CrossShardState::default())
+    }
+
+    /// Verifies the backup of `heads`, whose leaves add to `cross_shard`.
+    fn verify_heads(
+        &self,
+        heads: SavedHeads,
+        root_key: &PublicKey,
+        mut cross_shard: CrossShardState,
+    ) -> Result<VerifiedBackup<'_>, ClusterError> {
+        cross_shard.forget_revoking_shards();
+        let (cut, cross_shard) = (self.load_cut(heads, root_key)?, Mutex::new(cross_shard));
         let shards =
             map_in_parallel(cut.heads.heads(), |head| self.verify_shard(head, &cut, &cross_shard))?;
         let mut cross_shard = cross_shard.into_inner().expect("no thread panicked");
         shards.iter().flat_map(|it| &it.cut.leaves).for_each(|leaf| cross_shard.record_leaf(leaf));
         let concurrent_moves = list_concurrent_moves(&shards);
-        let Cut { heads, fenced_shards, start_ms, .. } = cut;
+        let Cut { heads, stale_shards, complete_heads, start_ms, .. } = cut;
         Ok(VerifiedBackup {
             store: self,
             heads,
             shards,
             cross_shard,
             concurrent_moves,
-            fenced_shards,
+            stale_shards,
+            complete_heads,
             start_ms,
         })
     }

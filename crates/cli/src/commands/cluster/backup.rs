@@ -3,11 +3,15 @@
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
+use anyhow::{anyhow, bail};
 use clap::Args;
-use freshledger_client::SavedHeads;
-use freshledger_cluster::{Address, BackupStore, ClusterDirectory, RestoreSummary, VerifiedBackup};
+use freshledger_client::{Error as ClientError, SavedHeads};
+use freshledger_cluster::{
+    Address, BackupStore, ClusterDirectory, ClusterError, RestoreSummary, VerifiedBackup,
+};
 use serde_json::{Value, json};
 
+use crate::client_arguments::{print_fork_report, save_fork_evidence};
 use crate::cluster_arguments::DirectoryArgument;
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, print_diagnostic};
@@ -18,6 +22,11 @@ const LOSS_WARNING: &str = "A restore loses later writes. Before you admit users
     credentials, lower roles, earlier expiries, trash, suspensions, deletions and moves.";
 const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are from different instants. Until those narrowings are \
     repeated, it may allow what the ledger never allowed.";
+const CHOICE_REQUEST: &str = "the newest backup is partial, so its shards are from different times. Pass --keep-newer-shards to \
+    restore it: until you repeat the lost narrowings of the older shards, it may allow what the ledger never allowed. Or pass \
+    --last-complete to restore the last complete backup, and lose the newer shards' writes since then";
+const CONFLICT_ADVICE: &str = "the cluster does not extend the backup, which is unchanged. If you have discarded the backup's history \
+    on purpose, by a restore, a vouched loss or putting the current disks back, keep this location as evidence and back up to a new one";
 const CONFIRMATION_REQUEST: &str = "Nothing was changed. To test the backup, use --rehearse, never --yes: every client of this \
     cluster accepts the result of --yes. For a real restore, stop every node, empty its data directory, and destroy every copy of its \
     signing.key and tls.pem outside this directory. Then confirm that and the loss with --yes.";
@@ -48,6 +57,15 @@ pub(crate) struct RestoreArguments {
     /// are destroyed. Without it, the command verifies the backup and DIR, and changes neither
     #[arg(long)]
     yes: bool,
+    /// If the newest backup is partial, restore it, although its shards are from different times
+    #[arg(long)]
+    keep_newer_shards: bool,
+    /// If the newest backup is partial, restore the last complete one instead
+    #[arg(long, conflicts_with = "keep_newer_shards")]
+    last_complete: bool,
+    /// How long the preview waits for the heads that it compares with the backup
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    timeout: Duration,
     /// Test the backup: restore it into a new local cluster, whose keys no real client accepts
     #[arg(long, value_name = "NEW_DIR", conflicts_with = "yes")]
     rehearse: Option<PathBuf>,
@@ -65,17 +83,25 @@ pub(crate) struct RestoreArguments {
 pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     let store = BackupStore::open(&arguments.to)?;
-    let summary = cluster.update_backup(&store, arguments.timeout)?;
+    let result = cluster.update_backup(&store, arguments.timeout);
+    if let Err(ClusterError::Client(ClientError::Fork(evidence))) = &result {
+        save_fork_evidence(&cluster.admin_config_path(), evidence);
+        print_fork_report(evidence, cluster.report_fork(evidence, arguments.timeout));
+        return Err(anyhow!(ClientError::Fork(evidence.clone())).context(CONFLICT_ADVICE));
+    }
+    let summary = result?;
     if arguments.verify_all {
         store.verify_backup(&cluster.root_key())?;
     }
     let mut json = describe_position(&summary.heads);
     json["added_leaf_count"] = json!(summary.added_leaf_count);
-    let fenced_shards = Vec::from_iter(summary.fenced_shards.iter());
+    let fenced_shards = Vec::from_iter(summary.stale_shards.fenced.iter());
+    let unavailable_shards = Vec::from_iter(summary.stale_shards.unavailable.iter());
     json["fenced_shards"] = json!(fenced_shards);
+    json["unavailable_shards"] = json!(unavailable_shards);
     let counts =
         format!("Leaves: {}, of which {} are new.", json["leaf_count"], summary.added_leaf_count);
-    if fenced_shards.is_empty() {
+    if fenced_shards.is_empty() && unavailable_shards.is_empty() {
         return Ok(Report::new(format!("The backup is complete. {counts}"), json));
     }
     for shard in fenced_shards {
@@ -83,14 +109,28 @@ pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> 
             "Shard {shard} stays at the previous backup. It is fenced, because a client proved a rollback or fork."
         ));
     }
-    let text = format!("The backup is updated, except for the fenced shards. {counts}");
+    for shard in unavailable_shards {
+        print_diagnostic(&format!(
+            "Shard {shard} stays at the previous backup. It is unavailable."
+        ));
+    }
+    let text =
+        format!("The backup is updated, except for the fenced or unavailable shards. {counts}");
     Ok(Report::new(text, json).with_status(ExitStatus::Unavailable))
 }
 
 pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     let store = BackupStore::open(&arguments.from)?;
-    let backup = store.verify_backup(&cluster.root_key())?;
+    let mut backup = store.verify_backup(&cluster.root_key())?;
+    if arguments.last_complete {
+        backup = backup.select_last_complete()?;
+    }
+    let needs_choice = backup.has_earlier_complete_backup() && !arguments.keep_newer_shards;
+    if needs_choice && (arguments.yes || arguments.rehearse.is_some()) {
+        bail!(CHOICE_REQUEST);
+    }
+    backup.add_revocations(cluster.list_revocations()?);
     let (mut lines, mut json) = describe_backup(&backup);
     json["restored"] = json!(arguments.yes);
     if let Some(path) = &arguments.rehearse {
@@ -101,8 +141,31 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
         ));
         return Ok(Report::new(lines.join("\n"), json));
     }
+    let mut observed = cluster.load_observed_heads()?;
     if !arguments.yes {
         cluster.validate_restore(&backup)?;
+        let result = cluster.update_observed_heads(&mut observed, &backup, arguments.timeout);
+        if let Err(error) = result.and_then(|()| cluster.save_observed_heads(&observed)) {
+            print_diagnostic(&format!("warning: the cluster's heads are not saved: {error}"));
+        }
+    }
+    let comparisons = backup.compare_heads(&observed)?;
+    let mut rows = Vec::new();
+    for head in backup.heads().heads() {
+        let comparison = comparisons.iter().find(|it| it.shard == head.shard);
+        rows.push(json!({
+            "shard": head.shard,
+            "time": comparison.map(|it| format_time(it.time_ms)),
+            "size": comparison.map(|it| it.size),
+            "is_in_backup": comparison.map(|it| it.is_in_backup),
+        }));
+    }
+    json["comparisons"] = json!(rows);
+    describe_comparisons(&rows).iter().for_each(|line| print_diagnostic(line));
+    if !arguments.yes {
+        if needs_choice {
+            print_diagnostic(&format!("warning: {CHOICE_REQUEST}"));
+        }
         print_diagnostic(CONFIRMATION_REQUEST);
         return Ok(Report::new(lines.join("\n"), json).with_status(ExitStatus::BadInput));
     }
@@ -115,10 +178,6 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
 
 /// Returns the lines and the JSON that state the position of `backup`, and what a restore loses.
 fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
-    let format_time = |timestamp_ms| {
-        humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(timestamp_ms))
-            .to_string()
-    };
     let last_write_time = backup.find_last_timestamp_ms().map(format_time);
     let rows = backup.heads().heads().iter();
     let rows = rows.map(|it| format!("{}\t{}\t{}", it.shard, it.size, hex::encode(it.log_root)));
@@ -144,22 +203,58 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
         ));
         concurrent_moves.push(json!({ "document": document, "parent": parent }));
     }
-    let mut fenced_shards = Vec::new();
-    for (shard, timestamp_ms) in backup.list_fenced_shards() {
-        let time = timestamp_ms.map(format_time);
-        lines.push(format!(
-            "Shard {shard} was fenced, so it is from an earlier backup. Its last write: {}.",
-            time.as_deref().unwrap_or("none")
-        ));
-        fenced_shards.push(json!({ "shard": shard, "last_write_time": time }));
+    let (mut json, stale) = (describe_position(backup.heads()), backup.get_stale_shards());
+    for (state, shards) in [("fenced", stale.fenced), ("unavailable", stale.unavailable)] {
+        let mut rows = Vec::new();
+        for (shard, timestamp_ms) in backup.list_shard_times(shards) {
+            let time = timestamp_ms.map(format_time);
+            lines.push(format!(
+                "Shard {shard} was {state}, so it is from an earlier backup. Its last write: {}.",
+                time.as_deref().unwrap_or("none")
+            ));
+            rows.push(json!({ "shard": shard, "last_write_time": time }));
+        }
+        json[format!("{state}_shards")] = json!(rows);
     }
-    let mut json = describe_position(backup.heads());
+    let newer_time = backup.find_newer_timestamp_ms().map(format_time);
+    let newer_time = newer_time.filter(|_| backup.has_earlier_complete_backup());
+    lines.extend(newer_time.iter().map(|time| {
+        format!("The other shards hold every write before {time}; repeat none of those there.")
+    }));
+    json["newer_shards_write_time"] = json!(newer_time);
     json["last_write_time"] = json!(last_write_time);
-    json["fenced_shards"] = json!(fenced_shards);
     json["has_cut"] = json!(backup.has_cut());
     json["concurrent_moves"] = json!(concurrent_moves);
     json["warning"] = json!(LOSS_WARNING);
     (lines, json)
+}
+
+fn format_time(timestamp_ms: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(timestamp_ms)).to_string()
+}
+
+/// Returns a line for each outcome among the `rows` of `comparisons`, with its oldest time.
+fn describe_comparisons(rows: &[Value]) -> Vec<String> {
+    let describe_outcome = |is_in_backup: Option<bool>| {
+        let rows = rows.iter().filter(|row| row["is_in_backup"].as_bool() == is_in_backup);
+        let time = rows.clone().filter_map(|row| row["time"].as_str()).min().unwrap_or_default();
+        let shards = rows.map(|row| row["shard"].to_string());
+        let shards = shards.reduce(|all, shard| format!("{all}, {shard}"))?;
+        Some(match is_in_backup {
+            Some(true) => {
+                format!("At {time}, these shards held nothing that the backup lacks: {shards}.")
+            }
+            Some(false) => format!(
+                "warning: at {time}, these shards held later writes or another history, which a restore DISCARDS: {shards}. \
+                 To keep later writes, stop the writers and back up once more before you stop the nodes."
+            ),
+            None => format!(
+                "warning: no comparison ran for these shards, because no preview reached them: {shards}. \
+                 A restore discards any later writes that their disks hold."
+            ),
+        })
+    };
+    [Some(true), None, Some(false)].into_iter().filter_map(describe_outcome).collect()
 }
 
 fn describe_position(heads: &SavedHeads) -> Value {

@@ -1,0 +1,189 @@
+//! Backups and restores while one cell is lost, fenced or rolled back.
+
+use std::fs;
+
+use freshledger_protocol::{Identifier, NodeId};
+use serde_json::{Value, json};
+
+use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
+use crate::backup_cut::{PREVIEW, extend_cut, start_two_cells};
+use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
+
+const RESTORE: &str = "cluster restore --dir . --from backup --yes --json";
+const SECOND_CELL: [NodeId; 5] = [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
+
+fn list_shards(cluster: &TestCluster, cell: usize) -> Value {
+    json!(Vec::from_iter(cluster.load_manifest().unwrap().cells[cell].shards.iter()))
+}
+
+/// Returns a document of each cell.
+fn find_documents(cluster: &TestCluster) -> [Identifier; 2] {
+    let manifest = cluster.load_manifest().unwrap();
+    let find_shard = |cell: usize| manifest.cells[cell].shards.iter().next().unwrap();
+    [0, 1].map(|cell| crate::raw_connection::find_document(find_shard(cell)))
+}
+
+/// Backs up while the second cell is down. A saturated host may also delay the first one.
+fn back_up_first_cell(cluster: &TestCluster) -> Value {
+    let mut report = Value::Null;
+    wait_until(|| {
+        report = cluster.run_command(&format!("{BACKUP} --json --timeout 3s")).expect_json(3);
+        report["unavailable_shards"] == list_shards(cluster, 1)
+    });
+    report
+}
+
+/// Restores with `option`, and discards the heads of the lost history.
+fn restore_with_option(cluster: &TestCluster, option: &str) -> Value {
+    lose_all_disks(cluster);
+    let output = cluster.run_command(RESTORE).expect_error(2, "--keep-newer-shards");
+    output.expect_error(2, "--last-complete");
+    let report = cluster.run_command(&format!("{RESTORE} {option}")).expect_json(0);
+    cluster.run_successfully("cluster up --dir .");
+    remove_head_files(cluster);
+    report
+}
+
+fn remove_head_files(cluster: &TestCluster) {
+    for client in ["writer", "admin"] {
+        fs::remove_file(cluster.path().join(format!("clients/{client}/heads"))).ok();
+    }
+}
+
+fn read_credential_status(cluster: &TestCluster) -> Value {
+    cluster.run_successfully("credential list --dir .")["credentials"][3]["status"].clone()
+}
+
+/// Reboots `nodes`, and meanwhile copies each one's directory `source` to `destination`.
+fn copy_disks(cluster: &TestCluster, nodes: &[NodeId], source: &str, destination: &str) {
+    cluster.kill_nodes(nodes).unwrap();
+    for node in nodes {
+        fs::remove_dir_all(cluster.load_node_config(*node).unwrap().runtime_directory).unwrap();
+        let directory = cluster.node_directory(*node);
+        copy_directory(&directory.join(source), &directory.join(destination));
+    }
+    cluster.start_stopped_nodes().unwrap();
+    cluster.wait_until_active(TIMEOUT).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_keeps_the_writes_of_a_healthy_cell_and_the_cut_of_the_lost_one() {
+    let cluster = start_two_cells();
+    let [healthy, lost] = find_documents(&cluster);
+    cluster.run_script(&format!(
+        "grant {healthy} user:bob editor; grant {lost} user:bob editor; \
+         grant {lost} user:eve editor; {BACKUP}; revoke {lost} user:eve"
+    ));
+    extend_cut(&cluster, |_| {}).await;
+    cluster.kill_nodes(&SECOND_CELL).unwrap();
+    for change in ["revoke {} anyone", "grant {} anyone viewer"] {
+        cluster.run_successfully(&change.replace("{}", healthy.as_str()));
+        assert_ne!(back_up_first_cell(&cluster)["leaf_count"], 3);
+    }
+
+    let report = restore_with_option(&cluster, "--keep-newer-shards");
+    assert_eq!(json!(list_field(&report["unavailable_shards"], "shard")), list_shards(&cluster, 1));
+    let stale_time = report["unavailable_shards"][0]["last_write_time"].as_str().unwrap();
+    assert!(report["newer_shards_write_time"].is_string() && !stale_time.is_empty(), "{report}");
+    for (arguments, expected) in [
+        (format!("{healthy} anyone"), "viewer"),
+        (format!("{lost} user:bob"), "editor"),
+        (format!("{lost} user:eve"), "denied"),
+    ] {
+        assert_eq!(cluster.check_access(&arguments), expected, "{arguments}");
+    }
+    cluster.run_successfully(BACKUP);
+    lose_all_disks(&cluster);
+    assert_eq!(restore_and_start(&cluster)["unavailable_shards"], json!([]));
+}
+
+#[test]
+fn last_complete_backup_is_of_one_instant_and_gets_the_later_credential_revocations() {
+    let cluster = start_two_cells();
+    let [parent, document] = find_documents(&cluster);
+    cluster.run_command("credential issue app --role writer --dir .").expect_code(0);
+    cluster.run_script(&format!(
+        "set-parent {document} {parent}; {BACKUP}; clear-parent {document}; \
+         grant {parent} user:bob editor; credential revoke app --dir ."
+    ));
+    // Only the partial backup may tell the restore of the credential's revocation.
+    fs::remove_dir_all(cluster.path().join("revoked-credentials")).ok();
+    cluster.kill_nodes(&SECOND_CELL).unwrap();
+    back_up_first_cell(&cluster);
+    cluster.run_successfully(&format!("grant {parent} user:eve editor"));
+    back_up_first_cell(&cluster);
+
+    let report = restore_with_option(&cluster, "--last-complete");
+    assert_eq!([&report["leaf_count"], &report["has_cut"]], [&json!(1), &json!(true)]);
+    assert_eq!(cluster.check_access(&format!("{document} user:bob")), "denied");
+    assert_eq!(read_credential_status(&cluster), "revoked");
+    cluster.run_json(BACKUP).expect_error(4, "back up to a new one").expect_error(4, "not fenced");
+    cluster.run_successfully("cluster backup --dir . --to other");
+}
+
+#[test]
+fn partial_run_without_new_leaves_keeps_the_complete_backup() {
+    let cluster = start_two_cells();
+    cluster.run_script(&format!("grant plan user:bob editor; {BACKUP}"));
+    cluster.kill_nodes(&SECOND_CELL).unwrap();
+    assert_eq!(back_up_first_cell(&cluster)["added_leaf_count"], 0);
+    lose_all_disks(&cluster);
+    assert_eq!(restore_and_start(&cluster)["unavailable_shards"], json!([]));
+}
+
+#[test]
+fn restore_names_the_shards_whose_writes_it_discards_and_undoes_no_credential_revocation() {
+    let cluster = start_two_cells();
+    let [healthy, _] = find_documents(&cluster);
+    cluster.run_command("credential issue app --role writer --dir .").expect_code(0);
+    cluster.run_script(&format!("grant {healthy} user:bob editor; {BACKUP}"));
+    let shard = cluster.run_successfully(&format!("revoke {healthy} user:bob"))["shard"].clone();
+    cluster.kill_nodes(&SECOND_CELL).unwrap();
+    let preview = cluster.run_command(&format!("{PREVIEW} --timeout 2m"));
+    let preview = preview.expect_error(2, &format!("DISCARDS: {shard}.")).expect_json(2);
+    for row in preview["comparisons"].as_array().unwrap() {
+        let is_healthy = list_shards(&cluster, 0).as_array().unwrap().contains(&row["shard"]);
+        assert_eq!(row["is_in_backup"], json!(is_healthy.then_some(row["shard"] != shard)));
+    }
+    cluster.run_command("credential revoke app --dir . --timeout 1s").expect_code(3);
+
+    lose_all_disks(&cluster);
+    assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["comparisons"], preview["comparisons"]);
+    let output = cluster.run_command(RESTORE).expect_error(0, &format!("DISCARDS: {shard}."));
+    let report = output.expect_error(0, "no comparison ran").expect_json(0);
+    assert_eq!(report["comparisons"], preview["comparisons"]);
+    cluster.run_successfully("cluster up --dir .");
+    remove_head_files(&cluster);
+    assert_eq!(read_credential_status(&cluster), "revoked");
+}
+
+#[test]
+fn backup_that_proves_a_rollback_fences_and_the_next_one_updates_the_other_cell() {
+    let cluster = start_two_cells();
+    let [healthy, rolled_back] = find_documents(&cluster);
+    cluster.run_successfully(&format!("grant {rolled_back} user:eve editor"));
+    copy_disks(&cluster, &SECOND_CELL, "data", "old");
+    let receipt = cluster.run_successfully(&format!("revoke {rolled_back} user:eve"));
+    let shard = &receipt["shard"];
+    cluster.run_successfully(BACKUP);
+    copy_disks(&cluster, &SECOND_CELL, "old", "data");
+    // The preview sees the rollback too, and must not report it.
+    cluster.run_command(&format!("{PREVIEW} --timeout 2m")).expect_code(2);
+    assert_eq!(list_field(&cluster.read_status()["nodes"], "fenced_shards"), [&json!([]); 10]);
+
+    cluster.run_json(BACKUP).expect_error(4, "The nodes verified the evidence and fenced");
+    let evidence = format!("verify fork-shard-{shard}-size-2.json");
+    assert_ne!(cluster.run_json(&evidence).expect_json(4)["error"], "verification_failed");
+    let check = format!("check {rolled_back} user:eve --config reader.toml");
+    cluster.run_json(&check).expect_error(3, "proved a rollback");
+
+    cluster.run_successfully(&format!("grant {healthy} user:bob owner --config admin.toml"));
+    let report = cluster.run_json(BACKUP).expect_error(3, "proved a rollback").expect_json(3);
+    assert!(report["fenced_shards"].as_array().unwrap().contains(shard), "{report}");
+    let restored = restore_with_option(&cluster, "--keep-newer-shards");
+    assert_eq!(json!(list_field(&restored["fenced_shards"], "shard")), report["fenced_shards"]);
+    assert_eq!(cluster.check_access(&format!("{healthy} user:bob")), "owner");
+    assert_eq!(cluster.check_access(&format!("{rolled_back} user:eve")), "denied");
+    cluster.run_successfully(BACKUP);
+    assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["fenced_shards"], json!([]));
+}

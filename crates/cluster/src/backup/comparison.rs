@@ -1,0 +1,107 @@
+//! Finds the writes that a restore discards, although a cell still holds them.
+//!
+//! The nodes are stopped during a restore. So its preview saves their heads in the cluster directory,
+//! and the restore compares those with the backup.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use freshledger_proof::Hash;
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{Cell, ShardId};
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::VerifiedBackup;
+use super::stopped_nodes::list_refusing_nodes;
+use crate::files::{is_present, read_toml, write_toml};
+use crate::wait::block_on;
+use crate::{ClusterDirectory, ClusterError};
+
+pub(super) const OBSERVED_HEADS_FILE: &str = "restore-preview.toml";
+
+/// The last head of each shard that a preview has fetched.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ObservedHeads {
+    heads: Vec<ObservedHead>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct ObservedHead {
+    shard: u8,
+    time_ms: u64,
+    size: u64,
+    log_root: Hash,
+}
+
+/// How the log of a shard in the cluster relates to a backup.
+#[derive(Debug, Clone, Copy)]
+pub struct ShardComparison {
+    /// The shard.
+    pub shard: ShardId,
+    /// The Unix time before its head was fetched.
+    pub time_ms: u64,
+    /// The number of its leaves at that time.
+    pub size: u64,
+    /// Whether the backup holds all of them. Otherwise the shard has later writes or another history.
+    pub is_in_backup: bool,
+}
+
+impl ClusterDirectory {
+    /// Reads what [`Self::save_observed_heads`] has saved since the last restore.
+    pub fn load_observed_heads(&self) -> Result<ObservedHeads, ClusterError> {
+        let path = self.path.join(OBSERVED_HEADS_FILE);
+        if is_present(&path)? { read_toml(&path) } else { Ok(ObservedHeads::default()) }
+    }
+
+    /// Saves `observed` for the restore.
+    pub fn save_observed_heads(&self, observed: &ObservedHeads) -> Result<(), ClusterError> {
+        write_toml(&self.path.join(OBSERVED_HEADS_FILE), observed)
+    }
+
+    /// Replaces the head in `observed` of each shard that certifies one within `timeout`. The client
+    /// trusts no head of `backup`, so it finds no fork, and fences nothing.
+    pub fn update_observed_heads(
+        &self,
+        observed: &mut ObservedHeads,
+        backup: &VerifiedBackup,
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        let manifest = self.select_newest_manifest(backup)?;
+        let refusing_nodes = list_refusing_nodes(&self.list_nodes(&manifest)?);
+        let may_answer = |cell: &&Cell| {
+            cell.members.iter().filter(|it| !refusing_nodes.contains(&it.id)).count() >= QUORUM
+        };
+        let cells = manifest.cells.iter().filter(may_answer);
+        let shards = Vec::from_iter(cells.flat_map(|cell| cell.shards.iter()));
+        let client = self.create_admin_client(&manifest, timeout)?;
+        client.disable_fork_reports();
+        let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let results =
+            block_on(async || join_all(shards.iter().map(|it| client.fetch_head(*it))).await);
+        let fresh = results.into_iter().flatten().map(|head| ObservedHead {
+            shard: head.shard.0,
+            time_ms: time.as_millis() as u64,
+            size: head.size,
+            log_root: head.log_root,
+        });
+        let heads = observed.heads.drain(..).chain(fresh).map(|head| (head.shard, head));
+        observed.heads = BTreeMap::from_iter(heads).into_values().collect();
+        Ok(())
+    }
+}
+
+impl VerifiedBackup<'_> {
+    /// Compares each of the `observed` heads with the backup.
+    pub fn compare_heads(
+        &self,
+        observed: &ObservedHeads,
+    ) -> Result<Vec<ShardComparison>, ClusterError> {
+        let compare_head = |&ObservedHead { shard, time_ms, size, log_root }: &ObservedHead| {
+            let shard = ShardId(shard);
+            let is_in_backup = self.compute_log_root(shard, size)? == Some(log_root);
+            Ok(ShardComparison { shard, time_ms, size, is_in_backup })
+        };
+        observed.heads.iter().map(compare_head).collect()
+    }
+}
