@@ -19,7 +19,7 @@ use crate::files::is_present;
 use crate::quorum::list_member_ids;
 use crate::{ClusterDirectory, ClusterError, NodeReport, Topology};
 
-const GENERATION_PREFIX: &str = "generation-";
+pub(crate) const GENERATION_PREFIX: &str = "generation-";
 
 impl ClusterDirectory {
     /// Returns the settings for a new node of `cell`: those of `node`, or else of the cell's newest

@@ -58,6 +58,7 @@ mod reconcile_principals;
 mod reconcile_records;
 mod records;
 mod replace;
+mod restore_guards;
 mod rollback;
 mod runtime_directory;
 mod scrub;

@@ -1,5 +1,6 @@
 //! Backups of a cluster's logs, and the restore of a whole cluster. See `docs/guide/backup.md`.
 
+mod archive_name;
 mod comparison;
 mod cross_shard;
 mod cut;

@@ -15,6 +15,7 @@ use freshledger_server::NodeConfig;
 use freshledger_transport::{FileAccess, PrivateKey, TextFile, write_file_atomically};
 
 use super::VerifiedBackup;
+use super::archive_name::ArchiveName;
 use super::comparison::OBSERVED_HEADS_FILE;
 use super::generation::Generation;
 use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
@@ -23,7 +24,6 @@ use crate::files::{
     is_present, read_toml, remove_file_durably, require_empty_directory, write_toml,
 };
 use crate::lifecycle::require_loopback;
-use crate::new_settings::find_archive_location;
 use crate::node_files::{DATA_DIRECTORY, NewNode};
 use crate::{ClusterDirectory, ClusterError};
 
@@ -48,11 +48,16 @@ struct Successor {
 impl ClusterDirectory {
     /// Starts a new generation at `backup`, and deletes the old members' keys in this directory.
     ///
-    /// **The caller asserts that every other copy of those keys is destroyed.**
-    pub fn restore_backup(&self, backup: &VerifiedBackup) -> Result<RestoreSummary, ClusterError> {
+    /// **The caller asserts that every other copy of those keys is destroyed**, and that the
+    /// `destroyed_nodes`, whose hosts need not answer, will never run again.
+    pub fn restore_backup(
+        &self,
+        backup: &VerifiedBackup,
+        destroyed_nodes: &[NodeId],
+    ) -> Result<RestoreSummary, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let previous = self.select_newest_manifest(backup)?;
-        self.require_stopped(&previous)?;
+        self.require_stopped(&previous, destroyed_nodes)?;
         if !self.is_committed(&previous, backup)? {
             self.require_empty_data(&previous)?;
         }
@@ -85,13 +90,14 @@ impl ClusterDirectory {
         let trusted =
             TrustedManifest::open(&self.root_key, signed.clone()).with_path(&self.path)?;
         let generation = Generation { backup, manifest: &trusted, root: root.to_signing_key() };
+        let archive_name = ArchiveName::new(manifest.version, &successors[0].node.to_member());
         for (cell_index, cell) in manifest.cells.iter().enumerate() {
             let members = successors.iter().filter(|it| it.node.placement.cell == cell_index);
             let configs = members
-                .map(|member| self.write_successor_files(member, &root, &signed, manifest.version));
+                .map(|member| self.write_successor_files(member, &root, &signed, &archive_name));
             generation.build_cell(cell, &configs.collect::<Result<Vec<_>, _>>()?)?;
         }
-        self.update_learner_archives(manifest.version)?;
+        self.update_learner_archives(&archive_name)?;
         for replacement in manifest.cells.iter().flat_map(|cell| &cell.replacements) {
             self.decommission_node(replacement.retired.id)?;
         }
@@ -132,17 +138,6 @@ impl ClusterDirectory {
             }
         }
         Ok(newest)
-    }
-
-    fn require_stopped(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
-        let nodes = self.list_nodes(manifest)?;
-        for report in self.query_nodes(manifest, &Vec::from_iter(nodes.iter().map(|it| it.id)))? {
-            if !report.replicas.is_empty() || self.find_pid(report.id)?.is_some() {
-                let reason = format!("node {} is running; stop every node first", report.id);
-                return Err(InputError::new("cluster state", reason).into());
-            }
-        }
-        Ok(())
     }
 
     fn require_empty_data(&self, manifest: &Manifest) -> Result<(), ClusterError> {
@@ -201,7 +196,7 @@ impl ClusterDirectory {
         Successor { node, retired }: &Successor,
         root: &PrivateKey,
         manifest: &SignedManifest,
-        manifest_version: u64,
+        archive_name: &ArchiveName,
     ) -> Result<NodeConfig, ClusterError> {
         let own_directory = self.node_directory(node.id).join(DATA_DIRECTORY);
         // Only an interrupted restore can have written it, since no node has run there.
@@ -209,7 +204,7 @@ impl ClusterDirectory {
             fs::remove_dir_all(&own_directory).with_path(&own_directory)?;
         }
         let mut settings = self.load_node_settings(*retired)?;
-        append_archive_generation(&mut settings, manifest_version);
+        archive_name.append_to_settings(&mut settings);
         let mut config = self.write_node_files(node, root, manifest, &settings)?;
         // Until the commit, a repeated restore reuses this epoch, so the node must not be able to start.
         remove_file_durably(&self.node_directory(node.id).join(MANIFEST_FILE))?;
@@ -220,12 +215,12 @@ impl ClusterDirectory {
     }
 
     /// A learner keeps its id and its configuration, but must use the new generation's archive.
-    fn update_learner_archives(&self, manifest_version: u64) -> Result<(), ClusterError> {
+    fn update_learner_archives(&self, archive_name: &ArchiveName) -> Result<(), ClusterError> {
         let learners = self.load_learners()?.learners;
         let paths = learners.iter().map(|learner| self.node_config_path(learner.id));
         for path in paths.filter(|path| path.exists()) {
             let mut config = read_toml(&path)?;
-            if append_archive_generation(&mut config, manifest_version) {
+            if archive_name.append_to_settings(&mut config) {
                 write_toml(&path, &config)?;
             }
         }
@@ -278,18 +273,4 @@ fn exceeds_epochs(manifest: &Manifest, backup: &VerifiedBackup) -> bool {
             .iter()
             .any(|cell| cell.shards.contains(head.shard) && cell.epoch > head.epoch)
     })
-}
-
-/// Returns whether `settings` changed, which they do not when an interrupted restore is repeated.
-///
-/// The old archive may hold segments of the lost history, under the names of future ones.
-fn append_archive_generation(settings: &mut toml::Table, manifest_version: u64) -> bool {
-    let suffix = format!("/generation-{manifest_version}");
-    match find_archive_location(settings) {
-        Some(location) if !location.ends_with(&suffix) => {
-            *location = format!("{}{suffix}", location.trim_end_matches('/'));
-            true
-        }
-        _ => false,
-    }
 }

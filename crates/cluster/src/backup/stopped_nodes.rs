@@ -3,14 +3,56 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, NodeLocation};
+use freshledger_client::TrustedManifest;
+use freshledger_protocol::{InputError, NodeId, NodeLocation};
 use futures_util::future::join_all;
 use tokio::net::TcpStream;
 
+use crate::directory::get_node;
 use crate::wait::block_on;
+use crate::{ClusterDirectory, ClusterError};
 
 /// It covers a DNS lookup, and two retransmissions of the first packet.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl ClusterDirectory {
+    /// Fails unless every node is proven to be stopped, or is silent and among `destroyed_nodes`.
+    pub(super) fn require_stopped(
+        &self,
+        manifest: &TrustedManifest,
+        destroyed_nodes: &[NodeId],
+    ) -> Result<(), ClusterError> {
+        let mut nodes = self.list_nodes(manifest)?;
+        // A repeated restore may have replaced the named nodes. Their successors have their addresses.
+        let retired =
+            manifest.cells.iter().flat_map(|cell| &cell.replacements).map(|it| &it.retired);
+        let mut destroyed_addresses = Vec::new();
+        for node in destroyed_nodes {
+            destroyed_addresses.push(match retired.clone().find(|member| member.id == *node) {
+                Some(member) => member.address.clone(),
+                None => get_node(&nodes, *node)?.address.clone(),
+            });
+        }
+        for report in self.query_nodes(manifest, &Vec::from_iter(nodes.iter().map(|it| it.id)))? {
+            if !report.replicas.is_empty() || self.find_pid(report.id)?.is_some() {
+                let reason = format!("node {} is running; stop every node first", report.id);
+                return Err(InputError::new("cluster state", reason).into());
+            }
+        }
+        nodes.retain(|node| !destroyed_addresses.contains(&node.address));
+        let refusing_nodes = list_refusing_nodes(&nodes);
+        let silent_nodes = nodes.iter().filter(|node| !refusing_nodes.contains(&node.id));
+        let ids = Vec::from_iter(silent_nodes.map(|node| node.id.to_string())).join(",");
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let reason = format!(
+            "the hosts of nodes {ids} do not refuse a connection, so those nodes may be running; \
+             stop them, or pass --destroyed {ids} if they and their keys no longer exist"
+        );
+        Err(InputError::new("cluster state", reason).into())
+    }
+}
 
 /// Lists those of `nodes` whose host refuses a connection, which proves that no process listens.
 pub(super) fn list_refusing_nodes(nodes: &[NodeLocation]) -> Vec<NodeId> {

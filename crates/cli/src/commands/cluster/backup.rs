@@ -9,6 +9,7 @@ use freshledger_client::{Error as ClientError, SavedHeads};
 use freshledger_cluster::{
     Address, BackupStore, ClusterDirectory, ClusterError, RestoreSummary, VerifiedBackup,
 };
+use freshledger_protocol::NodeId;
 use serde_json::{Value, json};
 
 use crate::client_arguments::{print_fork_report, save_fork_evidence};
@@ -16,7 +17,7 @@ use crate::cluster_arguments::DirectoryArgument;
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, print_diagnostic};
 use crate::quoting::quote_id;
-use crate::values::parse_duration;
+use crate::values::{parse_duration, parse_node_id};
 
 const LOSS_WARNING: &str = "A restore loses later writes. Before you admit users, repeat every narrowing since then: revocations of access and of \
     credentials, lower roles, earlier expiries, trash, suspensions, deletions and moves.";
@@ -63,6 +64,9 @@ pub(crate) struct RestoreArguments {
     /// If the newest backup is partial, restore the last complete one instead
     #[arg(long, conflicts_with = "keep_newer_shards")]
     last_complete: bool,
+    /// Nodes whose hosts do not answer, and that no longer exist, with their keys
+    #[arg(long, value_name = "ID,...", value_delimiter = ',', value_parser = parse_node_id)]
+    destroyed: Vec<NodeId>,
     /// How long the preview waits for the heads that it compares with the backup
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     timeout: Duration,
@@ -169,7 +173,7 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
         print_diagnostic(CONFIRMATION_REQUEST);
         return Ok(Report::new(lines.join("\n"), json).with_status(ExitStatus::BadInput));
     }
-    let summary = cluster.restore_backup(&backup)?;
+    let summary = cluster.restore_backup(&backup, &arguments.destroyed)?;
     json["nodes"] = json!(Vec::from_iter(summary.manifest.members().map(|member| member.id)));
     json["newer_head_files"] = json!(summary.newer_head_files);
     lines.extend(list_next_steps(&cluster, &summary)?);

@@ -1,0 +1,78 @@
+//! What `cluster restore` refuses, and what an interrupted one leaves behind.
+
+use std::fs;
+use std::net::TcpListener;
+
+use freshledger_protocol::NodeId;
+use freshledger_server::ArchiveSettings;
+
+use crate::backup::{BACKUP, lose_all_disks};
+use crate::support::{TestCluster, copy_directory};
+
+const RESTORE: &str = "cluster restore --dir . --from backup --yes";
+
+fn set_archive(cluster: &TestCluster, nodes: impl IntoIterator<Item = u32>, directory: &str) {
+    for path in nodes.into_iter().map(|node| format!("nodes/{node}/node.toml")) {
+        let config = cluster.read_file(&path);
+        let config = config.split("[storage.archive]").next().unwrap();
+        cluster
+            .write_file(&path, format!("{config}[storage.archive]\ndirectory = {directory:?}\n"));
+    }
+}
+
+fn read_archive(cluster: &TestCluster, node: NodeId) -> String {
+    match cluster.load_node_config(node).unwrap().storage.archive {
+        Some(ArchiveSettings::Directory(path)) => path.to_str().unwrap().to_owned(),
+        archive => panic!("archive is {archive:?}"),
+    }
+}
+
+/// Runs a restore that fails after it has built the members, and before its commit.
+fn fail_restore_before_commit(cluster: &TestCluster) {
+    let path = cluster.path().join("nodes/1/signing.key");
+    fs::rename(&path, path.with_extension("saved")).and_then(|()| fs::create_dir(&path)).unwrap();
+    cluster.run_command(RESTORE).expect_error(2, "1/signing.key");
+    fs::remove_dir(&path).and_then(|()| fs::rename(path.with_extension("saved"), &path)).unwrap();
+}
+
+#[test]
+fn node_that_does_not_answer_counts_as_stopped_only_if_it_is_named_as_destroyed() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(&format!("grant plan user:bob editor; {BACKUP}"));
+    cluster.run_command(&format!("{RESTORE} --destroyed 1,2,3,4,5")).expect_error(2, "is running");
+    lose_all_disks(&cluster);
+    // The kernel of a host whose node is paused also accepts connections.
+    let listeners = [2, 4].map(|node| {
+        TcpListener::bind(cluster.load_node_config(NodeId(node)).unwrap().listen_address).unwrap()
+    });
+    cluster.run_command(RESTORE).expect_error(2, "pass --destroyed 2,4 ");
+    cluster.run_command(&format!("{RESTORE} --destroyed 2")).expect_error(2, "--destroyed 4 ");
+    cluster
+        .run_command(&format!("{RESTORE} --destroyed 2,4,9"))
+        .expect_error(2, "9 is not a member");
+    assert_eq!(cluster.load_manifest().unwrap().version, 1);
+    cluster.run_command(&format!("{RESTORE} --destroyed 2,4")).expect_code(0);
+    drop(listeners);
+    cluster.start_stopped_nodes().unwrap();
+    assert_eq!(cluster.check_access("plan user:bob"), "editor");
+}
+
+#[test]
+fn two_restores_from_one_state_of_the_directory_use_different_archives() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(&format!("cluster add-learner --dir . --cell 0; {BACKUP}"));
+    lose_all_disks(&cluster);
+    let (scratch, archive) = (tempfile::tempdir().unwrap(), cluster.path().join("archive"));
+    set_archive(&cluster, 1..=6, archive.to_str().unwrap());
+    fail_restore_before_commit(&cluster);
+    let saved_path = scratch.path().join("saved");
+    copy_directory(cluster.path(), &saved_path);
+    let [first, second] = [(); 2].map(|()| {
+        copy_directory(&saved_path, cluster.path());
+        cluster.run_command(RESTORE).expect_code(0);
+        let location = read_archive(&cluster, NodeId(6));
+        assert!((7..=11).all(|node| read_archive(&cluster, NodeId(node)) == location));
+        location
+    });
+    assert_ne!(first, second);
+}

@@ -1,0 +1,30 @@
+# A restore took a silent node for a stopped one, and two restores shared an archive
+
+Found by an independent model, by reading, while it examined a trial restore in a copy of the cluster directory.
+
+## How it showed
+
+`cluster restore --yes` went ahead when a node's status request failed for any reason: a partition, a paused process, or a revoked admin credential.
+The old cell could then serve beside the new one. And two restores from one state of the directory both archived under `generation-6`, so the second
+history met the first one's segments under its own names.
+
+## Cause
+
+Only an answer counted as running. The archive's name had only the manifest version, which a copy of the directory repeats.
+
+## Fix
+
+A node counts as stopped only if its host refuses a connection. The nodes of a lost zone cannot, so the operator names them with `--destroyed`; a node that
+answers is refused all the same. The archive's name ends with eight bytes of a new member's random key.
+
+## Tests
+
+`node_that_does_not_answer_counts_as_stopped_only_if_it_is_named_as_destroyed` and `two_restores_from_one_state_of_the_directory_use_different_archives`
+in `crates/cli/tests/commands/restore_guards.rs` failed with the earlier program.
+
+## Cost and limits
+
+A restore beside a host that is off, or behind a firewall that drops packets, needs the new option. A firewall that rejects connections to a running node looks like a stopped node.
+
+A trial `restore --yes` while the real nodes are stopped remains open. It has the same inputs as a real one: the root key, the backup, and refused connections.
+A client that holds only the root key must accept the real one, so it accepts both.
