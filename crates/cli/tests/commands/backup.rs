@@ -35,6 +35,13 @@ pub(crate) fn restore_and_start(cluster: &TestCluster) -> Value {
     report
 }
 
+/// Returns the name of the archive of a first restore.
+fn get_generation_name(cluster: &TestCluster) -> String {
+    let manifest = cluster.load_manifest().unwrap();
+    let member = manifest.members().min_by_key(|member| member.id).unwrap();
+    format!("generation-6-{}", hex::encode(&member.public_key.0[..8]))
+}
+
 fn list_chunks(cluster: &TestCluster) -> Vec<PathBuf> {
     let entries = fs::read_dir(cluster.path().join("backup/00")).unwrap();
     let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
@@ -265,7 +272,7 @@ fn backup_in_s3_restores_with_a_new_archive_prefix() {
     run_with_s3("cluster restore --dir . --from s3://ledger/backup --yes");
     let archive = cluster.load_node_config(NodeId(6)).unwrap().storage.archive;
     let Some(ArchiveSettings::S3 { url, .. }) = archive else { panic!("archive is {archive:?}") };
-    assert_eq!(url, "s3://ledger/prefix/generation-6");
+    assert_eq!(url, format!("s3://ledger/prefix/{}", get_generation_name(&cluster)));
     cluster.start_stopped_nodes().unwrap();
     assert_eq!(cluster.check_access("plan user:alice"), "editor");
 }
@@ -288,7 +295,7 @@ fn learner_shares_the_new_archive_of_the_voters_after_a_restore() {
         let Some(ArchiveSettings::Directory(path)) = archive else {
             panic!("archive is {archive:?}")
         };
-        assert_eq!(path, directory.join("generation-6"), "node {node}");
+        assert_eq!(path, directory.join(get_generation_name(&cluster)), "node {node}");
     }
     assert_eq!(cluster.check_access("plan user:alice --node 6"), "editor");
 }
