@@ -35,7 +35,8 @@ impl<'a> HeadFetcher<'a> {
         Self { client, previous, stale_shards: StaleShards::NONE }
     }
 
-    /// Returns a head of every shard, which is fresh unless the shard is in `stale_shards`.
+    /// Returns a head of every shard, which is fresh unless the shard is in `stale_shards`. Fails if
+    /// all of them are.
     pub(super) async fn fetch_heads(&mut self) -> Result<SavedHeads, Error> {
         let Some(previous) = self.previous else { return self.client.fetch_heads().await };
         let (all_shards, stale_mask) = (previous.manifest().shards(), self.stale_shards.to_mask());
@@ -45,13 +46,13 @@ impl<'a> HeadFetcher<'a> {
         for (shard, result) in shards.into_iter().zip(results) {
             match result {
                 Ok(head) => heads[shard.index()] = head,
-                Err(Error::Unavailable(Unavailable::Fenced(_))) => {
-                    self.stale_shards.fenced.insert(shard);
-                }
-                Err(error @ Error::Unavailable(_)) => {
-                    self.stale_shards.unavailable.insert(shard);
-                    if self.stale_shards.unavailable == all_shards {
-                        return Err(error);
+                Err(Error::Unavailable(cause)) => {
+                    match cause {
+                        Unavailable::Fenced(_) => self.stale_shards.fenced.insert(shard),
+                        _ => self.stale_shards.unavailable.insert(shard),
+                    }
+                    if self.stale_shards.to_mask() == all_shards {
+                        return Err(cause.into());
                     }
                 }
                 Err(error @ Error::Fork(_)) => return Err(error),
