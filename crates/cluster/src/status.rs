@@ -96,6 +96,8 @@ pub struct NodeReport {
     pub waiting_for: Vec<NodeId>,
     /// The version of the newest manifest that it holds.
     pub manifest_version: Option<u64>,
+    /// Whether that is older than the directory's. A voter may then serve a shard that has moved.
+    pub has_older_manifest: bool,
     /// Old log segments that it has yet to copy from its peers.
     pub missing_segment_count: Option<u64>,
     /// How it is slow, in its own view or else in that of a peer.
@@ -210,6 +212,7 @@ impl NodeReport {
             }
         };
         self.manifest_version = Some(status.manifest_version);
+        self.has_older_manifest = status.manifest_version < manifest.version;
         self.missing_segment_count = Some(status.missing_segment_count);
         self.waiting_for = status.waiting_for;
         self.replicas = status.replicas;
@@ -333,6 +336,7 @@ impl ClusterDirectory {
             detail: None,
             waiting_for: Vec::new(),
             manifest_version: None,
+            has_older_manifest: false,
             missing_segment_count: None,
             slow: None,
             details: StatusDetails::default(),

@@ -43,6 +43,7 @@ mod learners;
 mod listings;
 mod lost_disks;
 mod lost_segment;
+mod missed_changes;
 mod mock_s3;
 mod name_lookup;
 mod node_process;

@@ -2,7 +2,7 @@
 
 use freshledger_cluster::{CellReport, ClusterStatus, MoveReport, NodeReport, NodeState};
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM};
-use freshledger_protocol::{ClockStatus, ShardId, SlowCause, SlowMember, StatusDetails};
+use freshledger_protocol::{ClockStatus, NodeRole, ShardId, SlowCause, SlowMember, StatusDetails};
 
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, format_value};
@@ -34,6 +34,7 @@ fn format_status(status: &ClusterStatus) -> String {
     let fences = status.shards.iter().map(|shard| describe_fence(shard.shard, &status.nodes));
     let mut cells: Vec<_> =
         problems.chain(fences).flatten().chain(status.cells.iter().map(describe_cell)).collect();
+    cells.extend(describe_older_manifests(status));
     cells.extend(status.shard_move.as_ref().map(describe_move));
     let leader_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     let leaf_count: Option<u64> = status.shards.iter().map(|shard| shard.size).sum();
@@ -97,6 +98,21 @@ fn describe_fence(shard: ShardId, nodes: &[NodeReport]) -> Option<String> {
     let ids = fenced.map(|node| node.id.to_string()).reduce(|all, id| format!("{all}, {id}"))?;
     Some(format!(
         "shard {shard}: FENCED on nodes {ids}, because a client proved a rollback or fork"
+    ))
+}
+
+/// Returns a line for the voters that lack the directory's manifest. A learner's state says so.
+fn describe_older_manifests(status: &ClusterStatus) -> Option<String> {
+    let nodes =
+        status.nodes.iter().filter(|it| it.has_older_manifest && it.role == NodeRole::Voter);
+    let ids = nodes.map(|node| node.id.to_string()).reduce(|all, id| format!("{all}, {id}"))?;
+    let options = match status.shard_move {
+        Some(_) => String::new(),
+        None => format!(" --cells {}", status.cells.len()),
+    };
+    Some(format!(
+        "nodes {ids}: their manifest is OLDER than version {}; if that persists, `cluster add-cell{options}` installs it",
+        status.manifest_version
     ))
 }
 
