@@ -50,7 +50,7 @@ def test_outdated_directory_reuses_no_id_while_the_changed_cell_is_down():
         operator.start_nodes(FIRST_CELL)
         manifest_path.write_bytes(old_manifest)
         shutil.rmtree(operator.get_node_path(successor_id, ""))
-        arguments = ("cluster", "add-learner", "--cell", 0)
+        arguments = ("cluster", "replace", "--node", 1)
         result = operator.run_command(*arguments, exit_codes=ANY_EXIT_CODE)
         expect_result(result.get("id") == successor_id, right=False, known=True)
 

@@ -69,7 +69,8 @@ impl ClusterDirectory {
             let reason = describe_unfinished(&manifest, &next);
             return Err(InputError::new("cluster state", reason).into());
         }
-        let cells = &manifest.cells[cell..=cell];
+        // Any cell may be the only one that knows the last id, or that a later command asks for it.
+        let cells = &manifest.cells;
         if let Some(learner) = list.learners.iter().find(|learner| options.describes(learner)) {
             self.confirm_directory(&manifest, cells, timeout)?;
             return self.distribute_learners(&manifest, cells, timeout).map(|()| learner.clone());

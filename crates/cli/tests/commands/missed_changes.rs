@@ -34,3 +34,21 @@ fn status_names_the_nodes_with_an_older_manifest_and_the_command_that_repairs_th
     wait_until(|| list_field(&cluster.read_status()["nodes"], "manifest_version") == [2; 10]);
     assert_eq!(count_older_nodes(), 0);
 }
+
+#[test]
+fn learner_gets_no_id_that_only_a_stopped_cell_knows() {
+    let cluster = start_two_cells();
+    let old_manifest = cluster.read_file("manifest");
+    kill_nodes(&cluster, 1..=5);
+    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 6")["id"], 11);
+    kill_nodes(&cluster, 7..=11);
+    start_nodes(&cluster, 1..=5);
+    wait_until(|| cluster.read_status()["cells"][0]["active_replica_count"] == 5);
+    cluster.write_file("manifest", old_manifest);
+    fs::remove_dir_all(cluster.node_directory(NodeId(11))).unwrap();
+
+    cluster.run_command("cluster add-learner --dir . --cell 0 --timeout 5s").expect_code(3);
+    assert!(!cluster.node_directory(NodeId(11)).exists());
+    start_nodes(&cluster, 7..=10);
+    cluster.run_json("cluster add-learner --dir . --cell 0").expect_error(2, "newer manifest");
+}
