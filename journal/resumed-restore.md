@@ -35,4 +35,4 @@ the fix. The first had required the same manifest, which was the bug.
 The repetition builds the data again. By reading, it refuses a loopback node's own `data_directory` until that is emptied.
 
 A new tester, also an independent model, found two further effects. After a kill between the commit and the members' manifests, `cluster up` exits with 3 until the restore is repeated, where 0.2.0 started.
-And if a killed restore is never repeated, `replace` and `add-learner` start a node on its leftover data and stay stuck, as in 0.2.0. That is open.
+And if a killed restore is never repeated, `replace` and `add-learner` start a node on its leftover data and stay stuck, as in 0.2.0. Both are [fixed](restore-leftovers.md).

@@ -89,6 +89,7 @@ impl ClusterDirectory {
         let next = list.add_learner(node.to_location(), &manifest)?;
         self.require_learner_support(&manifest, members)?;
         self.confirm_directory(&manifest, cells, timeout)?;
+        self.require_no_leftover_data(node.id)?;
         let root = self.load_root_private_key()?;
         self.write_node_files(
             &node,

@@ -34,6 +34,7 @@ impl ClusterDirectory {
     ) -> Result<usize, ClusterError> {
         let manifest = self.load_manifest()?;
         manifest.members().try_for_each(require_loopback)?;
+        self.finish_interrupted_commit()?;
         let mut nodes = self.list_nodes(&manifest)?;
         nodes.retain(|node| require_loopback(node).is_ok());
         let nodes = Vec::from_iter(nodes.iter().map(|node| node.id));

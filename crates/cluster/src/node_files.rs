@@ -12,7 +12,8 @@ use freshledger_transport::{
 
 use crate::directory::{MANIFEST_FILE, get_node};
 use crate::files::{
-    create_private_directory, remove_file_durably, sync_parent_directory, write_toml,
+    create_private_directory, remove_file_durably, require_empty_directory, sync_parent_directory,
+    write_toml,
 };
 use crate::topology::Placement;
 use crate::{ClusterDirectory, ClusterError};
@@ -113,6 +114,11 @@ impl ClusterDirectory {
         manifest.save(&directory.join(MANIFEST_FILE))?;
         write_toml(&self.node_config_path(node.id), &config)?;
         self.load_node_config(node.id)
+    }
+
+    /// Fails if the unused id `node` has data, as after an interrupted restore. It could not join on that.
+    pub(crate) fn require_no_leftover_data(&self, node: NodeId) -> Result<(), ClusterError> {
+        require_empty_directory(&self.node_directory(node).join(DATA_DIRECTORY))
     }
 
     /// Builds a table and not a [`NodeConfig`], so that the file does not pin today's defaults.

@@ -171,6 +171,13 @@ fn restore_that_fails_after_its_commit_is_finished_by_repeating_it() {
 }
 
 #[test]
+fn cluster_up_finishes_a_restore_that_fails_after_its_commit() {
+    let cluster = fail_restore_after_commit();
+    cluster.run_successfully("cluster up --dir .");
+    assert_eq!(cluster.check_access("plan user:alice --node 6 --config reader.toml"), "editor");
+}
+
+#[test]
 fn repeated_restore_rebuilds_the_data_that_was_moved_away_after_its_commit() {
     let cluster = fail_restore_after_commit();
     for member in cluster.load_manifest().unwrap().members() {

@@ -76,3 +76,28 @@ fn two_restores_from_one_state_of_the_directory_use_different_archives() {
     });
     assert_ne!(first, second);
 }
+
+#[test]
+fn new_node_does_not_start_on_the_data_of_an_abandoned_restore() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(&format!("grant plan user:bob editor; {BACKUP}; revoke plan user:bob"));
+    cluster.stop_all_nodes().unwrap();
+    let rename_data = |source: &str, destination: &str| {
+        for directory in (1..=5).map(|node| cluster.node_directory(NodeId(node))) {
+            fs::rename(directory.join(source), directory.join(destination)).unwrap();
+        }
+    };
+    rename_data("data", "moved");
+    fail_restore_before_commit(&cluster);
+    rename_data("moved", "data");
+    cluster.run_successfully("cluster up --dir .");
+
+    for (node, command) in [(6, "replace --node 2"), (7, "add-learner --cell 0")] {
+        let command = format!("cluster {command} --dir .");
+        let output = cluster.run_json(&command).expect_error(2, &format!("nodes/{node}/data"));
+        output.expect_error(2, "move it away");
+        fs::remove_dir_all(cluster.node_directory(NodeId(node)).join("data")).unwrap();
+        assert_eq!(cluster.run_successfully(&command)["id"], node);
+        assert_eq!(cluster.check_access(&format!("plan user:bob --node {node}")), "denied");
+    }
+}

@@ -105,7 +105,9 @@ impl ClusterDirectory {
         write_file_atomically(&self.path.join(MARKER_FILE), &marker, FileAccess::Private)?;
         // This also ends an unfinished replacement, whose manifest the new one extends.
         signed.save(&self.path.join(MANIFEST_FILE))?;
-        self.finish_commit(&trusted, backup)
+        let newer_head_files = self.list_newer_head_files(backup)?;
+        self.finish_commit(&trusted)?;
+        Ok(RestoreSummary { manifest, newer_head_files })
     }
 
     /// Returns whether an interrupted restore of `backup` has committed `manifest`, and none of its
@@ -227,12 +229,22 @@ impl ClusterDirectory {
         Ok(())
     }
 
+    /// Performs the remaining steps of a restore that was interrupted after its commit, if any.
+    pub(crate) fn finish_interrupted_commit(&self) -> Result<(), ClusterError> {
+        let path = self.path.join(MARKER_FILE);
+        if !is_present(&path)? {
+            return Ok(());
+        }
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let (manifest, marker) = (self.load_manifest()?, fs::read(&path).with_path(&path)?);
+        if marker.starts_with(&encode(manifest.signed())) {
+            self.finish_commit(&manifest)?;
+        }
+        Ok(())
+    }
+
     /// Performs the steps that follow the commit of `manifest`.
-    fn finish_commit(
-        &self,
-        manifest: &TrustedManifest,
-        backup: &VerifiedBackup,
-    ) -> Result<RestoreSummary, ClusterError> {
+    fn finish_commit(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
         remove_file_durably(&self.path.join(NEXT_MANIFEST_FILE))?;
         for node in self.list_node_ids()? {
             let directory = self.node_directory(node);
@@ -242,10 +254,8 @@ impl ClusterDirectory {
             }
         }
         self.copy_manifest_to_clients(manifest.signed())?;
-        let newer_head_files = self.list_newer_head_files(backup)?;
         remove_file_durably(&self.path.join(OBSERVED_HEADS_FILE))?;
-        remove_file_durably(&self.path.join(MARKER_FILE))?;
-        Ok(RestoreSummary { manifest: Manifest::clone(manifest), newer_head_files })
+        remove_file_durably(&self.path.join(MARKER_FILE))
     }
 
     fn list_newer_head_files(&self, backup: &VerifiedBackup) -> Result<Vec<PathBuf>, ClusterError> {
