@@ -2,7 +2,6 @@
 
 import shutil
 import subprocess
-import tomllib
 
 from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, start_operator
 from known_issue import expect_result, known_issue
@@ -53,24 +52,6 @@ def test_outdated_directory_reuses_no_id_while_the_changed_cell_is_down():
         arguments = ("cluster", "replace", "--node", 1)
         result = operator.run_command(*arguments, exit_codes=ANY_EXIT_CODE)
         expect_result(result.get("id") == successor_id, right=False, known=True)
-
-
-@known_issue
-def test_restore_does_not_use_an_archive_that_the_members_had_left(tmp_path):
-    with start_operator(shard_count=1) as operator:
-        operator.make_backup()
-        # The copies now name a location that the running members do not use.
-        for node_id in FIRST_CELL:
-            with operator.get_node_path(node_id, "node.toml").open("a") as config:
-                config.write(f'\n[storage.archive]\ndirectory = "{tmp_path}"\n')
-        operator.run_command("cluster", "down")
-        for path in operator.directory.glob("nodes/*/data"):
-            shutil.rmtree(path)
-        arguments = ("cluster", "restore", "--from", operator.backup_directory, "--yes")
-        result = operator.run_command(*arguments, exit_codes=ANY_EXIT_CODE)
-        paths = [operator.get_node_path(it, "node.toml") for it in result.get("nodes", [])]
-        settings = [tomllib.loads(path.read_text()).get("storage", {}) for path in paths]
-        expect_result(any("archive" in it for it in settings), right=False, known=True)
 
 
 def test_restore_ends_a_move_whose_source_cell_is_lost():

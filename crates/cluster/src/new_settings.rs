@@ -13,13 +13,15 @@ use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{InputError, Manifest, NodeId};
 use freshledger_server::compute_archive_digest;
-use freshledger_transport::FileError;
+use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};
 
-use crate::files::is_present;
+use crate::files::{is_present, remove_file_durably};
 use crate::quorum::list_member_ids;
 use crate::{ClusterDirectory, ClusterError, NodeReport, Topology};
 
 pub(crate) const GENERATION_PREFIX: &str = "generation-";
+/// Lies beside a configuration, and holds the digest of its archive if the node uses another.
+const OUTDATED_ARCHIVE_FILE: &str = "outdated-archive";
 
 impl ClusterDirectory {
     /// Returns the settings for a new node of `cell`: those of `node`, or else of the cell's newest
@@ -127,16 +129,60 @@ impl ClusterDirectory {
         for NodeReport { id, details, .. } in self.query_nodes(manifest, nodes)? {
             let Some(mut digest) = details.archive_digest else { continue };
             if is_present(&self.node_config_path(id))? {
-                let current = digest_archive(&self.load_current_settings(manifest, id)?)?;
-                if digest != current && digest != digest_archive(&self.load_node_settings(id)?)? {
+                if !self.names_archive(manifest, id, &digest)? {
                     return Err(self.build_archive_error(id));
                 }
                 // Release 0.2.0 could add a cell with the location of an earlier generation.
-                digest = current;
+                digest = digest_archive(&self.load_current_settings(manifest, id)?)?;
             }
             digests.insert(id, digest);
         }
         Ok(digests)
+    }
+
+    /// Returns whether the configuration of `node` here names the archive with `digest`.
+    fn names_archive(
+        &self,
+        manifest: &Manifest,
+        node: NodeId,
+        digest: &str,
+    ) -> Result<bool, ClusterError> {
+        Ok(digest == digest_archive(&self.load_current_settings(manifest, node)?)?
+            || digest == digest_archive(&self.load_node_settings(node)?)?)
+    }
+
+    /// Marks each configuration here that names another archive than its running node uses. The nodes
+    /// are stopped during a restore, which can therefore not ask them.
+    pub fn mark_outdated_archives(&self) -> Result<(), ClusterError> {
+        let manifest = self.load_manifest()?;
+        let mut nodes = self.list_node_ids()?;
+        nodes.retain(|node| self.node_config_path(*node).exists());
+        for NodeReport { id, details, .. } in self.query_nodes(&manifest, &nodes)? {
+            let Some(digest) = details.archive_digest else { continue };
+            let path = self.node_directory(id).join(OUTDATED_ARCHIVE_FILE);
+            if !self.names_archive(&manifest, id, &digest)? {
+                let outdated_digest = digest_archive(&self.load_node_settings(id)?)?;
+                write_file_atomically(&path, outdated_digest.as_bytes(), FileAccess::Private)?;
+            } else if is_present(&path)? {
+                remove_file_durably(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the configuration of `node` still names an archive that was marked as outdated.
+    pub(crate) fn require_current_archive(&self, node: NodeId) -> Result<(), ClusterError> {
+        let path = self.node_directory(node).join(OUTDATED_ARCHIVE_FILE);
+        if is_present(&path)?
+            && read_text_file(&path)? == digest_archive(&self.load_node_settings(node)?)?
+        {
+            let reason = format!(
+                "the node last ran with another archive than this file names; copy the current \
+                 [storage.archive] into each node.toml here, or delete {path:?} to use this one"
+            );
+            return Err(FileError::new(&self.node_config_path(node), reason).into());
+        }
+        Ok(())
     }
 
     fn build_archive_error(&self, node: NodeId) -> ClusterError {

@@ -101,3 +101,18 @@ fn new_node_does_not_start_on_the_data_of_an_abandoned_restore() {
         assert_eq!(cluster.check_access(&format!("plan user:bob --node {node}")), "denied");
     }
 }
+
+#[test]
+fn restore_refuses_an_archive_that_the_members_did_not_use_at_the_last_backup() {
+    let cluster = TestCluster::start_one_shard();
+    // The copies now name a location that the running members do not use.
+    set_archive(&cluster, 1..=5, cluster.path().join("old").to_str().unwrap());
+    cluster.run_successfully(BACKUP);
+    lose_all_disks(&cluster);
+    cluster.run_command(RESTORE).expect_error(2, "last ran with another archive");
+
+    let current = cluster.path().join("current").to_str().unwrap().to_owned();
+    set_archive(&cluster, 1..=5, &current);
+    cluster.run_command(RESTORE).expect_code(0);
+    assert!(read_archive(&cluster, NodeId(6)).starts_with(&current));
+}

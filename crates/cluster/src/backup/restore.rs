@@ -159,6 +159,10 @@ impl ClusterDirectory {
         // Every cell is built from the backup, so an unfinished move needs no further step.
         manifest.move_phase = MovePhase::Complete;
         let learners = self.load_learners()?;
+        learners
+            .learners
+            .iter()
+            .try_for_each(|learner| self.require_current_archive(learner.id))?;
         for member in previous.members() {
             // Only `previous` has the ids of a copying cell.
             let id =
@@ -167,6 +171,7 @@ impl ClusterDirectory {
                 return Err(ClusterError::AlreadyExists { path: self.node_directory(id) });
             }
             let retired = self.find_configured_predecessor(previous, member.id)?;
+            self.require_current_archive(retired)?;
             // The addresses stay, so that a client with an old manifest finds the new one.
             let cell = previous.find_node_cell(member.id).expect("a member has a cell");
             let placement =

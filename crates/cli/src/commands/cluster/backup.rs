@@ -94,6 +94,7 @@ pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> 
         return Err(anyhow!(ClientError::Fork(evidence.clone())).context(CONFLICT_ADVICE));
     }
     let summary = result?;
+    mark_outdated_archives(&cluster);
     if arguments.verify_all {
         store.verify_backup(&cluster.root_key())?;
     }
@@ -147,6 +148,7 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     }
     let mut observed = cluster.load_observed_heads()?;
     if !arguments.yes {
+        mark_outdated_archives(&cluster);
         cluster.validate_restore(&backup)?;
         let result = cluster.update_observed_heads(&mut observed, &backup, arguments.timeout);
         if let Err(error) = result.and_then(|()| cluster.save_observed_heads(&observed)) {
@@ -178,6 +180,15 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     json["newer_head_files"] = json!(summary.newer_head_files);
     lines.extend(list_next_steps(&cluster, &summary)?);
     Ok(Report::new(lines.join("\n"), json))
+}
+
+/// A backup and a preview need no write access to the directory, so a failure ends neither.
+fn mark_outdated_archives(cluster: &ClusterDirectory) {
+    if let Err(error) = cluster.mark_outdated_archives() {
+        print_diagnostic(&format!(
+            "warning: a restore may use an outdated archive setting: {error}"
+        ));
+    }
 }
 
 /// Returns the lines and the JSON that state the position of `backup`, and what a restore loses.
