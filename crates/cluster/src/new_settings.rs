@@ -152,9 +152,9 @@ impl ClusterDirectory {
     }
 
     /// Marks each configuration here that names another archive than its running node uses. The nodes
-    /// are stopped during a restore, which can therefore not ask them.
-    pub fn mark_outdated_archives(&self) -> Result<(), ClusterError> {
-        let manifest = self.load_manifest()?;
+    /// are stopped during a restore, which can therefore not ask them. Returns the marked nodes.
+    pub fn mark_outdated_archives(&self) -> Result<Vec<NodeId>, ClusterError> {
+        let (manifest, mut marked_nodes) = (self.load_manifest()?, Vec::new());
         let mut nodes = self.list_node_ids()?;
         nodes.retain(|node| self.node_config_path(*node).exists());
         for NodeReport { id, details, .. } in self.query_nodes(&manifest, &nodes)? {
@@ -163,11 +163,12 @@ impl ClusterDirectory {
             if !self.names_archive(&manifest, id, &digest)? {
                 let outdated_digest = digest_archive(&self.load_node_settings(id)?)?;
                 write_file_atomically(&path, outdated_digest.as_bytes(), FileAccess::Private)?;
+                marked_nodes.push(id);
             } else if is_present(&path)? {
                 remove_file_durably(&path)?;
             }
         }
-        Ok(())
+        Ok(marked_nodes)
     }
 
     /// Fails if the configuration of `node` still names an archive that was marked as outdated.

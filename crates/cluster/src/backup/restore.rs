@@ -240,10 +240,10 @@ impl ClusterDirectory {
         if !is_present(&path)? {
             return Ok(());
         }
-        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let (manifest, marker) = (self.load_manifest()?, fs::read(&path).with_path(&path)?);
         if marker.starts_with(&encode(manifest.signed())) {
-            self.finish_commit(&manifest)?;
+            let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+            self.finish_commit(&self.load_manifest()?)?;
         }
         Ok(())
     }

@@ -184,10 +184,14 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
 
 /// A backup and a preview need no write access to the directory, so a failure ends neither.
 fn mark_outdated_archives(cluster: &ClusterDirectory) {
-    if let Err(error) = cluster.mark_outdated_archives() {
-        print_diagnostic(&format!(
-            "warning: a restore may use an outdated archive setting: {error}"
-        ));
+    match cluster.mark_outdated_archives() {
+        Ok(nodes) => nodes.into_iter().for_each(|node| {
+            let path = cluster.node_config_path(node);
+            print_diagnostic(&format!(
+                "warning: node {node} uses another archive than {path:?} names; a restore refuses that file"
+            ));
+        }),
+        Err(error) => print_diagnostic(&format!("warning: a restore may use an outdated archive setting: {error}")),
     }
 }
 
