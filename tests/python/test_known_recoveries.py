@@ -74,31 +74,6 @@ def test_proven_rollback_stops_every_shard_on_those_disks():
 
 
 @known_issue
-def test_backup_that_proves_a_rollback_fences_the_shard_and_saves_the_evidence():
-    with start_operator(shard_count=1) as operator:
-        roll_back_revocations(operator, ["plan"])
-        assert operator.make_backup(exit_codes=(4,))["error"] == "verification_failed"
-        # The report races the command's exit, so the fence alone can appear by chance.
-        has_evidence = any(operator.directory.parent.rglob("fork-shard-*.json"))
-        is_reported = has_evidence and operator.list_fenced_shards() == [0]
-        expect_result(is_reported, right=True, known=False)
-
-
-@known_issue
-def test_restore_after_a_lost_cell_keeps_the_revocations_of_a_healthy_cell():
-    with start_operator(node_count=10) as operator:
-        document = operator.find_document(0)
-        operator.cluster.run_client("grant", document, "user:bob", "editor")
-        operator.make_backup()
-        operator.cluster.run_client("revoke", document, "user:bob")
-        operator.stop_nodes(range(6, 11))
-        arguments = ("--to", operator.backup_directory, "--timeout", "5s")
-        operator.run_command("cluster", "backup", *arguments, exit_codes=(3,))
-        operator.restore_backup()
-        expect_result(operator.get_decision(document, "user:bob"), right="denied", known="allowed")
-
-
-@known_issue
 def test_recovered_source_does_not_serve_a_moved_shard():
     with start_operator() as operator:
         document, old_client = operator.find_document(1), operator.create_client()

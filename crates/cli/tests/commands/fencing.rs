@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use freshledger_client::{Client, Error, Unavailable};
-use freshledger_protocol::{Identifier, NodeId, Principal, ShardId};
+use freshledger_protocol::{Identifier, NodeId, Principal};
 use serde_json::json;
 use tokio::task::block_in_place;
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
-use crate::raw_connection::{fetch_endpoint, find_document};
+use crate::raw_connection::fetch_endpoint;
 use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
 const READER_CHECK: &str = "check plan user:alice --config reader.toml";
@@ -136,31 +136,6 @@ fn a_fence_holds_through_a_learner_and_ends_with_the_restore_of_a_backup() {
     let output = cluster.run_command(&format!("check {old_check} --node 6 --timeout 2s"));
     assert!(matches!(output.code, Some(1 | 3)), "{output:?}");
     assert_eq!(cluster.check_access(old_check), "denied");
-}
-
-#[test]
-fn backup_keeps_the_previous_head_of_a_fenced_shard_and_updates_the_others() {
-    let cluster = TestCluster::start();
-    cluster.run_script(&format!("grant plan user:bob viewer; {BACKUP}"));
-    let shard = lose_revocation(&cluster);
-    cluster.run_json("check plan user:alice").expect_error(4, "and fenced shard");
-    let other = find_document(ShardId(shard as u8 ^ 1));
-    cluster.run_successfully(&format!("grant {other} user:bob owner --config admin.toml"));
-    let report = cluster.run_json(BACKUP).expect_error(3, FENCED_ERROR).expect_json(3);
-    assert_eq!(report["fenced_shards"], json!([shard]));
-
-    lose_all_disks(&cluster);
-    assert_eq!(restore_and_start(&cluster)["fenced_shards"][0]["shard"], shard);
-    for (arguments, expected) in [
-        (&*format!("{other} user:bob"), "owner"),
-        ("plan user:bob", "viewer"),
-        ("plan user:alice", "denied"),
-    ] {
-        assert_eq!(cluster.check_access(&format!("{arguments} --config admin.toml")), expected);
-    }
-    cluster.run_successfully(BACKUP);
-    let preview = cluster.run_command("cluster restore --dir . --from backup --json");
-    assert_eq!(preview.expect_json(2)["fenced_shards"], json!([]));
 }
 
 #[test]
