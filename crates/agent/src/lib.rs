@@ -25,6 +25,7 @@ mod restore;
 mod router;
 mod send_timeout;
 mod server;
+mod spool;
 
 pub use listener::StartError;
 pub use readiness::ForkHandler;

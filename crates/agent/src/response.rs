@@ -7,12 +7,14 @@ use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Frame;
 use hyper::header::{
-    CACHE_CONTROL, CONNECTION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE,
+    CACHE_CONTROL, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue, RETRY_AFTER,
+    WWW_AUTHENTICATE,
 };
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::error::ApiError;
+use crate::spool::Spool;
 
 pub(crate) const JSON_MEDIA_TYPE: &str = "application/json";
 
@@ -44,6 +46,20 @@ pub(crate) async fn start_stream_response(mut frames: FrameStream) -> ApiResult 
     let frames = stream::iter(frames.try_next().await?.map(Ok)).chain(frames).boxed();
     let body = Either::Right(StreamBody::new(frames));
     Ok(build_response(StatusCode::OK, "application/x-ndjson", body))
+}
+
+/// Completes a streamed `response` before it is sent, and states its length. HTTP/1.0 has no chunks,
+/// so its caller could not otherwise tell an aborted stream from a complete one.
+pub(crate) async fn add_content_length(mut response: Response) -> ApiResult {
+    let Either::Right(frames) = response.body_mut() else { return Ok(response) };
+    let mut spool = Spool::default();
+    while let Some(frame) = frames.try_next().await? {
+        spool.append_part(frame.data_ref().expect("no response has trailers"))?;
+    }
+    let length = spool.get_byte_count();
+    *frames = StreamBody::new(stream::iter(spool.into_frames()).boxed());
+    response.headers_mut().insert(CONTENT_LENGTH, length.into());
+    Ok(response)
 }
 
 /// Bytes that hold a permit until the HTTP server has written them.

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use hyper::body::Incoming;
 use hyper::header::{ALLOW, HeaderName, HeaderValue};
-use hyper::{Method, Request, StatusCode};
+use hyper::{Method, Request, StatusCode, Version};
 
 use crate::caller::Caller;
 use crate::endpoints::writes::Writer;
@@ -16,7 +16,8 @@ use crate::pause_monitor::PauseCount;
 use crate::request_body::receive_json;
 use crate::request_head::{validate_get, validate_post};
 use crate::response::{
-    ApiResult, JSON_MEDIA_TYPE, Response, attach_permit, build_full_response, build_json_response,
+    ApiResult, JSON_MEDIA_TYPE, Response, add_content_length, attach_permit, build_full_response,
+    build_json_response,
 };
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
@@ -69,6 +70,9 @@ async fn route_request(
             }
         };
     }
+    // A stream of changes may never end, and its last line tells whether it is complete.
+    let needs_length =
+        request.version() == Version::HTTP_10 && request.uri().path() != "/v1/changes";
     // Reads are POSTs too: that keeps link tokens out of URLs, and answers out of caches.
     macro_rules! post {
         ($handler:path) => {
@@ -80,7 +84,11 @@ async fn route_request(
             }
             validate_post(&request)?;
             let (input, permit) = receive_json(request.into_body(), &state.body_budget).await?;
-            Ok(attach_permit($handler($context, input).await?, permit))
+            let mut response = $handler($context, input).await?;
+            if needs_length {
+                response = add_content_length(response).await?;
+            }
+            Ok(attach_permit(response, permit))
         }};
     }
     let writer = Writer { state, caller, pause_count, has_exact_ids: false };
