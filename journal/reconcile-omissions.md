@@ -31,3 +31,12 @@ The four tests of `crates/cli/tests/commands/reconcile_omissions.rs`, `test_dama
 No format or protocol changes. A list with an unknown id needs `--assume-complete` more often: if any document was created after the backup, or if a
 listed one has changed and the whole log exceeds 4,194,304 leaves. Below that size, such a list costs a read of the whole log. A later part of a split
 list with an unknown id has `cursor_not_advanced` if another part has a changed document, unless it sets `assume_complete`.
+
+## Truncated lists
+
+A list that is cut at a line's end is the same input, on the same ledger, as the right list of a server that holds fewer documents, or whose backup precedes the others.
+So no test of the list can refuse one and accept the other. Searching the log although every id is known would refuse each such server once any other document changes.
+Searching only if the last line lacks its line ending would do so for lists that a program joins with line breaks. Neither was built.
+
+One option remains for this and for an ignored `cursor_not_advanced`, and is untried: a cursor that also holds its predecessor and the documents reported since. The next
+reconciliation could then list the others. That changes the cursor's format, and its size grows with the changes, or it protects for one reconciliation only.

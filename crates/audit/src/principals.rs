@@ -77,7 +77,8 @@ impl PrincipalReader {
         Self { unread_versions, ..Self::new(client, cursor) }
     }
 
-    /// Finds those of `principals` that changed after `cursor`.
+    /// Finds those of `principals` that changed after `cursor`. An id with stray characters also stands
+    /// for its clean form: an active account has no record, so nothing shows which one is meant.
     pub(crate) fn for_list(
         client: &Client,
         cursor: &SavedHeads,
@@ -86,6 +87,7 @@ impl PrincipalReader {
         if principals.iter().any(|it| find_object(it).is_none()) {
             return Err(InputError::new("principals", "expected group:ID, user:ID or service:ID"));
         }
+        principals.extend(Vec::from_iter(principals.iter().filter_map(find_clean_principal)));
         principals.reverse();
         Ok(Self { listed: principals, ..Self::new(client, cursor) })
     }
@@ -202,6 +204,15 @@ impl PrincipalReader {
             .filter(|(_, read)| is_changed(read))
             .map(|(it, read)| (it, read.status()))
             .collect())
+    }
+}
+
+fn find_clean_principal(principal: &Principal) -> Option<Principal> {
+    match principal {
+        Principal::User(id) => id.remove_stray_characters().map(Principal::User),
+        Principal::Service(id) => id.remove_stray_characters().map(Principal::Service),
+        Principal::Group(id) => id.remove_stray_characters().map(Principal::Group),
+        Principal::Anyone | Principal::Link(_) => None,
     }
 }
 

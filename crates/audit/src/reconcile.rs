@@ -102,6 +102,17 @@ impl Reconciliation {
         if self.check_completeness().is_ok() { &self.target } else { &self.start }
     }
 
+    /// Returns the fresh heads that precede all reads. Unlike [`Self::cursor`], they are not safe to adopt.
+    pub fn get_initial_heads(&self) -> &SavedHeads {
+        &self.target
+    }
+
+    /// Like [`Client::flush`], with this reconciliation's timeout. A flush needs the cluster if another
+    /// process shares the head file.
+    pub async fn flush_heads(&self) -> Result<(), Error> {
+        self.client.flush().await
+    }
+
     /// Fails if a newer cursor could skip a change that has not been reported.
     pub fn check_completeness(&self) -> Result<(), IncompleteReconciliation> {
         if !self.has_read_principals || !self.unreported_documents.is_empty() {

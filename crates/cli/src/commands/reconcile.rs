@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use anyhow::{Context, bail};
 use clap::Args;
 use freshledger_audit::Reconciliation;
-use freshledger_client::Client;
 use serde::Serialize;
 use tempfile::SpooledTempFile;
 
@@ -51,7 +50,7 @@ pub(crate) fn run_reconcile(
             reconciliation.assume_complete_list();
         }
         principals.map(|principals| reconciliation.limit_principals(principals)).transpose()?;
-        report_documents(client, &mut reconciliation, &mut documents, &mut output).await?;
+        report_documents(&mut reconciliation, &mut documents, &mut output).await?;
         while since.is_some()
             && let Some(changes) = reconciliation.read_principal_changes().await?
         {
@@ -60,6 +59,7 @@ pub(crate) fn run_reconcile(
             output.append_ids("suspended_accounts", &changes.suspended_accounts)?;
             output.append_ids("resumed_accounts", &changes.resumed_accounts)?;
         }
+        reconciliation.flush_heads().await?;
         Ok(reconciliation)
     })?;
     if let (Some(_), Err(cause)) = (&arguments.save, reconciliation.check_completeness()) {
@@ -86,21 +86,20 @@ pub(crate) fn run_reconcile(
 }
 
 async fn report_documents(
-    client: &Client,
     reconciliation: &mut Reconciliation,
     documents: &mut DocumentReader,
     output: &mut Output,
 ) -> anyhow::Result<()> {
     while let Some(batch) = documents.read_batch(reconciliation).await? {
         let changes = reconciliation.reconcile_documents(&batch).await?;
-        client.flush().await?;
+        reconciliation.flush_heads().await?;
         output.document_count += batch.len() as u64;
         output.unknown_count += changes.unknown_count;
         output.append_ids("deleted", &changes.deleted)?;
         output.append_ids("trashed", &changes.trashed)?;
         output.append_ids("changed", &changes.changed.unwrap_or_default())?;
     }
-    Ok(client.flush().await?)
+    Ok(reconciliation.flush_heads().await?)
 }
 
 /// Prints text at once. JSON is one object, so its lists are spooled until all are complete.

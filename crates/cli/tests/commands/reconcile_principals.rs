@@ -1,6 +1,8 @@
 //! The groups and accounts of `reconcile`, and its resumption.
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -12,7 +14,7 @@ use futures_util::FutureExt;
 use serde_json::json;
 
 use crate::proxy::Proxy;
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, build_command, wait_until};
 
 fn build_id(number: usize) -> Identifier {
     Identifier::parse("id", number.to_string()).unwrap()
@@ -135,4 +137,48 @@ async fn reconciliation_resumes_after_an_outage_and_after_a_canceled_call() {
     tokio::time::sleep(timeout + Duration::from_millis(500)).await;
     cluster.start_stopped_nodes().unwrap();
     assert_eq!(task.await.unwrap(), Ok(()));
+}
+
+#[test]
+fn listed_principal_with_stray_characters_also_stands_for_its_clean_id() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(
+        "heads --save cursor; delete-account user:kim; delete-account user:ren\u{e9}; \
+         group add group:staff user:lee",
+    );
+    cluster.write_file("documents", "plan\n");
+    cluster.write_file("principals", "user: kim\nuser:rene\u{301}\ngroup:staff\u{200b}\n");
+    let result =
+        cluster.run_successfully("reconcile documents --since cursor --principals principals");
+    assert_eq!(result["deleted_accounts"], json!(["user:kim", "user:ren\u{e9}"]));
+    assert_eq!(result["changed_groups"], json!(["group:staff"]));
+}
+
+#[test]
+fn command_outlasts_an_outage_after_another_process_has_stored_newer_heads() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("delete d0");
+    // The outage exceeds the timeout, and 60 timeouts leave a slow machine time for the restart.
+    let timeout = TIMEOUT / 60;
+    let arguments = format!("reconcile - --timeout {}ms", timeout.as_millis());
+    let ids =
+        String::from_iter((0..Reconciliation::BATCH_DOCUMENT_COUNT).map(|it| format!("d{it}\n")));
+    let mut started = None;
+    // An attempt that fails before its first line has not begun.
+    wait_until(|| {
+        let mut command = build_command(cluster.path(), &arguments);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        _ = child.stdin.as_mut().unwrap().write_all(ids.as_bytes());
+        let mut output = BufReader::new(child.stdout.as_mut().unwrap());
+        let has_begun = output.read_line(&mut String::new()).unwrap() > 0;
+        started = Some(child);
+        has_begun
+    });
+    let mut child = started.unwrap();
+    cluster.run_successfully("grant plan anyone viewer");
+    cluster.kill_nodes(&cluster.list_node_ids().unwrap()).unwrap();
+    drop(child.stdin.take());
+    std::thread::sleep(timeout + Duration::from_millis(500));
+    cluster.start_stopped_nodes().unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(0));
 }
