@@ -1,5 +1,7 @@
 # `audit --archive` was wrong both ways
 
+[audit-node-reports.md](audit-node-reports.md) closes most of what this audit could not tell.
+
 Found by an independent model. The audit passed overwritten indexes, bytes appended to a segment, and a lost newest segment or shard directory.
 It also reported `dropped`, with exit code 4, while a rebuilt node refilled its archive.
 

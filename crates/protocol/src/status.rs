@@ -1,5 +1,8 @@
 //! A node's unverified report to operators. It holds no roots, so nothing can be trusted from it.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +113,12 @@ pub struct StatusDetails {
     pub is_isolated: bool,
     /// A digest of the location of its archive, as its configuration spelled it at its start.
     pub archive_digest: Option<String>,
+    /// The identity of its archive, in hexadecimal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive_id: Option<String>,
+    /// Segments of each shard that it has verified in that archive. It may have archived others too.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub archived_segments: BTreeMap<String, Vec<Range<u64>>>,
 }
 
 impl StatusDetails {

@@ -3,6 +3,8 @@
 //! An archive is compared with roots that nodes prove for prefixes of the certified log, never with
 //! their leaves: nodes that share the archive have no other copy of those.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use freshledger_merkle::Hash;
@@ -14,11 +16,11 @@ use freshledger_storage::log::{SEGMENT_LEAF_COUNT, list_archived_segments, scan_
 
 use crate::report::ShardError;
 use crate::shard::ShardReplay;
-use crate::{AuditError, Finding, FindingKind};
+use crate::{AuditError, Context, Finding, FindingKind};
 
 const BATCH_BYTES: usize = 2 << 20;
-/// Limits the wait for an upload in progress, if the client's timeout is longer.
-const UPLOAD_TIMEOUT_MAX: Duration = Duration::from_secs(30);
+/// Limits the wait for an upload in progress or a node's status, if the client's timeout is longer.
+pub(super) const UPLOAD_TIMEOUT_MAX: Duration = Duration::from_secs(30);
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What an audit has found in one shard's archive.
@@ -27,6 +29,16 @@ pub(super) struct ArchiveCoverage {
     pub(super) archived_leaf_count: u64,
     pub(super) unverified_leaf_count: u64,
     pub(super) missing_segment: Option<u64>,
+}
+
+/// The state of a segment that the archive's listing lacks, and that is not known to be lost.
+#[derive(PartialEq, Eq)]
+enum Presence {
+    Absent,
+    /// It has an index, but no leaves.
+    Begun,
+    /// Its upload has finished since the listing.
+    Uploaded,
 }
 
 /// The unverified contents of one archived segment.
@@ -65,28 +77,17 @@ impl ShardReplay<'_> {
         let mut missing_segment = None;
         for segment in verified_count..sealed_count {
             if !segments.contains(&segment) {
-                // A node keeps its newest segments, and a backfill archives older ones after newer ones.
-                // Only an index shows that an upload began, and a node finishes one before the next.
-                let has_index = |it| archive.has_segment_index(it).map_err(AuditError::Archive);
-                let mut has_later = segments.last() > Some(&segment);
-                for later_segment in segment + 1..=sealed_count {
-                    has_later = has_later || has_index(later_segment)?;
-                }
-                let is_begun = has_index(segment)?;
-                if !(is_begun && self.wait_for_leaves(&archive, segment)?) {
-                    if is_begun && has_later {
-                        let description =
-                            "is missing, although its index and a later segment exist";
-                        return Err(self.build_segment_finding(
-                            segment,
-                            FindingKind::Dropped,
-                            description,
-                        ));
-                    }
-                    for &later_segment in segments.range(segment + 1..sealed_count) {
-                        self.check_segment_files(&archive, later_segment)?;
-                    }
-                    missing_segment = (is_begun || has_later).then_some(segment);
+                let last_begun = find_last_begun(&archive, &segments, sealed_count)?;
+                let presence = self.find_unlisted_segment(&archive, segment, last_begun)?;
+                if presence != Presence::Uploaded {
+                    self.check_later_segments(
+                        &archive,
+                        &segments,
+                        segment + 1..sealed_count,
+                        last_begun,
+                    )?;
+                    let is_gap = presence == Presence::Begun || last_begun > Some(segment);
+                    missing_segment = is_gap.then_some(segment);
                     break;
                 }
             }
@@ -111,15 +112,81 @@ impl ShardReplay<'_> {
         })
     }
 
-    /// Compares the leaves of `segment` with its own index. After a missing segment, there is no frontier
-    /// with which to compare them with a certified root.
-    fn check_segment_files(&self, archive: &Archive, segment: u64) -> Result<(), ShardError> {
-        let defect = match scan_archived_segment(archive, segment, |_, _| {}) {
-            Err(error @ StorageError::Corrupt { .. }) => Some(format!("is corrupt: {error}")),
-            result => result.map_err(AuditError::Archive)?.map(String::from),
+    /// Returns the state of a `segment` that the listing lacks, or a finding if it is lost.
+    ///
+    /// A node keeps its newest segments, and a backfill archives older ones after newer ones. An upload
+    /// begins with the index, and a node finishes it before it archives a newer segment.
+    fn find_unlisted_segment(
+        &self,
+        archive: &Archive,
+        segment: u64,
+        last_begun: Option<u64>,
+    ) -> Result<Presence, ShardError> {
+        let build_finding = |description: &str| {
+            Err(self.build_segment_finding(segment, FindingKind::Dropped, description))
         };
-        defect.map_or(Ok(()), |defect| {
-            Err(self.build_segment_finding(segment, FindingKind::Altered, &defect))
+        if let Some(node) = self.context.node_reports.find_archiver(self.target.shard, segment) {
+            return build_finding(&format!(
+                "is missing, although node {node} has archived it; it is lost, or this is an outdated \
+                 copy of that node's archive"
+            ));
+        }
+        if last_begun < Some(segment)
+            || !archive.has_segment_index(segment).map_err(AuditError::Archive)?
+        {
+            return Ok(Presence::Absent);
+        }
+        if self.wait_for_leaves(archive, segment)? {
+            return Ok(Presence::Uploaded);
+        }
+        if last_begun > Some(segment)
+            && !archive.has_backfill_marker(segment).map_err(AuditError::Archive)?
+        {
+            return build_finding("is missing, although its index and a later segment exist");
+        }
+        Ok(Presence::Begun)
+    }
+
+    /// Looks for a defect in the segments of `range`, which follow a missing one and are not replayed.
+    fn check_later_segments(
+        &self,
+        archive: &Archive,
+        segments: &BTreeSet<u64>,
+        range: Range<u64>,
+        last_begun: Option<u64>,
+    ) -> Result<(), ShardError> {
+        let mut frontier = None;
+        for segment in range {
+            if !segments.contains(&segment) {
+                self.find_unlisted_segment(archive, segment, last_begun)?;
+                frontier = None;
+                continue;
+            }
+            frontier = frontier.or_else(|| self.fetch_frontier(segment * SEGMENT_LEAF_COUNT));
+            let append_leaf = |_: &[u8], hash| frontier.iter_mut().for_each(|it| it.append(hash));
+            let mut defect = match scan_archived_segment(archive, segment, append_leaf) {
+                Err(error @ StorageError::Corrupt { .. }) => Some(format!("is corrupt: {error}")),
+                result => result.map_err(AuditError::Archive)?.map(String::from),
+            };
+            if let (None, Some(frontier)) = (&defect, &frontier)
+                && !self.is_certified(frontier)?
+            {
+                defect = Some("differs from the log at or after this index".to_owned());
+            }
+            if let Some(defect) = defect {
+                return Err(self.build_segment_finding(segment, FindingKind::Altered, &defect));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the certified log's frontier at `size`, unless no member of the shard's cell proves it.
+    fn fetch_frontier(&self, size: u64) -> Option<Frontier> {
+        let (Context { client, runtime, .. }, manifest) =
+            (self.context, self.context.client.manifest());
+        let cell = manifest.get_cell(manifest.find_shard_cell(self.target.shard)?).ok()?;
+        cell.members.iter().find_map(|member| {
+            runtime.block_on(client.fetch_log_frontier(member.id, self.target, size)).ok()
         })
     }
 
@@ -241,6 +308,20 @@ impl ShardReplay<'_> {
             .find(|offset| append_hashes(&prefix, &[leaf_hashes[*offset]]).root() == expected_root);
         Ok((valid_count, later_offset))
     }
+}
+
+/// Returns the newest segment that has leaves in `segments`, or an index.
+fn find_last_begun(
+    archive: &Archive,
+    segments: &BTreeSet<u64>,
+    sealed_count: u64,
+) -> Result<Option<u64>, AuditError> {
+    for segment in (segments.last().map_or(0, |it| it + 1)..=sealed_count).rev() {
+        if archive.has_segment_index(segment).map_err(AuditError::Archive)? {
+            return Ok(Some(segment));
+        }
+    }
+    Ok(segments.last().copied())
 }
 
 fn append_hashes(frontier: &Frontier, leaf_hashes: &[Hash]) -> Frontier {

@@ -3,6 +3,7 @@
 
 mod archive;
 mod checkpoint;
+mod node_reports;
 mod report;
 mod shard;
 mod window;
@@ -22,6 +23,7 @@ use freshledger_storage::state::PageCache;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+use self::node_reports::NodeReports;
 use self::report::ShardError;
 pub use self::report::{AuditError, AuditReport, Finding, FindingKind, VerifiedShard};
 
@@ -52,6 +54,7 @@ struct Context {
     client: Client,
     runtime: Handle,
     options: AuditOptions,
+    node_reports: NodeReports,
     cache: Arc<PageCache>,
     progress: Arc<AuditProgress>,
     _lock: File,
@@ -70,7 +73,9 @@ pub async fn audit_ledger(
     let heads = fetch_target(client, &options.state_directory).await?;
     let total_leaf_count = heads.heads().iter().map(|head| head.size).sum();
     progress.total_leaf_count.store(total_leaf_count, Ordering::Relaxed);
+    let node_reports = NodeReports::fetch_reports(client, options.archive.as_ref(), &heads).await?;
     let context = Arc::new(Context {
+        node_reports,
         client: client.with_bulk_priority(),
         runtime: Handle::current(),
         cache: PageCache::new(options.cache_bytes),

@@ -12,7 +12,7 @@ const LEAVES: [&str; 2] = ["000000000000.leaves", "000000000001.leaves"];
 const INDEXES: [&str; 2] = ["index/000000000000.index", "index/000000000001.index"];
 
 /// Returns the exit code and the report. The timeout is short, because it bounds the wait for an upload.
-fn audit_copy(cluster: &TestCluster, options: &str) -> (Option<i32>, Value) {
+pub(crate) fn audit_copy(cluster: &TestCluster, options: &str) -> (Option<i32>, Value) {
     let mut result = (None, Value::Null);
     wait_until(|| {
         let output =

@@ -7,6 +7,7 @@ mod archive_generation;
 mod audit;
 mod audit_archive;
 mod audit_forks;
+mod audit_gaps;
 mod backup;
 mod backup_cut;
 mod backup_location;

@@ -2,12 +2,13 @@
 //!
 //! The timeout of each starts after the first DNS lookup of the node's name.
 
+use freshledger_proof::log::{Frontier, extract_old_frontier};
 use freshledger_protocol::wire::{Refusal, Request, Response};
 use freshledger_protocol::{
     Endpoint, FormatVersion, InputError, NodeId, NodeStatus, SignedLearnerList, SignedManifest,
     StatusDetails,
 };
-use freshledger_verifier::TrustedManifest;
+use freshledger_verifier::{CertifiedHead, TrustedManifest};
 
 use crate::tokio_runtime::send_request;
 use crate::{Client, ConnectionFailure, Error, Unavailable};
@@ -35,6 +36,24 @@ impl Client {
             }
             _ => Err(build_error()),
         }
+    }
+
+    /// Returns the frontier that `node` proves for the log of `head` at `size`, from 1 to `head.size - 1`.
+    pub async fn fetch_log_frontier(
+        &self,
+        node: NodeId,
+        head: &CertifiedHead,
+        size: u64,
+    ) -> Result<Frontier, Error> {
+        let build_error = || self.describe_wrong_response(node, "a consistency proof");
+        let Response::ConsistencyProof(proof) =
+            self.send_to_node(node, head.to_prefix_request(size)).await?
+        else {
+            return Err(build_error());
+        };
+        let (root, _) = head.verify_prefix(size, &proof).map_err(Error::InvalidProof)?;
+        let frontier = extract_old_frontier(size, head.size, &proof);
+        frontier.filter(|it| it.root() == root).ok_or_else(build_error)
     }
 
     /// Returns the newest manifest of `node`, and adopts it if it is newer than the client's.

@@ -226,7 +226,8 @@ impl NodeBackend {
             }
             Query::Status => self.get_status().await.map(Response::Status),
             Query::DetailedStatus => {
-                let status = self.get_status().await?;
+                let mut status = self.get_status().await?;
+                self.context.shards.describe_archive(&mut status.details);
                 let details = status.details.to_json();
                 Ok(Response::DetailedStatus(status, details))
             }

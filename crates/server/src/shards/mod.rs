@@ -422,6 +422,15 @@ impl Shards {
         self.context.damage.len() as u64
     }
 
+    /// Adds what the node has archived to `details`.
+    pub(crate) fn describe_archive(&self, details: &mut freshledger_protocol::StatusDetails) {
+        let identity = &self.context.archive.identity;
+        details.archive_id = identity.get_id();
+        for (shard, segments) in identity.list_archived_segments() {
+            details.archived_segments.entry(shard.to_string()).or_default().push(segments);
+        }
+    }
+
     pub(crate) fn count_archive_errors(&self) -> u64 {
         self.context.archive.objects.get_error_count()
     }

@@ -4,8 +4,9 @@
 //! A node that has a copy never writes an identity to the archive, except over a damaged copy of
 //! its own, so no outage makes it accept another location.
 
+use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
@@ -30,7 +31,17 @@ pub struct ArchiveIdentity {
     local_path: PathBuf,
     /// The contents of `local_path`, or `None` until the node has seen an identity.
     expected_id: Mutex<Option<ArchiveId>>,
+    /// `expected_id`, for readers that must not wait for the disk.
+    reported_id: OnceLock<ArchiveId>,
     pub(super) watermarks: Watermarks,
+}
+
+impl Archive {
+    /// Returns the identity in this cluster's archive, in hexadecimal, unless it is missing or corrupt.
+    pub fn read_id(&self) -> Result<Option<String>, StorageError> {
+        let (bytes, path) = (self.read_small_object(OBJECT_NAME)?, self.get_location(OBJECT_NAME));
+        Ok(bytes.and_then(|it| FORMAT.decode_record::<ArchiveId>(&it, &path).ok()).map(hex::encode))
+    }
 }
 
 impl ArchiveIdentity {
@@ -49,7 +60,19 @@ impl ArchiveIdentity {
             result => result?,
         };
         let watermarks = Watermarks::open(watermarks_path)?;
-        Ok(Arc::new(Self { archive, local_path, expected_id: Mutex::new(expected_id), watermarks }))
+        let reported_id = expected_id.map_or_else(OnceLock::new, OnceLock::from);
+        let expected_id = Mutex::new(expected_id);
+        Ok(Arc::new(Self { archive, local_path, expected_id, reported_id, watermarks }))
+    }
+
+    /// Returns the identity that the node knows, in hexadecimal, without waiting for the disk.
+    pub fn get_id(&self) -> Option<String> {
+        self.reported_id.get().map(hex::encode)
+    }
+
+    /// Lists segments that the node has verified in the archive, with their shard, without waiting for the disk.
+    pub fn list_archived_segments(&self) -> Vec<(u8, Range<u64>)> {
+        self.watermarks.list_segments()
     }
 
     /// Returns the archive, with operations that check this identity.
@@ -87,7 +110,7 @@ impl ArchiveIdentity {
             None => {
                 let id = FORMAT.decode_record(&bytes, &path)?;
                 FORMAT.write_record(&local_path, &id)?;
-                *expected_id = Some(id);
+                *expected_id = Some(*self.reported_id.get_or_init(|| id));
             }
         }
         Ok(())

@@ -6,6 +6,7 @@
 //! A backfill archives older segments after newer ones. So a shard can have a second entry after its
 //! watermark, for the older segment that it archived last.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -30,6 +31,8 @@ pub(super) struct Watermarks {
     path: PathBuf,
     /// The most recently raised one is last.
     entries: Mutex<Vec<Watermark>>,
+    /// A copy of `entries` whose lock is never held during a write, so that a hung disk blocks no reader.
+    reported_entries: Mutex<Vec<Watermark>>,
 }
 
 impl Watermarks {
@@ -42,7 +45,23 @@ impl Watermarks {
             }
             result => result?,
         };
-        Ok(Self { path, entries: Mutex::new(entries.unwrap_or_default()) })
+        let entries: Vec<_> = entries.unwrap_or_default();
+        Ok(Self { path, reported_entries: entries.clone().into(), entries: entries.into() })
+    }
+
+    fn store_entries(&self, entries: &[Watermark]) -> Result<(), StorageError> {
+        *self.reported_entries.lock() = entries.to_vec();
+        FORMAT.write_record(&self.path, &entries)
+    }
+
+    /// Lists segments that the node has verified in its archive, with their shard.
+    pub(super) fn list_segments(&self) -> Vec<(u8, Range<u64>)> {
+        let list_ranges = |&Watermark { shard, segment, contiguous_count }| {
+            let newest = (segment >= contiguous_count).then_some(segment..segment + 1);
+            let oldest = (contiguous_count > 0).then_some(0..contiguous_count.min(segment + 1));
+            oldest.into_iter().chain(newest).map(move |range| (shard, range))
+        };
+        self.reported_entries.lock().iter().flat_map(list_ranges).collect()
     }
 
     pub(super) fn get_path(&self) -> PathBuf {
@@ -67,7 +86,7 @@ impl Watermarks {
         let Some(watermark) = watermark.filter(|it| segment < it.segment) else { return Ok(()) };
         entries.retain(|entry| entry.shard != shard || *entry == watermark);
         entries.push(Watermark { segment, ..watermark });
-        FORMAT.write_record(&self.path, &*entries)
+        self.store_entries(&entries)
     }
 
     pub(super) fn remove_watermark(&self, shard: u8) -> Result<(), StorageError> {
@@ -75,7 +94,7 @@ impl Watermarks {
         if entries.extract_if(.., |entry| entry.shard == shard).count() == 0 {
             return Ok(());
         }
-        FORMAT.write_record(&self.path, &*entries)
+        self.store_entries(&entries)
     }
 
     /// Durably raises the watermark of `shard` to at least `segment`. Without a
@@ -98,7 +117,7 @@ impl Watermarks {
                 entries.push(Watermark { shard, segment, contiguous_count });
             }
         }
-        FORMAT.write_record(&self.path, &*entries)
+        self.store_entries(&entries)
     }
 }
 

@@ -6,7 +6,7 @@ use std::io::Read;
 use freshledger_merkle::Hash;
 
 use super::SEGMENT_LEAF_COUNT;
-use super::block_index::{INDEX_PREFIX, encode_index, get_index_name};
+use super::block_index::{INDEX_PREFIX, encode_index, get_backfill_marker_name, get_index_name};
 use super::format::{FileKind, TileEncoder, scan_leaves};
 use crate::StorageError;
 use crate::archive::Archive;
@@ -46,6 +46,11 @@ impl Archive {
     /// Returns whether this shard's archive has the leaves of `segment`.
     pub fn has_segment_leaves(&self, segment: u64) -> Result<bool, StorageError> {
         Ok(self.find_object(&FileKind::Leaves.get_name(segment))?.is_some())
+    }
+
+    /// Returns whether a node has begun to archive `segment` of this shard after newer ones.
+    pub fn has_backfill_marker(&self, segment: u64) -> Result<bool, StorageError> {
+        Ok(self.join(INDEX_PREFIX).find_object(&get_backfill_marker_name(segment))?.is_some())
     }
 
     /// Returns whether this shard's archive has the index of `segment`, with which its upload begins.

@@ -32,6 +32,11 @@ pub(super) fn get_index_name(segment: u64) -> String {
     format_file_name(segment, "index")
 }
 
+/// Returns the name of the empty object that precedes the index of a segment which is archived after newer ones.
+pub(super) fn get_backfill_marker_name(segment: u64) -> String {
+    format_file_name(segment, "backfill")
+}
+
 pub(super) fn encode_index(entries: &[BlockEntry]) -> Vec<u8> {
     FORMAT.encode_record(&entries)
 }

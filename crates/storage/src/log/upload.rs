@@ -5,7 +5,7 @@
 //! uploader creates it first, with a conditional write, and writes leaves only if the stored index
 //! is its own. So all uploaders that write one name write the same bytes, even if they race.
 
-use super::block_index::{INDEX_PREFIX, encode_index, get_index_name};
+use super::block_index::{INDEX_PREFIX, encode_index, get_backfill_marker_name, get_index_name};
 use super::format::{FileKind, TileEncoder};
 use super::repair::open_for_scan;
 use super::{Log, SEGMENT_LEAF_COUNT};
@@ -53,7 +53,12 @@ impl Log {
         let archive = &self.shared.archive;
         // Replicas may share an archive, so a damaged local copy must never be uploaded.
         let index = encode_index(&self.verify_local_leaves(segment)?.blocks);
-        archive.join(INDEX_PREFIX).create_object(&get_index_name(segment), &index[..])?;
+        let indexes = archive.join(INDEX_PREFIX);
+        // To an audit, an index without leaves below a newer segment is otherwise a loss.
+        if archive.get_watermark().is_some_and(|it| it.segment > segment) {
+            indexes.create_object(&get_backfill_marker_name(segment), std::io::empty())?;
+        }
+        indexes.create_object(&get_index_name(segment), &index[..])?;
         self.check_archived_index(segment, &index)?;
         let file = open_for_scan(&self.get_path(FileKind::Leaves, segment))?;
         archive.create_object(&FileKind::Leaves.get_name(segment), file)?;
