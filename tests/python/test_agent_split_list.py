@@ -32,3 +32,18 @@ def test_later_part_with_an_unknown_id_returns_its_lists(agent: Agent, document:
     later = {"since": since, "documents_only": True}
     result = agent.post("/v1/reconcile", **later, documents=[salaries, draft])
     assert (result["deleted"], result["unknown_count"]) == ([salaries], 1)
+
+
+def test_first_part_that_follows_a_later_one_skips_no_change(agent: Agent, document: str) -> None:
+    plan, salaries = documents = [f"{document}-plan", f"{document}-salaries"]
+    for name in documents:
+        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
+    cursor = agent.post("/v1/heads")["cursor"]
+    later = agent.post("/v1/reconcile", documents=[salaries], since=cursor, documents_only=True)
+    assert later["changed"] == []
+    agent.post("/v1/revoke", document=salaries, principal="user:ann")
+    cursor = agent.post("/v1/reconcile", documents=[plan], since=cursor)["cursor"]
+    for expected in ([salaries], []):
+        result = agent.post("/v1/reconcile", documents=documents, since=cursor)
+        assert result["changed"] == expected
+        cursor = result["cursor"]

@@ -11,6 +11,7 @@ mod listings;
 pub(crate) mod reads;
 pub(crate) mod restore;
 pub(crate) mod revoke_all;
+pub(crate) mod split_lists;
 mod state;
 mod write_inputs;
 pub(crate) mod writes;

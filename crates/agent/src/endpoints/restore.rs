@@ -63,6 +63,9 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
     let (client, head_fetch) = state.restore.begin_head_fetch();
     let mut reconciliation = Reconciliation::begin(client, since.as_ref()).await?;
     drop(head_fetch);
+    if let Some(since) = since.as_ref().filter(|_| input.documents_only) {
+        state.split_lists.record_later_part(since, reconciliation.get_initial_heads());
+    }
     if input.assume_complete {
         reconciliation.assume_complete_list();
     }
@@ -78,12 +81,13 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
         cursor_not_advanced: None,
     };
     // A later request gets no cursor, because it would skip changes to the earlier ones' documents.
-    if since.is_some() && !input.documents_only {
+    if let Some(since) = since.as_ref().filter(|_| !input.documents_only) {
         let principals = output.principals.insert(PrincipalChanges::default());
         while let Some(page) = reconciliation.read_principal_changes().await? {
             principals.append_page(page);
         }
-        output.cursor = Some(reconciliation.cursor().into());
+        output.cursor =
+            Some((&state.split_lists.limit_cursor(since, reconciliation.cursor())).into());
         output.cursor_not_advanced =
             reconciliation.check_completeness().err().map(|cause| cause.to_string());
     } else if since.is_some() {
