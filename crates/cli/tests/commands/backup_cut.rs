@@ -207,13 +207,14 @@ fn backup_without_a_cut_reports_the_time_of_its_oldest_shard() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
 async fn restore_trashes_no_document_that_entered_its_parent_after_the_untrash() {
     let cluster = TestCluster::start();
     let [parent, child] = [0, 1].map(|shard| find_document(ShardId(shard)));
     let heads_path = cluster.path().join("backup/heads.json");
-    let scripts =
-        [format!("trash {parent}"), format!("untrash {parent}; set-parent {child} {parent}")];
+    let scripts = [
+        format!("grant root anyone viewer; set-parent {parent} root; trash {parent}"),
+        format!("untrash {parent}; set-parent {child} {parent}"),
+    ];
     let [earlier, later] = scripts.map(|script| {
         cluster.run_script(&format!("{script}; {BACKUP}"));
         load_cursor(&heads_path, &cluster.root_key()).unwrap()
@@ -223,7 +224,11 @@ async fn restore_trashes_no_document_that_entered_its_parent_after_the_untrash()
     save_cursor(&heads_path, &SavedHeads::new(later.manifest().clone(), heads)).unwrap();
     extend_cut(&cluster, |_| {}).await;
     lose_all_disks(&cluster);
-    assert_eq!(restore_and_start(&cluster)["has_cut"], true);
-    let decision = cluster.check_access(&format!("{child} anyone --config reader.toml"));
-    assert_ne!(decision, "trashed", "known issue: the document was never trashed");
+    let report = restore_and_start(&cluster);
+    assert_eq!(report["has_cut"], true);
+    fs::remove_file(cluster.load_client_config().head_file).unwrap();
+    assert_eq!(cluster.check_access(&format!("{child} anyone")), "denied");
+    assert_eq!(report["concurrent_moves"], json!([{ "document": parent, "parent": "root" }]));
+    cluster.run_successfully(&format!("set-parent {parent} root"));
+    assert_eq!(cluster.check_access(&format!("{child} anyone")), "viewer");
 }

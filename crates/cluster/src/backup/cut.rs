@@ -20,12 +20,13 @@ use freshledger_audit::RangeReader;
 use freshledger_client::{Client, SavedHeads};
 use freshledger_proof::Hash;
 use freshledger_proof::log::{Frontier, hash_leaf};
-use freshledger_protocol::{Leaf, PublicKey, ShardId, ShardMask, decode, encode};
+use freshledger_protocol::{Leaf, ObjectStatus, PublicKey, ShardId, ShardMask, decode, encode};
 
 use super::BackupStore;
 use super::head_fetcher::{HeadFetcher, StaleShards};
 use super::narrowings::{find_move, is_inherited};
 use super::store::{LogPrefix, OBJECT_BYTES_MAX};
+use super::untrashes::find_status;
 use crate::ClusterError;
 
 /// The last byte is the version of the format.
@@ -33,7 +34,8 @@ const CUT_MAGIC: [u8; 8] = *b"FLDGCUT1";
 /// Where a backup without a cut has its mask of fenced shards.
 const FENCED_SHARDS_OBJECT: &str = "fenced-shards";
 const LEAF_BYTES_MAX: usize = OBJECT_BYTES_MAX as usize / 2;
-/// A restore must deny a document that moved during the cut, so a backup seeks a cut without a move.
+/// A restore must deny a document that moved or left the trash during the cut, so a backup seeks a
+/// cut without either.
 const ATTEMPT_COUNT_MAX: usize = 16;
 
 /// For each shard, the number of leaves up to the second fetch, and all leaves.
@@ -79,7 +81,9 @@ impl Cut {
             let Some(cut) = Self::attempt_cut(client, &mut fetcher).await? else { continue };
             let leaves = cut.leaves.values().flat_map(|(_, leaves)| leaves);
             let leaves = leaves.filter_map(|leaf| decode(leaf).ok());
-            let move_count = leaves.filter(|leaf| find_move(leaf).is_some()).count();
+            let is_untrash =
+                |leaf: &Leaf| matches!(find_status(leaf), Some((_, ObjectStatus::Active)));
+            let move_count = leaves.filter(|it| find_move(it).is_some() || is_untrash(it)).count();
             if move_count == 0 {
                 return Ok(cut);
             }

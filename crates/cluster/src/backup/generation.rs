@@ -15,7 +15,8 @@ use std::path::Path;
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::{
-    Cell, Command, EpochStatement, Head, Principal, RequestId, SigningKey, Write,
+    Cell, Command, DocumentChange, EpochStatement, Head, Principal, RequestId, SigningKey, Write,
+    WriteBody,
 };
 use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
 
@@ -116,6 +117,11 @@ impl Generation<'_> {
                     .chain([narrowing])
                     .try_for_each(|it| append_write(builder, it))?;
             }
+        }
+        // These are among the concurrent moves, so they stay denied.
+        for untrashed in &shards[shard.index()].untrashed_documents {
+            let (document, changes) = (untrashed.document.clone(), vec![DocumentChange::Untrash]);
+            append_write(builder, WriteBody::Document { document, changes })?;
         }
         Ok(())
     }

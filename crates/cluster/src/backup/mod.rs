@@ -12,6 +12,7 @@ mod rehearsal;
 mod restore;
 mod stopped_nodes;
 mod store;
+mod untrashes;
 mod used_locations;
 mod verification;
 

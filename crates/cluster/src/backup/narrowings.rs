@@ -16,12 +16,12 @@ use freshledger_protocol::{
     Outcome, Principal, WriteBody,
 };
 
-/// A document that moved while the backup fetched its heads.
+/// A document that moved or left the trash while the backup fetched its heads.
 #[derive(Debug, Clone)]
 pub struct ConcurrentMove {
     /// The document, which the restored ledger denies until it is moved again.
     pub document: Identifier,
-    /// The parent that the move gave it.
+    /// The parent that its last move gave it.
     pub parent: Option<Identifier>,
 }
 

@@ -39,6 +39,8 @@ pub(super) struct VerifiedShard {
     pub(super) last_timestamp_ms: Option<u64>,
     /// The leaves that follow the head in the backup's cut.
     pub(super) cut: CutLeaves,
+    /// The documents that those leaves take out of the trash, each with its parent at the head.
+    pub(super) untrashed_documents: Vec<ConcurrentMove>,
 }
 
 impl VerifiedBackup<'_> {
@@ -70,8 +72,8 @@ impl VerifiedBackup<'_> {
         self.start_ms.is_some()
     }
 
-    /// Returns the last move of each document that moved while the backup fetched its heads, in an
-    /// order in which they can be repeated.
+    /// Returns the last move of each document that moved or left the trash while the backup fetched
+    /// its heads, in an order in which they can be repeated.
     pub fn get_concurrent_moves(&self) -> &[ConcurrentMove] {
         &self.concurrent_moves
     }
@@ -182,6 +184,7 @@ impl BackupStore {
         }
         shard.chunk_ends.reverse();
         shard.cut = self.verify_cut_leaves(cut, head.shard, frontier.unwrap_or_default())?;
+        shard.untrashed_documents = self.list_untrashed_documents(&shard)?;
         Ok(shard)
     }
 }
@@ -189,8 +192,9 @@ impl BackupStore {
 /// A parent precedes its children, because the client refuses a move below a cycle.
 fn list_concurrent_moves(shards: &[VerifiedShard]) -> Vec<ConcurrentMove> {
     let leaves = shards.iter().flat_map(|it| it.cut.leaves.iter().chain(&it.cut.further_leaves));
-    let moves =
-        BTreeMap::from_iter(leaves.filter_map(find_move).map(|it| (it.document.clone(), it)));
+    let untrashed = shards.iter().flat_map(|it| &it.untrashed_documents).cloned();
+    let moves = untrashed.chain(leaves.filter_map(find_move));
+    let moves = BTreeMap::from_iter(moves.map(|it| (it.document.clone(), it)));
     let mut ordered = Vec::from_iter(moves.values().cloned());
     ordered.sort_by_cached_key(|first| {
         let chain = std::iter::successors(Some(first), |it| moves.get(it.parent.as_ref()?));

@@ -218,7 +218,7 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
             None => format!("clear-parent -- {quoted_document}"),
         };
         lines.push(format!(
-            "{quoted_document} moved during the backup, and is denied until you repeat that: {command}"
+            "{quoted_document} moved or left the trash during the backup, and is denied until you run: {command}"
         ));
         concurrent_moves.push(json!({ "document": document, "parent": parent }));
     }
