@@ -128,6 +128,7 @@ async fn restore_gives_each_key_its_lowest_value_in_the_cut() {
     let expected_moves = json!([
         { "document": "detached", "parent": null },
         { "document": "moved", "parent": "other" },
+        { "document": "untrashed", "parent": "plan" },
     ]);
     assert_eq!(restore_and_start(&cluster)["concurrent_moves"], expected_moves);
     for client in ["writer", "admin"] {
@@ -144,7 +145,7 @@ async fn restore_gives_each_key_its_lowest_value_in_the_cut() {
         ("plan user:raised", "editor"),
         ("plan user:kept", "editor"),
         ("trashed user:kept", "trashed"),
-        ("untrashed user:kept", "trashed"),
+        ("untrashed user:kept", "denied"),
         ("purged user:kept", "deleted"),
         ("moved user:kept", "denied"),
         ("below user:kept", "denied"),
