@@ -1,7 +1,7 @@
 //! The directory or S3 store of a backup, and the statuses of such a store.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -104,4 +104,22 @@ fn location_is_refused_while_it_lacks_its_last_backup() {
     fs::rename(&volume_path, &path).unwrap();
     fs::remove_file(path.join("heads.json")).unwrap();
     cluster.run_successfully(BACKUP);
+}
+
+#[test]
+fn disks_alternate_at_one_mount_point_and_an_unmounted_one_is_refused() {
+    let cluster = TestCluster::start_one_shard();
+    // This is another file system than the cluster directory's.
+    let (volume, link) = (tempfile::tempdir_in("/dev/shm").unwrap(), cluster.path().join("backup"));
+    let [mounted, spare] = ["mounted", "spare"].map(|name| volume.path().join(name));
+    fs::create_dir(&mounted).and_then(|()| symlink(&mounted, &link)).unwrap();
+    cluster.run_successfully(BACKUP);
+    copy_directory(&mounted, &spare);
+    cluster.run_script(&format!("revoke plan user:bob; {BACKUP}"));
+    copy_directory(&spare, &mounted);
+    assert_eq!(cluster.run_successfully(BACKUP)["added_leaf_count"], 1);
+
+    fs::remove_file(&link).unwrap();
+    copy_directory(&spare, &link);
+    cluster.run_json(BACKUP).expect_error(2, "mount its volume");
 }

@@ -1,9 +1,11 @@
 //! Tells a new backup directory from one whose volume is not mounted.
 //!
 //! Either may be missing, empty or hold an older backup. So the cluster directory has a file for each
-//! location, with the number of leaves of its last backup.
+//! location, with the number of leaves of its last backup and its mount point. An older backup on a
+//! volume of its own at that mount point is accepted, so that disks can alternate.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use freshledger_client::SavedHeads;
 use freshledger_proof::log::hash_leaf;
@@ -33,10 +35,14 @@ impl ClusterDirectory {
         if !is_present(&marker_path)? {
             return Ok(());
         }
-        let leaf_count: u64 =
-            read_text_file(&marker_path)?.trim().parse().with_path(&marker_path)?;
+        let marker = read_text_file(&marker_path)?;
+        let (leaf_count, mount_point) = marker.split_once('\n').unwrap_or((&marker, ""));
+        let leaf_count: u64 = leaf_count.parse().with_path(&marker_path)?;
         let is_same = match stored {
-            Some(heads) => count_leaves(heads) >= leaf_count,
+            Some(heads) => {
+                count_leaves(heads) >= leaf_count
+                    || self.find_own_mount_point(store)?.is_some_and(|it| it == mount_point)
+            }
             None => is_present(&store.location().join(LOCK_FILE))?,
         };
         let reason = format!(
@@ -57,8 +63,22 @@ impl ClusterDirectory {
         else {
             return Ok(());
         };
-        let text = format!("{}\n", count_leaves(heads));
+        let mount_point = self.find_own_mount_point(store)?.unwrap_or_default();
+        let text = format!("{}\n{mount_point}", count_leaves(heads));
         Ok(write_file_atomically(&path, text.as_bytes(), FileAccess::Private)?)
+    }
+
+    /// Returns the mount point of the directory `store`, unless its file system is this directory's.
+    fn find_own_mount_point(&self, store: &BackupStore) -> Result<Option<String>, ClusterError> {
+        let read_device = |path: &Path| path.metadata().map(|it| it.dev()).with_path(path);
+        let mut path = store.location().canonicalize().with_path(store.location())?;
+        let device = read_device(&path)?;
+        while let Some(parent) = path.parent()
+            && read_device(parent)? == device
+        {
+            path.pop();
+        }
+        Ok((device != read_device(&self.path)?).then(|| path.to_string_lossy().into_owned()))
     }
 
     /// Returns `None` for S3.
