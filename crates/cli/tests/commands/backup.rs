@@ -259,6 +259,26 @@ async fn backup_under_load_restores_after_a_later_replacement() {
 }
 
 #[test]
+fn first_backup_resumes_after_its_verified_chunks() {
+    let cluster = TestCluster::start_one_shard();
+    let rows = (0..20_000).map(|index| format!("{index:0>200},user:alice,editor\n"));
+    cluster.write_file("rows.csv", format!("document,principal,role\n{}", String::from_iter(rows)));
+    cluster.run_script(&format!("import rows.csv; {BACKUP}"));
+    // A first run that is killed before its last step leaves the chunks without the heads.
+    let remove_heads = || fs::remove_file(cluster.path().join("backup/heads.json")).unwrap();
+    let first_chunk = list_chunks(&cluster).remove(0);
+    let read_modification_time = || first_chunk.metadata().unwrap().modified().unwrap();
+    let expected_time = read_modification_time();
+    remove_heads();
+    cluster.run_script(&format!("delete other; {BACKUP} --verify-all"));
+    assert_eq!(read_modification_time(), expected_time);
+
+    fs::write(&first_chunk, "damaged").unwrap();
+    remove_heads();
+    cluster.run_successfully(&format!("{BACKUP} --verify-all"));
+}
+
+#[test]
 fn backup_in_s3_restores_with_a_new_archive_prefix() {
     let (cluster, (_store, settings)) = (TestCluster::start_one_shard(), MockS3::start());
     let run_with_s3 =

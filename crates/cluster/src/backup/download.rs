@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshledger_audit::RangeReader;
-use freshledger_client::{Client, ForkEvidence, ForkReport, SavedHeads};
+use freshledger_client::{CertifiedHead, Client, ForkEvidence, ForkReport, SavedHeads};
 use freshledger_protocol::{Head, ShardMask};
 
 use super::cut::{Cut, get_cut_name};
@@ -79,21 +79,27 @@ fn download_shard(
     client: &Client,
     store: &BackupStore,
     stored: Option<&Head>,
-    target: &Head,
+    target: &CertifiedHead,
 ) -> Result<u64, ClusterError> {
     let (mut chunk, mut chunk_bytes) = (Chunk::default(), 0);
     if let Some(stored) = stored.filter(|head| head.size > 0) {
         chunk.start = store.load_chunk(LogPrefix::from_head(stored))?.compute_end();
     }
     let start_size = chunk.start.size();
+    if let Some(end) = find_resumable_end(client, store, start_size, target)? {
+        chunk.start = store.load_chunk(end)?.compute_end();
+    }
     let mut reader = RangeReader::new(client);
-    reader.add_range(target.shard, start_size..target.size);
+    reader.add_range(target.shard, chunk.start.size()..target.size);
     while let Some((shard, leaves)) = store.runtime.block_on(reader.read_page())? {
         for leaf in leaves {
             chunk_bytes += leaf.bytes.len();
             chunk.leaves.push(leaf.bytes);
             if chunk_bytes >= CHUNK_BYTES_TARGET || leaf.index + 1 == target.size {
                 chunk = Chunk { start: store.save_chunk(shard, &chunk)?, leaves: Vec::new() };
+                if chunk_bytes >= CHUNK_BYTES_TARGET {
+                    store.save_progress(LogPrefix::from_frontier(shard, &chunk.start))?;
+                }
                 chunk_bytes = 0;
             }
         }
@@ -103,4 +109,32 @@ fn download_shard(
         return Err(store.build_chunk_error(expected, "the leaves do not give the certified root"));
     }
     Ok(target.size - start_size)
+}
+
+/// Returns the end of an interrupted run's chunks, if they lead from `start_size` to a prefix of `target`.
+fn find_resumable_end(
+    client: &Client,
+    store: &BackupStore,
+    start_size: u64,
+    target: &CertifiedHead,
+) -> Result<Option<LogPrefix>, ClusterError> {
+    if start_size == target.size {
+        return Ok(None);
+    }
+    let progress = store.load_progress(target.shard)?;
+    let Some(end) = progress.filter(|end| (start_size + 1..=target.size).contains(&end.size))
+    else {
+        return Ok(None);
+    };
+    if store.runtime.block_on(client.fetch_log_root(target, end.size))? != end.root {
+        return Ok(None);
+    }
+    let mut start = end;
+    while start.size > start_size {
+        match store.load_chunk(start) {
+            Err(ClusterError::InvalidBackup { .. }) => return Ok(None),
+            chunk => start = LogPrefix::from_frontier(target.shard, &chunk?.start),
+        }
+    }
+    Ok((start.size == start_size).then_some(end))
 }

@@ -31,7 +31,7 @@ type StoredChunk = ([u8; 8], u64, Vec<Hash>, Vec<Vec<u8>>);
 pub(super) struct LogPrefix {
     pub(super) shard: ShardId,
     pub(super) size: u64,
-    root: Hash,
+    pub(super) root: Hash,
 }
 
 impl LogPrefix {
@@ -166,10 +166,31 @@ impl BackupStore {
         self.load_chunk(end).map(|_| frontier)
     }
 
+    /// Records that the store holds the chunks up to `end`, for a run that follows an interrupted one.
+    pub(super) fn save_progress(&self, end: LogPrefix) -> Result<(), ClusterError> {
+        Ok(self
+            .archive
+            .replace_object(&get_progress_name(end.shard), &encode(&(end.size, end.root)))?)
+    }
+
+    /// Returns the unverified argument of a call of [`Self::save_progress`].
+    pub(super) fn load_progress(&self, shard: ShardId) -> Result<Option<LogPrefix>, ClusterError> {
+        let bytes = self.archive.read_object(&get_progress_name(shard), OBJECT_BYTES_MAX)?;
+        Ok(bytes.and_then(|it| decode(&it).ok()).map(|(size, root)| LogPrefix {
+            shard,
+            size,
+            root,
+        }))
+    }
+
     pub(super) fn build_chunk_error(&self, end: LogPrefix, reason: impl ToString) -> ClusterError {
         let path = self.archive.join_shard(end.shard.0).location().join(end.to_object_name());
         ClusterError::InvalidBackup { path, reason: reason.to_string() }
     }
+}
+
+fn get_progress_name(shard: ShardId) -> String {
+    format!("{:02}.progress", shard.0)
 }
 
 /// Refuses a `location` that is more likely a mistyped URL, or on a missing volume, than intended.
