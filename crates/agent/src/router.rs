@@ -33,8 +33,13 @@ pub(crate) async fn handle_request(
     let request_id = request.headers().get(REQUEST_ID).cloned();
     // AuthZEN defines the body of an error as a message string.
     let has_text_errors = request.uri().path().starts_with("/access/");
+    // A stream of changes may never end, and its last line tells whether it is complete.
+    let needs_length = request.version() == Version::HTTP_10 && uri.path() != "/v1/changes";
     let result = if state.access.is_authenticated(caller.peer_uid, request.headers()) {
-        route_request(state, caller, pause_count, request).await
+        match route_request(state, caller, pause_count, request).await {
+            Ok(response) if needs_length => add_content_length(response).await,
+            result => result,
+        }
     } else {
         let message = "expected the header Authorization: Bearer TOKEN, with the agent's token";
         Err(ApiError::new(ErrorKind::Unauthenticated, message))
@@ -70,9 +75,6 @@ async fn route_request(
             }
         };
     }
-    // A stream of changes may never end, and its last line tells whether it is complete.
-    let needs_length =
-        request.version() == Version::HTTP_10 && request.uri().path() != "/v1/changes";
     // Reads are POSTs too: that keeps link tokens out of URLs, and answers out of caches.
     macro_rules! post {
         ($handler:path) => {
@@ -84,11 +86,7 @@ async fn route_request(
             }
             validate_post(&request)?;
             let (input, permit) = receive_json(request.into_body(), &state.body_budget).await?;
-            let mut response = $handler($context, input).await?;
-            if needs_length {
-                response = add_content_length(response).await?;
-            }
-            Ok(attach_permit(response, permit))
+            Ok(attach_permit($handler($context, input).await?, permit))
         }};
     }
     let writer = Writer { state, caller, pause_count, has_exact_ids: false };
