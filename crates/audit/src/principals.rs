@@ -73,7 +73,13 @@ pub(crate) struct PrincipalReader {
 impl PrincipalReader {
     /// Finds all groups and accounts that changed between `cursor` and `target`, or later.
     pub(crate) fn for_all(client: &Client, cursor: &SavedHeads, target: &SavedHeads) -> Self {
-        let unread_versions = crate::list_leaf_ranges(cursor, target).collect();
+        // A shard without a write has no index, and the role checker cannot read its other leaves.
+        let is_changed = |shard| {
+            let [before, after] = [cursor, target].map(|it| Some(it.get_head(shard)?.state_root));
+            before != after
+        };
+        let ranges = crate::list_leaf_ranges(cursor, target);
+        let unread_versions = ranges.filter(|(shard, _)| is_changed(*shard)).collect();
         Self { unread_versions, ..Self::new(client, cursor) }
     }
 

@@ -182,3 +182,15 @@ fn command_outlasts_an_outage_after_another_process_has_stored_newer_heads() {
     cluster.start_stopped_nodes().unwrap();
     assert_eq!(child.wait().unwrap().code(), Some(0));
 }
+
+#[test]
+fn checker_reconciles_after_a_replacement_although_a_shard_has_no_write() {
+    let cluster = TestCluster::start();
+    cluster.run_command("credential issue app --role checker --dir .").expect_code(0);
+    cluster.run_script(
+        "heads --save cursor; delete-account user:ann; cluster replace --dir . --node 2",
+    );
+    cluster.write_file("documents", "plan\n");
+    let arguments = "reconcile documents --since cursor --config clients/app/client.toml";
+    assert_eq!(cluster.run_successfully(arguments)["deleted_accounts"], json!(["user:ann"]));
+}
