@@ -41,6 +41,17 @@ Its first version failed at seed 21 through its own mistake: a repetition may se
 Six tests of `import_order.rs`, and the two former expected failures of `import_hierarchy.rs`, failed before the fix. Those two expected the results of the
 abandoned guards, and now expect that the moves are withheld. `move_within_a_moved_folder_keeps_the_access_of_that_folder` passed before too.
 
+## What an independent model found in that fix
+
+- A lower role with a later expiry counted as a narrowing, and so outlasted the old grant on a document whose move was rejected. Such a row is now written in two steps:
+  the lower role with the earlier expiry, as a temporary value, and the file's value among the widenings.
+- A row that narrows a grant from before the cursor was skipped if the file deletes its document, although that deletion can be rejected. It is now written.
+- Another writer could delete a folder during the earlier rounds, and kept documents were still moved into it. The new ancestors are now read again before each round.
+  A deletion during the round itself remains possible, as for `set-parent`.
+- A move that is skipped after `revoke-all` leaves the document in its folder, whose new grants reach it. That is unchanged: it is a skipped row, as below.
+
+The last two tests of `import_order.rs` failed before these changes.
+
 ## Cost
 
 No format or protocol changes. The summary has `withheld_count` if that is not 0.
@@ -53,5 +64,5 @@ No format or protocol changes. The summary has `withheld_count` if that is not 0
 
 ## What it does not cover
 
-A superseded row is no rejection: the ledger's value is the newer one, and the other rows apply to it. A chain that is already invalid in the ledger counts as active.
+A skipped row is no rejection: the ledger's value stands, and the other rows apply to it. A chain that is already invalid in the ledger counts as active.
 While a folder moves, a trashed descendant can have too many ancestors for a time, and is then `denied` instead of `trashed`.

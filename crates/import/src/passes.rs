@@ -8,19 +8,21 @@
 //! So no state in between gives access that neither the earlier state nor the file gives. A row that
 //! would do so because another is rejected is withheld: see [`Exposure`].
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use freshledger_protocol::ShardId;
+use freshledger_protocol::{ObjectKey, ObjectStatus, Read, ShardId};
 use tokio::task::JoinSet;
 
 use crate::exposure::Exposure;
-use crate::folders::{Change, Effect, FolderReader, NodeIndex};
+use crate::folders::{Change, Effect, FolderReader, NodeIndex, list_ancestors};
+use crate::hierarchy::READ_BATCH_DOCUMENT_COUNT;
 use crate::leaf_ranges::LeafRange;
 use crate::move_order::{Round, order_changes};
 use crate::move_plan::MovePlan;
 use crate::progress::RowOutcome;
+use crate::reads::read_all;
 use crate::record::{Attribute, Record, RecordKey, Value};
 use crate::shard::{ImportContext, Pass, ShardImport};
 use crate::spill_queue::{Run, RunWriter};
@@ -180,6 +182,12 @@ impl<'a, C: ShardClient> Passes<'a, C> {
             if has_deletion && has_moved && !self.context.is_dry_run {
                 return Ok(RoundsEnd::Outdated);
             }
+            if has_moved
+                && !self.context.is_dry_run
+                && self.has_deleted_target(plan, &nodes).await?
+            {
+                return Ok(RoundsEnd::Outdated);
+            }
             has_moved |= nodes.iter().any(|node| plan.is_moved(*node));
             let is_due = |effect| has_node(effect, |node| nodes.contains(&node));
             self.run_pass(Pass::Deferred, select_rows(plan, rows, is_due)).await?;
@@ -193,6 +201,26 @@ impl<'a, C: ShardClient> Passes<'a, C> {
             }
         }
         Ok(RoundsEnd::Finished)
+    }
+
+    /// Returns whether another writer has deleted a new ancestor of one of `nodes` that `plan` does not delete.
+    async fn has_deleted_target(
+        &self,
+        plan: &MovePlan,
+        nodes: &HashSet<NodeIndex>,
+    ) -> Result<bool, ImportError> {
+        let nodes = nodes.iter().filter(|it| plan.get_final_status(**it) != ObjectStatus::Deleted);
+        let folders: HashSet<_> = nodes.flat_map(|it| list_ancestors(&plan.parents, *it)).collect();
+        let objects =
+            folders.iter().map(|it| ObjectKey::for_document(&plan.folders.ids.values[*it]));
+        let reads = Vec::from_iter(objects.map(|object| Read::Header { object }));
+        for batch in reads.chunks(READ_BATCH_DOCUMENT_COUNT) {
+            let headers = read_all(&self.client.get_reader(), batch).await?;
+            if headers.iter().any(|header| header.status() == ObjectStatus::Deleted) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Gives documents the temporary `parents`, and returns whether all of these writes applied.

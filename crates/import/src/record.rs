@@ -84,11 +84,10 @@ impl Value {
     }
 }
 
-/// Returns whether replacing `earlier` with `new` belongs to the narrowings. If each exceeds the other
-/// at some time, the roles at `now` decide.
-pub(crate) fn is_narrowing(earlier: Access, new: Access, now: UnixTime) -> bool {
-    let get_role = |it: Access| it.expires_at.is_none_or(|end| end > now).then_some(it.role);
-    !new.exceeds(earlier) || earlier.exceeds(new) && get_role(new) <= get_role(earlier)
+/// Returns the entry that gives, at any time, no more than either `left` or `right`.
+pub(crate) fn intersect_entries(left: Access, right: Access) -> Value {
+    let expires_at = left.expires_at.into_iter().chain(right.expires_at).min();
+    Value::Entry(left.role.min(right.role), expires_at)
 }
 
 /// Returns what `assignment` writes. A revocation or a removal has no value.

@@ -16,7 +16,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use freshledger_client::{
     Client, Error as ClientError, ProvenLeaf, ProvenRead, Receipt, Unavailable, WriteRequest,
@@ -36,7 +36,7 @@ use crate::hierarchy::Hierarchy;
 use crate::history::visit_histories;
 use crate::progress::RowOutcome;
 use crate::reads::ATTEMPT_COUNT_MAX;
-use crate::record::{Object, Record, RecordKey, Value, is_narrowing, split_assignment};
+use crate::record::{Object, Record, RecordKey, Value, intersect_entries, split_assignment};
 use crate::spill_queue::{Run, SpillQueue};
 use crate::write_body::build_body;
 use crate::{ImportError, Progress, Summary};
@@ -45,8 +45,8 @@ use crate::{ImportError, Progress, Summary};
 const BATCH_BYTES_MAX: usize = 160 << 10;
 /// Marks the request ids of all imports. Their other 8 bytes are random.
 const REQUEST_ID_PREFIX: &[u8] = b"import\0\x01";
-/// Marks a temporary parent instead. Imports ignore such a leaf, so that a repetition finishes the move.
-const DETACHMENT_ID_PREFIX: &[u8] = b"import\0\x02";
+/// Marks a temporary value instead. Imports ignore such a leaf, so that a repetition writes the file's.
+const TEMPORARY_ID_PREFIX: &[u8] = b"import\0\x02";
 /// A log with more leaves than this for each row is not scanned; the documents' histories are read.
 const SCANNED_LEAVES_PER_ROW_MAX: u64 = 8;
 
@@ -93,6 +93,8 @@ struct PendingRow {
     /// Whether a write of the row was rejected as `stale_base`.
     is_contended: bool,
     is_sent: bool,
+    /// Whether a later pass writes the file's value. The summary does not count this write.
+    is_temporary: bool,
     outcome: Option<RowOutcome>,
 }
 
@@ -279,6 +281,7 @@ impl<C: ShardClient> ShardImport<C> {
                 is_contended: false,
                 is_superseded: false,
                 is_sent: false,
+                is_temporary: self.pass == Pass::Detachments,
                 outcome: None,
             });
         }
@@ -360,7 +363,7 @@ impl<C: ShardClient> ShardImport<C> {
             return Ok(());
         };
         let is_import = has_id_prefix(&write, REQUEST_ID_PREFIX);
-        if !is_import && has_id_prefix(&write, DETACHMENT_ID_PREFIX) {
+        if !is_import && has_id_prefix(&write, TEMPORARY_ID_PREFIX) {
             return Ok(());
         }
         let Some(object) = Object::from_body(&write.body) else { return Ok(()) };
@@ -395,7 +398,11 @@ impl<C: ShardClient> ShardImport<C> {
             let is_skipped = pending.is_superseded || is_widening;
             // The deletion may have been skipped or rejected, so a narrowing is still written.
             let is_narrowing = !is_skipped && imported.is_some() && imported != value;
-            if pending.is_object_deleted && !pending.is_sent && !is_narrowing {
+            let may_narrow = self.pass == Pass::NarrowerEntries
+                && !is_skipped
+                && imported.is_none()
+                && !pending.is_object_emptied;
+            if pending.is_object_deleted && !pending.is_sent && !is_narrowing && !may_narrow {
                 pending.outcome = Some(RowOutcome::DocumentDeleted);
             } else if is_skipped {
                 pending.outcome = Some(RowOutcome::Superseded);
@@ -447,18 +454,35 @@ impl<C: ShardClient> ShardImport<C> {
             position: EntryPosition::for_principal(&row.decode_principal()),
         }));
         let results = reader.read_many(&reads).await.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let (mut results, now) = (results.iter(), SystemTime::now().into());
-        let is_deferred = |pending: &mut PendingRow| {
-            let Some(Value::Entry(role, expires_at)) = pending.row.value else { return false };
-            is_undecided(pending)
-                && results.next().and_then(|read| read.entries().first()).is_none_or(|entry| {
-                    let earlier = Access { role: entry.role, expires_at: entry.expires_at };
-                    !is_narrowing(earlier, Access { role, expires_at }, now)
-                })
-        };
-        self.batch
-            .extract_if(.., is_deferred)
-            .for_each(|it| self.deferred_flags[it.flag_index] = true);
+        let mut results = results.iter();
+        self.batch.retain_mut(|pending| {
+            let Some(Value::Entry(role, expires_at)) =
+                pending.row.value.clone().filter(|_| is_undecided(pending))
+            else {
+                return true;
+            };
+            let (new, entry) =
+                (Access { role, expires_at }, results.next().and_then(|it| it.entries().first()));
+            let earlier = entry.map(|it| Access { role: it.role, expires_at: it.expires_at });
+            let is_wider = earlier.is_none_or(|it| new.exceeds(it));
+            let is_deferred = is_wider && !pending.is_object_deleted;
+            self.deferred_flags[pending.flag_index] |= is_deferred;
+            match earlier.filter(|it| it.exceeds(new)) {
+                // The row also widens, as a lower role with a later expiry does, so only its narrowing is due.
+                Some(earlier) if is_wider => {
+                    pending.row.value = Some(intersect_entries(earlier, new));
+                    (pending.is_temporary, pending.is_isolated) = (is_deferred, true);
+                }
+                Some(_) => {}
+                None if is_deferred => return false,
+                None if pending.is_object_deleted => {
+                    pending.outcome = Some(RowOutcome::DocumentDeleted)
+                }
+                None => {}
+            }
+            true
+        });
+        self.remove_finished_rows();
         Ok(())
     }
 
@@ -502,11 +526,9 @@ impl<C: ShardClient> ShardImport<C> {
         let mut versions = self.read_deletion_versions(reader, row_count).await?.into_iter();
         let validity = reader.timeout().min(CANCELED_WRITE_VALIDITY_MAX);
         let expiry_ms = self.checked_timestamp_ms.and_then(|it| compute_expiry(it, validity));
-        let id_prefix =
-            if self.pass == Pass::Detachments { DETACHMENT_ID_PREFIX } else { REQUEST_ID_PREFIX };
         let writes = split_writes(&mut self.batch[..row_count]).map(|rows| Write {
             if_version: rows[0].row.is_deletion().then(|| versions.next()).flatten(),
-            ..build_write(rows, id_prefix, self.checked_size, expiry_ms, &self.context)
+            ..build_write(rows, self.checked_size, expiry_ms, &self.context)
         });
         let results = self.client.submit_writes(writes.collect()).await;
         if results.iter().any(|it| matches!(it, Ok(_) | Err(ClientError::OutcomeUnknown(_)))) {
@@ -562,14 +584,16 @@ impl<C: ShardClient> ShardImport<C> {
     }
 
     fn remove_finished_rows(&mut self) {
-        let row_count = self.batch.len();
-        self.batch.retain(|PendingRow { row, outcome, .. }| {
-            outcome.inspect(|outcome| self.summary.count_row(*outcome, row.position)).is_none()
-        });
-        let finished_count = (row_count - self.batch.len()) as u64;
-        if self.pass != Pass::Detachments {
-            self.context.progress.finished_row_count.fetch_add(finished_count, Ordering::Relaxed);
+        let mut finished_count = 0;
+        for pending in self.batch.extract_if(.., |pending| pending.outcome.is_some()) {
+            finished_count += u64::from(!pending.is_temporary);
+            // A pass of detachments has a summary of its own.
+            let is_counted = !pending.is_temporary || self.pass == Pass::Detachments;
+            if let Some(outcome) = pending.outcome.filter(|_| is_counted) {
+                self.summary.count_row(outcome, pending.row.position);
+            }
         }
+        self.context.progress.finished_row_count.fetch_add(finished_count, Ordering::Relaxed);
     }
 }
 
@@ -603,12 +627,12 @@ fn estimate_bytes(row: &Record, hierarchy: &Hierarchy) -> usize {
 /// The write has `expiry_ms` only if one of `rows` is contended.
 fn build_write(
     rows: &[PendingRow],
-    id_prefix: &[u8],
     base_size: u64,
     expiry_ms: Option<u64>,
     context: &ImportContext,
 ) -> Write {
     let body = build_body(rows.iter().map(|pending| &pending.row), &context.hierarchy);
+    let id_prefix = if rows[0].is_temporary { TEMPORARY_ID_PREFIX } else { REQUEST_ID_PREFIX };
     let mut request_id = RequestId(rand::random());
     request_id.0[..id_prefix.len()].copy_from_slice(id_prefix);
     let mut write =

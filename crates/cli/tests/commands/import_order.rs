@@ -134,3 +134,44 @@ async fn suspensions_that_time_out_do_not_prevent_trashes() {
     import_with_client(&cluster, &client).await.unwrap_err();
     assert_eq!(cluster.check_access("plan anyone"), "trashed");
 }
+
+#[test]
+fn only_the_narrowing_part_of_a_row_reaches_a_document_whose_deletion_is_rejected() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(
+        "set-parent secret project; set-parent note secret; grant secret user:bob owner; \
+         grant project user:eve editor --expires 30d; heads --save cursor",
+    );
+    let rows = [
+        json!({ "document": "secret", "status": "deleted" }),
+        json!({ "document": "note", "status": "active" }),
+        build_grant("secret", "user:bob"),
+        build_grant("project", "user:eve"),
+    ];
+    let get_grant = || {
+        let entry = cluster.run_successfully("acl project")["entries"][0].take();
+        json!([entry["role"], entry["expires_at"].is_null()])
+    };
+    write_rows(&cluster, &rows);
+    let preview = cluster.run_json("import tree --since cursor --dry-run").expect_json(1);
+    assert_eq!(cluster.run_json("import tree --since cursor").expect_json(1), preview);
+    assert_eq!(cluster.check_access("note user:bob"), "viewer");
+    assert_eq!(get_grant(), json!(["viewer", false]));
+
+    write_rows(&cluster, &rows[1..]);
+    assert_eq!(cluster.run_successfully("import tree --since cursor")["imported_count"], 1);
+    assert_eq!(get_grant(), json!(["viewer", true]));
+}
+
+#[tokio::test]
+async fn kept_document_is_not_moved_into_a_folder_that_is_deleted_during_an_earlier_round() {
+    let cluster = TestCluster::start_one_shard();
+    write_tree(&cluster, "team,root, drafts,team, plan,target,");
+    let client = cluster.open_client().await;
+    let client = InterceptingClient(client, async |client: Client, _: Vec<Write>| {
+        _ = client.delete(&build_id("target")).await;
+        Ok(())
+    });
+    assert_eq!(import_with_client(&cluster, &client).await.unwrap().rejected_lines, [4]);
+    assert_eq!(cluster.check_access("plan anyone"), "denied");
+}
