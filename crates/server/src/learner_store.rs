@@ -4,7 +4,9 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use freshledger_protocol::{LearnerList, NodeId, NodeLocation, PublicKey, SignedLearnerList};
+use freshledger_protocol::{
+    LearnerList, Manifest, NodeId, NodeLocation, PublicKey, SignedLearnerList,
+};
 use freshledger_transport::{FileError, LEARNERS_FILE, TextFile};
 use parking_lot::{Mutex, RwLock};
 
@@ -80,6 +82,10 @@ impl LearnerStore {
 
     pub(crate) fn list_learners(&self) -> Vec<NodeLocation> {
         self.newest.read().as_ref().map(|(_, list)| list.learners.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn is_removed(&self, node: NodeId, manifest: &Manifest) -> bool {
+        self.newest.read().as_ref().is_some_and(|(_, list)| list.is_removed(node, manifest))
     }
 
     pub(crate) fn find_learner(&self, node: NodeId) -> Option<NodeLocation> {

@@ -1,12 +1,10 @@
-//! Expected failures for those of the README's known issues that need a move's steps or a node's
-//! TLS identity. Only the last assertion of each test has the expected message.
+//! Expected failures for those of the README's known issues that need a move's steps.
+//! Only the last assertion of each test has the expected message.
 
 use std::fs;
-use std::time::Duration;
 
 use freshledger_protocol::{NodeId, ShardId, SignedManifest};
-use freshledger_transport::{NodeTls, PrivateKey, TextFile, TlsIdentity};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use freshledger_transport::{PrivateKey, TextFile};
 
 use crate::lost_disks::{build_vouch_command, power_off_hosts};
 use crate::raw_connection::find_document;
@@ -42,22 +40,4 @@ fn vouchers_recover_a_new_cell_whose_survivors_missed_the_handover() {
     }
     let output = cluster.run_command(&format!("check {document} anyone --timeout 15s"));
     assert_ne!(output.code, Some(3), "known issue: the cell stays unavailable");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn node_closes_a_peer_connection_of_a_retired_member() {
-    let cluster = TestCluster::start_one_shard();
-    let [retired, member] = [1, 2].map(|id| cluster.load_node_config(NodeId(id)).unwrap());
-    let identity = TlsIdentity::load(&retired.tls_identity_file).unwrap();
-    cluster.run_successfully("cluster replace --dir . --node 1");
-    let tls = NodeTls::new(&cluster.root_key(), &identity).unwrap();
-    let Ok(mut stream) = tls.connect_peer(&member.peer_listen_address.to_string(), member.id).await
-    else {
-        return;
-    };
-    // The preamble of a connection that carries frames.
-    let _ = stream.write_all(&[1, 0]).await.and(stream.flush().await);
-    let result = tokio::time::timeout(Duration::from_secs(5), stream.read(&mut [0])).await;
-    assert!(result.is_ok(), "known issue: the connection stays open");
 }

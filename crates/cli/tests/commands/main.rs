@@ -59,6 +59,7 @@ mod reconcile_omissions;
 mod reconcile_principals;
 mod reconcile_records;
 mod records;
+mod removed_nodes;
 mod replace;
 mod restore_guards;
 mod rollback;

@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{Epoch, Manifest, NodeId};
 use freshledger_replica::consensus::PEER_FRAME_BYTES_MAX;
 use freshledger_transport::{ConnectStep, FrameReader, TlsStream};
 use parking_lot::Mutex;
@@ -25,6 +26,9 @@ const CONNECTIONS_MAX: usize = 320;
 const NODE_CONNECTIONS_MAX: usize = 4;
 /// Reading stops while this many bytes of one connection wait for the core.
 const QUEUE_BYTES_MAX: usize = 4 << 20;
+/// The first check waits too, so that a removed node learns of its removal, and a member that this
+/// node does not know yet can bring its manifest. The core ignores all else from either.
+const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The authenticated connections that carry frames.
 struct FrameConnections {
@@ -111,7 +115,12 @@ async fn serve_peer(
     if preamble == Purpose::Frames.to_preamble() {
         let _permit = connections.free_connections.try_acquire().map_err(io::Error::other)?;
         // The core decides whose frames count, because it knows the voters of every epoch.
-        let frames = read_frames(peer, stream, context);
+        let frames = async {
+            tokio::select! {
+                result = read_frames(peer, stream, context) => result,
+                () = wait_for_removal(peer, context) => Err(io::Error::other("the peer was removed")),
+            }
+        };
         return connections.add_connection(peer).run_step(frames).await.unwrap_or(Ok(()));
     }
     if preamble == Purpose::Transfer.to_preamble()
@@ -122,6 +131,34 @@ async fn serve_peer(
     }
     tracing::warn!(%peer, ?preamble, "refused a retired peer or an unknown peer protocol");
     Ok(())
+}
+
+/// Returns once `peer` is a removed learner, or a retired member that votes in no shard.
+async fn wait_for_removal(peer: NodeId, context: &NodeContext) {
+    loop {
+        tokio::time::sleep(REMOVAL_CHECK_INTERVAL).await;
+        let manifest = &context.manifests.get_newest().contents;
+        let host_cell =
+            manifest.list_cells().find(|it| it.find_member_of_any_epoch(peer).is_some());
+        let is_retired = host_cell.is_some_and(|cell| cell.find_member(peer).is_none());
+        if context.learners.is_removed(peer, manifest)
+            || (is_retired && !may_still_vote(peer, manifest, context))
+        {
+            return;
+        }
+    }
+}
+
+/// A `retired` member votes until each shard has activated an epoch without it.
+fn may_still_vote(retired: NodeId, manifest: &Manifest, context: &NodeContext) -> bool {
+    let Some(cell) = manifest.find_cell(context.cell_index) else { return false };
+    let shards = manifest.get_hosted_shards(context.cell_index).iter();
+    shards.map(|shard| context.shards.find_version(shard)).any(|version| {
+        let oldest_epoch = version.map_or(cell.first_epoch(), |version| {
+            Epoch(version.head.epoch.0.saturating_sub((!version.is_activated).into()))
+        });
+        cell.list_members_since(oldest_epoch).any(|member| member.id == retired)
+    })
 }
 
 async fn read_frames(peer: NodeId, stream: TlsStream, context: &NodeContext) -> io::Result<()> {

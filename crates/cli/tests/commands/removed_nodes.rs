@@ -1,0 +1,52 @@
+//! The TLS certificates of retired members and removed learners, which stay valid.
+
+use freshledger_protocol::NodeId;
+use freshledger_transport::{NodeTls, TlsIdentity};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+
+use crate::support::{TIMEOUT, TestCluster};
+
+const LEARNER: NodeId = NodeId(6);
+
+fn load_tls(cluster: &TestCluster, node: NodeId) -> NodeTls {
+    let path = cluster.load_node_config(node).unwrap().tls_identity_file;
+    NodeTls::new(&cluster.root_key(), &TlsIdentity::load(&path).unwrap()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_closes_the_peer_connections_of_removed_nodes() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("cluster add-learner --dir . --cell 0");
+    let identities = [NodeId(1), LEARNER].map(|node| load_tls(&cluster, node));
+    cluster.run_script("cluster replace --dir . --node 1; cluster remove-learner --dir . --node 6");
+    let member = cluster.load_node_config(NodeId(2)).unwrap();
+    for tls in identities {
+        let address = member.peer_listen_address.to_string();
+        let mut stream = tls.connect_peer(&address, member.id).await.unwrap();
+        // The preamble of a connection that carries frames.
+        _ = stream.write_all(&[1, 0]).await.and(stream.flush().await);
+        let result = tokio::time::timeout(TIMEOUT, stream.read(&mut [0])).await;
+        assert!(matches!(result, Ok(Ok(0) | Err(_))), "{result:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_sends_no_credential_to_a_removed_learner() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("cluster add-learner --dir . --cell 0");
+    let tls = load_tls(&cluster, LEARNER);
+    cluster.run_successfully("cluster remove-learner --dir . --node 6");
+    cluster.write_file("clients/reader/learners", cluster.read_file("learners"));
+    // The removed learner still answers at one of the client's seeds.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let seeds = format!("seeds = [\"{}\"]\n", listener.local_addr().unwrap());
+    cluster.write_file("reader.toml", seeds + &cluster.read_file("reader.toml"));
+    let first_byte = tokio::spawn(async move {
+        let mut stream = tls.accept_client(listener.accept().await.unwrap().0).await.ok()?;
+        stream.read_u8().await.ok()
+    });
+    // An unknown coordinator makes the client ask every member and seed for a newer manifest.
+    cluster.run_json("heads --config reader.toml --node 99").expect_error(2, "99");
+    assert_eq!(tokio::time::timeout(TIMEOUT, first_byte).await.unwrap().unwrap(), None);
+}
