@@ -7,6 +7,7 @@ Found by an independent model. Each case had two cells, one of them down.
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A revocation failed beside one on an id in NFD, or beside a short link's role change. | The reads that precede a batch waited for the whole timeout. | They get half of it before the other items are sent. |
+| Moves into a nested folder failed beside one move into the stopped cell. | Each level of ancestors was awaited for all moves together. | The reads of each cell lead to the next level by themselves. `test_move_into_a_paused_cell_fails_no_other_move` shows it. |
 | A resumption failed beside a suspension. | All writes to accounts shared one preparation. | They are grouped by the cells that they need. One account's writes stay in one group. |
 | One check made 3,000 others of its batch time out. | Each round waited a quarter of the remaining time for the same dead read. | A job that has outlasted one wait, and newer ones on its shard, hold no further round. |
 | A new client failed checks of unmarked accounts, and a restore 87 of 200. | The first step reads the account's header, or its mark on any shard, and failed with that read. | At each quarter of the timeout, a first step that lacks only that read is repeated with the document's own filter. |

@@ -1,4 +1,4 @@
-"""A batch's revocation needs no cell that only its other items need."""
+"""A batch's revocations and moves need no cell that only its other items need."""
 
 import pytest
 
@@ -7,14 +7,18 @@ from local_cluster import wait_until
 from test_agent_deadlines import find_documents, pause_second_cell
 
 
+def send_beside_stopped_cell(cluster, config_path, writes):
+    with start_agent(config_path, timeout="12s") as agent:
+        wait_until(lambda: agent.get("/ready").status == 200)
+        with pause_second_cell(cluster):
+            agent.send_request("POST", "/v1/writes", {"writes": writes})
+
+
 def revoke_beside_stopped_cell(cluster, agent, config_path, document, build_writes):
     """Send a batch that revokes `anyone` on `document`, and return the later decision."""
     agent.post("/v1/grant", document=document, principal="anyone", role="editor")
     revocation = build_write(document, {"action": "revoke", "principal": "anyone"})
-    with start_agent(config_path, timeout="12s") as batch_agent:
-        wait_until(lambda: batch_agent.get("/ready").status == 200)
-        with pause_second_cell(cluster):
-            batch_agent.send_request("POST", "/v1/writes", {"writes": build_writes(revocation)})
+    send_beside_stopped_cell(cluster, config_path, build_writes(revocation))
     return agent.get_decision(document, "anyone")
 
 
@@ -54,3 +58,16 @@ def test_short_link_in_a_paused_cell_fails_no_revocation(
         cluster, agent, config_path, local, lambda revocation: [revocation, grant]
     )
     assert decision == "denied"
+
+
+def test_move_into_a_paused_cell_fails_no_other_move(
+    cluster, manifest, agent, config_path, document
+):
+    root, folder, child, other = find_documents(manifest.cells[0], document, 4)
+    (remote,) = find_documents(manifest.cells[1], document, 1)
+    agent.post("/v1/set-parent", document=folder, parent=root)
+    agent.post("/v1/grant", document=root, principal="anyone", role="viewer")
+    moves = [(child, folder), (other, remote)]
+    writes = [build_write(it, {"action": "set_parent", "parent": parent}) for it, parent in moves]
+    send_beside_stopped_cell(cluster, config_path, writes)
+    assert agent.get_decision(child, "anyone") == "allowed"

@@ -9,6 +9,8 @@ use freshledger_protocol::{
     Assignment, EntryPosition, Identifier, InputError, NewParent, ObjectKey, Read, WriteBody,
 };
 use freshledger_verifier::{ProvenRead, WriteRequest};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 
 use crate::call::CallContext;
 use crate::{Client, Error};
@@ -47,23 +49,41 @@ impl MoveValidation {
 }
 
 impl CallContext<'_> {
+    /// Reads `documents` and their ancestors. Each cell's reads lead to the next ones by themselves,
+    /// so a stopped cell delays only the chains that pass through it.
     async fn read_chains(
         self,
-        mut level: BTreeSet<Identifier>,
+        documents: BTreeSet<Identifier>,
         build_read: impl Fn(ObjectKey) -> Read,
     ) -> AncestorHeaders {
-        let mut headers = AncestorHeaders::new();
-        for _ in 0..=ANCESTORS_MAX {
-            if level.is_empty() {
-                break;
+        let (mut headers, mut depths) = (AncestorHeaders::new(), BTreeMap::new());
+        let mut unvisited = Vec::from_iter(documents.into_iter().map(|id| (id, 0)));
+        let mut pending_reads = FuturesUnordered::new();
+        loop {
+            let mut cell_reads = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+            while let Some((id, depth)) = unvisited.pop() {
+                if depth > ANCESTORS_MAX || depths.get(&id).is_some_and(|known| *known <= depth) {
+                    continue;
+                }
+                if depths.insert(id.clone(), depth).is_none() {
+                    let read = build_read(ObjectKey::for_document(&id));
+                    let cell_index = self.state.get_cell_index(self.compute_shard(&read));
+                    cell_reads.entry(cell_index).or_default().extend([(id, read)]);
+                } else if let Some(Ok(read)) = headers.get(&id) {
+                    // A longer chain has reached it first, and may have ended too early for this one.
+                    unvisited.extend(clone_parent(read).map(|parent| (parent, depth + 1)));
+                }
             }
-            let reads = Vec::from_iter(level.iter().map(ObjectKey::for_document).map(&build_read));
-            let results = self.read_many(&reads).await;
-            let parents = BTreeSet::from_iter(results.iter().flatten().filter_map(clone_parent));
-            headers.extend(std::mem::replace(&mut level, parents).into_iter().zip(results));
-            level.retain(|parent| !headers.contains_key(parent));
+            for (ids, reads) in cell_reads.into_values() {
+                pending_reads.push(async move { (ids, self.read_many(&reads).await) });
+            }
+            let Some((ids, results)) = pending_reads.next().await else { return headers };
+            for (id, result) in ids.into_iter().zip(results) {
+                let parent = result.as_ref().ok().and_then(clone_parent);
+                unvisited.extend(parent.map(|parent| (parent, depths[&id] + 1)));
+                headers.insert(id, result);
+            }
         }
-        headers
     }
 
     /// Validates each move among `requests` as if the earlier ones were applied, and gives it its
