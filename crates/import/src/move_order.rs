@@ -82,6 +82,12 @@ impl Simulation<'_> {
         combine_statuses(list_chain(&self.parents, Some(node)).map(|it| self.statuses[it]))
     }
 
+    /// Returns whether the chain of `node` has no cycle, and at most [`ANCESTORS_MAX`] ancestors.
+    fn has_valid_chain(&self, node: NodeIndex) -> bool {
+        let mut chain = list_chain(&self.parents, Some(node)).take(1 + ANCESTORS_MAX);
+        chain.any(|it| self.parents[it].is_none())
+    }
+
     fn is_surviving(&self, node: NodeIndex) -> bool {
         self.plan.get_final_status(node) != ObjectStatus::Deleted
     }
@@ -126,6 +132,7 @@ impl Simulation<'_> {
             false => ANCESTORS_MAX,
         };
         [self.get_status(node), self.plan.get_final_status(node)] == [ObjectStatus::Active; 2]
+            && self.has_valid_chain(node)
             && list_ancestors(&self.parents, node).any(|it| it == folder)
             && ancestor_count <= ancestor_count_max
     }
@@ -137,6 +144,12 @@ impl Simulation<'_> {
                 .any(|it| self.changes[it].is_some() && self.is_surviving(it))
         };
         let find_parent = |node| {
+            // No move into an invalid chain applies, and the top level is safe for a document that ends active.
+            if !self.has_valid_chain(node)
+                && self.plan.get_final_status(node) == ObjectStatus::Active
+            {
+                return None;
+            }
             let status = self.get_status(node);
             list_ancestors(&self.parents, node)
                 .find(|it| status != ObjectStatus::Active && self.statuses[*it] == status)

@@ -8,7 +8,8 @@ use crate::import_hierarchy::{
     InterceptingClient, build_id, has_assignment, import_with_client, list_access_changes,
     write_tree,
 };
-use crate::support::TestCluster;
+use crate::proxy::Proxy;
+use crate::support::{TestCluster, run_command};
 
 fn write_rows(cluster: &TestCluster, rows: &[Value]) {
     cluster.write_file("tree", String::from_iter(rows.iter().map(|row| format!("{row}\n"))));
@@ -174,4 +175,23 @@ async fn kept_document_is_not_moved_into_a_folder_that_is_deleted_during_an_earl
     });
     assert_eq!(import_with_client(&cluster, &client).await.unwrap().rejected_lines, [4]);
     assert_eq!(cluster.check_access("plan anyone"), "denied");
+}
+
+#[test]
+fn file_repairs_a_cycle_and_moves_a_document_within_it() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("set-parent plan a; set-parent a b; grant c anyone viewer");
+    // The second move passes its validation before the first is applied, as concurrent moves can.
+    let (proxy, mut directory) = (Proxy::start(&cluster), Some(cluster.path().to_owned()));
+    proxy.edit_requests(move |request| {
+        if let Some(directory) = directory.take_if(|_| !request.writes.is_empty()) {
+            let arguments = "set-parent b c --config admin.toml --node 2 --timeout 2m";
+            run_command(&directory, arguments).expect_code(0);
+        }
+    });
+    cluster.run_script("set-parent c a --node 1; heads --save cursor");
+    assert_eq!(cluster.run_json("check plan anyone").expect_json(1)["reason"], "parent_cycle");
+    write_tree(&cluster, "c,, plan,c,");
+    cluster.run_successfully("import tree --since cursor");
+    assert_eq!(cluster.check_access("plan anyone"), "viewer");
 }
