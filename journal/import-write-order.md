@@ -49,7 +49,7 @@ abandoned guards, and now expect that the moves are withheld. `move_within_a_mov
 - Another writer could delete a folder during the earlier rounds, and kept documents were still moved into it. The new ancestors are now read again before each round.
   A deletion during the round itself remains possible, as for `set-parent`.
 - A file could not repair a cycle of the ledger if it also moved a document within it. That move went first, and the client refused it on every repetition. A document with an invalid chain is now detached instead.
-- A move that is skipped after `revoke-all` leaves the document in its folder, whose new grants reach it. That is unchanged: it is a skipped row, as below.
+- A move that is skipped after `revoke-all` leaves the document in its folder, whose new grants reach it. That is open, with an expected failure in `test_known_import.py`. Passing such rows to `Exposure` as rejected ones is untried.
 
 The last three tests of `import_order.rs` failed before these changes.
 
