@@ -1,12 +1,16 @@
-//! Cells that were down during a change, and commands that must hear from them.
+//! Cells that are down or fenced during a change, and commands that must hear from them.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use freshledger_protocol::NodeId;
+use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
 
 use crate::backup_cut::start_two_cells;
-use crate::support::{TestCluster, list_field, wait_until};
+use crate::partial_backup::copy_disks;
+use crate::support::{TIMEOUT, TestCluster, build_command, collect_output, list_field, wait_until};
 
 fn kill_nodes(cluster: &TestCluster, ids: RangeInclusive<u32>) {
     cluster.kill_nodes(&Vec::from_iter(ids.map(NodeId))).unwrap();
@@ -51,4 +55,48 @@ fn learner_gets_no_id_that_only_a_stopped_cell_knows() {
     assert!(!cluster.node_directory(NodeId(11)).exists());
     start_nodes(&cluster, 7..=10);
     cluster.run_json("cluster add-learner --dir . --cell 0").expect_error(2, "newer manifest");
+}
+
+#[test]
+fn handover_is_not_signed_while_too_few_members_answer_to_reveal_a_fence() {
+    let cluster = TestCluster::start();
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    // The step first reads this file after it has installed the manifest on the source.
+    let path = cluster.path().join("root.key");
+    let (key, saved_path) = (fs::read(&path).unwrap(), path.with_extension("saved"));
+    fs::rename(&path, &saved_path).unwrap();
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    let result = std::thread::scope(|scope| {
+        let step = scope.spawn(|| cluster.hand_over_shards(Duration::from_secs(15)));
+        let mut pipe = None;
+        wait_until(|| {
+            pipe = open(&path, OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
+                .ok();
+            pipe.is_some()
+        });
+        fs::rename(&saved_path, &path).unwrap();
+        kill_nodes(&cluster, 1..=3);
+        File::from(pipe.unwrap()).write_all(&key).unwrap();
+        step.join().unwrap()
+    });
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("fewer than 3 members of cell 0 answer"), "{error}");
+    assert!(!cluster.path().join("manifest.next").exists());
+}
+
+#[test]
+fn restart_refuses_a_fenced_cell() {
+    let (cluster, nodes) = (TestCluster::start_one_shard(), [1, 2, 3, 4, 5].map(NodeId));
+    copy_disks(&cluster, &nodes, "data", "old");
+    cluster.run_successfully("revoke plan user:bob");
+    copy_disks(&cluster, &nodes, "old", "data");
+    cluster.run_json("check plan user:bob").expect_error(4, "and fenced");
+    wait_until(|| {
+        let arguments = "cluster restart --dir . --timeout 1s --command";
+        let output =
+            collect_output(build_command(cluster.path(), arguments).arg("touch restarted"));
+        assert!(!cluster.path().join("restarted").exists(), "{output:?}");
+        output.expect_code(3).stderr.contains("has a fenced shard")
+    });
 }

@@ -55,7 +55,7 @@ fn read_credential_status(cluster: &TestCluster) -> Value {
 }
 
 /// Reboots `nodes`, and meanwhile copies each one's directory `source` to `destination`.
-fn copy_disks(cluster: &TestCluster, nodes: &[NodeId], source: &str, destination: &str) {
+pub(crate) fn copy_disks(cluster: &TestCluster, nodes: &[NodeId], source: &str, destination: &str) {
     cluster.kill_nodes(nodes).unwrap();
     for node in nodes {
         fs::remove_dir_all(cluster.load_node_config(*node).unwrap().runtime_directory).unwrap();
