@@ -188,7 +188,7 @@ pub(crate) fn print_fork_report(evidence: &ForkEvidence, report: Result<ForkRepo
         }
         Ok(ForkReport::Consistent) => format!("The nodes found no conflict on shard {shard}."),
         Ok(ForkReport::Retired) => format!(
-            "Shard {shard} is not fenced, because only retired members signed the older head."
+            "Shard {shard} is not fenced, because the older head is from before a restore or a recovery."
         ),
         Ok(ForkReport::Disabled) => return,
         Err(error) => format!("The evidence cannot be reported to the nodes: {error}"),
