@@ -59,12 +59,13 @@ impl ClusterDirectory {
     }
 
     /// Performs step 3. A successor on another host is only awaited: the operator starts it.
+    /// Returns the number of log segments that it lacks because all other members do.
     pub fn activate_successor(
         &self,
         successor: &Member,
         launcher: &Launcher,
         timeout: Duration,
-    ) -> Result<(), ClusterError> {
+    ) -> Result<u64, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let manifest = self.load_manifest()?;
         let cell = get_cell(&manifest, get_member(&manifest, successor.id)?.id);
@@ -77,6 +78,7 @@ impl ClusterDirectory {
             self.start_nodes(&[successor.id], launcher, |_| {})?;
         }
         let nodes = [vec![successor.id], list_peers(&manifest, successor.id)].concat();
+        let mut missing_count = 0;
         wait_until_resolved(timeout, || {
             let mut reports = self.query_nodes(&manifest, &nodes)?;
             // A member that is down must not block this, or a lost zone could never be replaced.
@@ -87,10 +89,14 @@ impl ClusterDirectory {
             let pending =
                 (!is_complete).then(|| format!("epoch {} is not active everywhere", cell.epoch));
             // Otherwise consecutive replacements could retire every copy of an old segment.
-            let backfill =
-                (reports[0].missing_segment_count != Some(0)).then(|| reports[0].describe_state());
+            // If every member lacks as many, it has no source for them, and waiting would never end.
+            missing_count = reports[0].missing_segment_count.unwrap_or(u64::MAX);
+            let is_lost = reports.len() == nodes.len()
+                && reports.iter().all(|node| node.missing_segment_count >= Some(missing_count));
+            let backfill = (missing_count > 0 && !is_lost).then(|| reports[0].describe_state());
             Ok(self.describe_inactive(&reports)?.or(pending).or(backfill))
-        })
+        })?;
+        Ok(missing_count)
     }
 
     /// Performs step 4 for every retired node of the cell of `member`. Their data directories stay.

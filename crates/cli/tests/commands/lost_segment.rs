@@ -19,3 +19,19 @@ fn damaged_only_copy_in_a_shared_archive_does_not_block_a_move() {
     wait_until(|| cluster.read_file("nodes/6/node.log").contains("no member holds a log segment"));
     assert!(fs::read(&path).unwrap() == bytes);
 }
+
+#[test]
+fn replacement_ends_and_keeps_the_retired_data_if_no_member_has_a_segment() {
+    let archive = tempfile::tempdir().unwrap();
+    let cluster = start_with_archived_segment(&format!("archive.directory = {:?}", archive.path()));
+    let cluster_id = hex::encode(cluster.root_key().to_cluster_id().0);
+    fs::remove_file(archive.path().join(cluster_id).join("01/000000000000.leaves")).unwrap();
+
+    let output = cluster.run_json("cluster replace --dir . --node 1");
+    assert_eq!(
+        output.expect_error(0, "Keep the data of node 1").expect_json(0)["lost_segment_count"],
+        1
+    );
+    let directory = cluster.path().join("nodes/1");
+    assert!(!directory.join("signing.key").exists() && directory.join("data").exists());
+}

@@ -44,18 +44,28 @@ pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report>
             cluster.node_directory(*id)
         ));
     }
-    let next_step = if cluster.has_hosted_node(retired) {
-        format!("Node {retired} is stopped and its keys are deleted; its data may now be deleted.")
-    } else {
-        format!("On the host of node {retired}: stop it, delete its keys, and only then its data.")
-    };
-    cluster
+    let lost_segment_count = cluster
         .activate_successor(&successor, &build_launcher()?, timeout)
-        .and_then(|()| cluster.decommission_retired_nodes(*id))
+        .and_then(|count| cluster.decommission_retired_nodes(*id).map(|()| count))
         .context("the replacement is unfinished; repeat the command to resume it")?;
+    if lost_segment_count > 0 {
+        print_diagnostic(&format!(
+            "warning: every member lacks {lost_segment_count} or more old log segments. Keep the data of node {retired}, which may hold the last copy."
+        ));
+    }
+    let next_step = match (cluster.has_hosted_node(retired), lost_segment_count) {
+        (true, 0) => format!(
+            "Node {retired} is stopped and its keys are deleted; its data may now be deleted."
+        ),
+        (true, _) => format!("Node {retired} is stopped and its keys are deleted."),
+        (false, 0) => format!(
+            "On the host of node {retired}: stop it, delete its keys, and only then its data."
+        ),
+        (false, _) => format!("On the host of node {retired}: stop it, and delete its keys."),
+    };
     let config = cluster.node_config_path(*id);
     Ok(Report::new(
         format!("Node {id} at {address} has replaced node {retired}.\n{next_step}"),
-        json!({ "retired": retired, "id": id, "address": address, "config": config }),
+        json!({ "retired": retired, "id": id, "address": address, "config": config, "lost_segment_count": lost_segment_count }),
     ))
 }
