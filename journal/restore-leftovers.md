@@ -22,6 +22,14 @@ directory to move away. They do not delete it, because in an old copy of the clu
 `cluster_up_finishes_a_restore_that_fails_after_its_commit` in `crates/cli/tests/commands/durable_changes.rs`, and `new_node_does_not_start_on_the_data_of_an_abandoned_restore`
 in `restore_guards.rs` beside it, failed with the earlier program.
 
+## Two more, from another tester, also an independent model
+
+- With a custom `data_directory` on loopback, the repeated restore refused its own half-built data. Such a directory now has a marker until the restore is complete, and
+  a repetition moves its contents to a sibling. If the directory is a mount point, that move fails, and the operator must still empty it.
+- By reading: a restore during an unfinished promotion listed a member and its learner at one address. The restore now removes that learner.
+
+`interrupted_restore_into_custom_data_directories_can_be_repeated` and `restore_ends_an_unfinished_promotion` in `restore_guards.rs` failed with the earlier program.
+
 ## Limits
 
 If the repeated restore is killed between its marker and its commit, a third one refuses until the first one's data is moved away.

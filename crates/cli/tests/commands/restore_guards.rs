@@ -3,11 +3,12 @@
 use std::fs;
 use std::net::TcpListener;
 
+use freshledger_cluster::SuccessorOptions;
 use freshledger_protocol::NodeId;
 use freshledger_server::ArchiveSettings;
 
-use crate::backup::{BACKUP, lose_all_disks};
-use crate::support::{TestCluster, copy_directory};
+use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
+use crate::support::{TIMEOUT, TestCluster, copy_directory};
 
 const RESTORE: &str = "cluster restore --dir . --from backup --yes";
 
@@ -115,4 +116,43 @@ fn restore_refuses_an_archive_that_the_members_did_not_use_at_the_last_backup() 
     set_archive(&cluster, 1..=5, &current);
     cluster.run_command(RESTORE).expect_code(0);
     assert!(read_archive(&cluster, NodeId(6)).starts_with(&current));
+}
+
+#[test]
+fn interrupted_restore_into_custom_data_directories_can_be_repeated() {
+    let (cluster, volume) = (TestCluster::start_one_shard(), tempfile::tempdir().unwrap());
+    cluster.run_script(&format!("grant plan user:bob editor; {BACKUP}"));
+    lose_all_disks(&cluster);
+    for node in 1..=5 {
+        let (path, directory) =
+            (format!("nodes/{node}/node.toml"), volume.path().join(node.to_string()));
+        cluster.write_file(
+            &path,
+            cluster.read_file(&path).replace("\"data\"", &format!("{directory:?}")),
+        );
+    }
+    fail_restore_before_commit(&cluster);
+    assert!(volume.path().join("1/shards").exists());
+    cluster.run_command(RESTORE).expect_code(0);
+    // The data of a complete restore is real.
+    cluster.run_command(RESTORE).expect_error(2, "is not empty");
+    cluster.start_stopped_nodes().unwrap();
+    assert_eq!(cluster.check_access("plan user:bob"), "editor");
+}
+
+#[test]
+fn restore_ends_an_unfinished_promotion() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(&format!(
+        "cluster add-learner --dir . --cell 0; grant plan user:bob editor; {BACKUP}"
+    ));
+    let options = SuccessorOptions { learner: Some(NodeId(6)), ..SuccessorOptions::default() };
+    cluster.begin_replacement(NodeId(1), &options, TIMEOUT).unwrap();
+    cluster.stop_all_nodes().unwrap();
+    (1..=6).for_each(|node| {
+        fs::remove_dir_all(cluster.path().join(format!("nodes/{node}/data"))).unwrap()
+    });
+    restore_and_start(&cluster);
+    assert_eq!(cluster.list_node_ids().unwrap(), [8, 9, 10, 11, 12].map(NodeId));
+    assert_eq!(cluster.check_access("plan user:bob"), "editor");
 }

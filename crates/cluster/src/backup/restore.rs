@@ -9,15 +9,19 @@ use std::path::PathBuf;
 
 use freshledger_client::{ClientConfig, TrustedManifest, load_cursor};
 use freshledger_protocol::{
-    Head, InputError, Manifest, MovePhase, NodeId, NodeLocation, SignedManifest, encode,
+    Head, InputError, Manifest, MovePhase, NodeId, NodeLocation, SignedLearnerList, SignedManifest,
+    encode,
 };
 use freshledger_server::NodeConfig;
-use freshledger_transport::{FileAccess, PrivateKey, TextFile, write_file_atomically};
+use freshledger_transport::{
+    FileAccess, LEARNERS_FILE, PrivateKey, TextFile, write_file_atomically,
+};
 
 use super::VerifiedBackup;
 use super::archive_name::ArchiveName;
 use super::comparison::OBSERVED_HEADS_FILE;
 use super::generation::Generation;
+use super::interrupted_build::{mark_build, unmark_build};
 use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::error::WithPath;
 use crate::files::{
@@ -58,8 +62,10 @@ impl ClusterDirectory {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let previous = self.select_newest_manifest(backup)?;
         self.require_stopped(&previous, destroyed_nodes)?;
+        let directories = self.list_local_data_directories(&previous)?;
+        directories.iter().try_for_each(|it| self.move_interrupted_build(it))?;
         if !self.is_committed(&previous, backup)? {
-            self.require_empty_data(&previous)?;
+            directories.iter().try_for_each(|it| require_empty_directory(it))?;
         }
         self.start_generation(&previous, backup)
     }
@@ -95,8 +101,15 @@ impl ClusterDirectory {
             let members = successors.iter().filter(|it| it.node.placement.cell == cell_index);
             let configs = members
                 .map(|member| self.write_successor_files(member, &root, &signed, &archive_name));
-            generation.build_cell(cell, &configs.collect::<Result<Vec<_>, _>>()?)?;
+            let configs = configs.collect::<Result<Vec<_>, _>>()?;
+            for config in &configs {
+                if config.data_directory != self.node_directory(config.id).join(DATA_DIRECTORY) {
+                    mark_build(&config.data_directory, &manifest)?;
+                }
+            }
+            generation.build_cell(cell, &configs)?;
         }
+        self.remove_promoted_learners(&manifest, &root)?;
         self.update_learner_archives(&archive_name)?;
         for replacement in manifest.cells.iter().flat_map(|cell| &cell.replacements) {
             self.decommission_node(replacement.retired.id)?;
@@ -142,12 +155,14 @@ impl ClusterDirectory {
         Ok(newest)
     }
 
-    fn require_empty_data(&self, manifest: &Manifest) -> Result<(), ClusterError> {
+    fn list_local_data_directories(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Vec<PathBuf>, ClusterError> {
         let nodes = self.list_nodes(manifest)?;
         let local_nodes = nodes.iter().filter(|node| require_loopback(*node).is_ok());
-        local_nodes
-            .filter_map(|node| self.load_node_config(node.id).ok())
-            .try_for_each(|config| require_empty_directory(&config.data_directory))
+        let configs = local_nodes.filter_map(|node| self.load_node_config(node.id).ok());
+        Ok(configs.map(|config| config.data_directory).collect())
     }
 
     /// Changes no file, because [`Self::validate_restore`] also calls it.
@@ -221,6 +236,23 @@ impl ClusterDirectory {
         require_empty_directory(&config.data_directory).map(|()| config)
     }
 
+    /// Ends each unfinished promotion, whose learner has the address of a member of `manifest`.
+    fn remove_promoted_learners(
+        &self,
+        manifest: &Manifest,
+        root: &PrivateKey,
+    ) -> Result<(), ClusterError> {
+        for learner in self.load_learners()?.learners {
+            if manifest.members().any(|member| member.address == learner.address) {
+                self.decommission_node(learner.id)?;
+                let list = self.load_learners()?.remove_learner(learner.id);
+                SignedLearnerList::new(list, &root.to_signing_key())
+                    .save(&self.path.join(LEARNERS_FILE))?;
+            }
+        }
+        Ok(())
+    }
+
     /// A learner keeps its id and its configuration, but must use the new generation's archive.
     fn update_learner_archives(&self, archive_name: &ArchiveName) -> Result<(), ClusterError> {
         let learners = self.load_learners()?.learners;
@@ -259,6 +291,7 @@ impl ClusterDirectory {
             }
         }
         self.copy_manifest_to_clients(manifest.signed())?;
+        self.list_local_data_directories(manifest)?.iter().try_for_each(|it| unmark_build(it))?;
         remove_file_durably(&self.path.join(OBSERVED_HEADS_FILE))?;
         remove_file_durably(&self.path.join(MARKER_FILE))
     }
