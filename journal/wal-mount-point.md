@@ -13,3 +13,6 @@ interruption leaves could open as an older WAL. A marker file therefore makes th
 
 `node_recovers_from_a_corrupt_or_empty_wal_on_a_volume_of_its_own` failed with that error before the fix. `interrupted_discard_leaves_no_wal_that_opens` covers the marker.
 The cost is one copy of a corrupt WAL to the data volume.
+
+A new tester, also an independent model, showed that this copy could fill the data volume, after which the node could not start. It is now made only if twice the reserve remains.
+`corrupt_wal_is_not_copied_into_the_reserve_of_the_data_volume` failed before that.

@@ -109,7 +109,7 @@ pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError
 }
 
 /// A missing or corrupt WAL is replaced by an empty, unformatted one, which recovery treats as a
-/// lost disk. The damaged files are kept for an operator until the next such event.
+/// lost disk. If they fit, the damaged files are kept for an operator until the next such event.
 fn open_or_reset_wal(config: &NodeConfig) -> Result<(Wal, wal::WalReplay), NodeError> {
     let directory = get_wal_directory(config);
     match Wal::open(&directory) {
@@ -118,7 +118,10 @@ fn open_or_reset_wal(config: &NodeConfig) -> Result<(Wal, wal::WalReplay), NodeE
         }
         result => return Ok(result?),
     }
-    wal::discard_segments(&directory, Some(&directory.with_extension("damaged")))?;
+    let damaged_directory = directory.with_extension("damaged");
+    let reserve_bytes = u64::from(config.storage.disk_reserve_mib) << 20;
+    let is_kept = crate::shards::can_keep_wal(&config.data_directory, reserve_bytes);
+    wal::discard_segments(&directory, is_kept.then_some(&damaged_directory))?;
     Wal::create(&directory)?;
     Ok(Wal::open(&directory)?)
 }

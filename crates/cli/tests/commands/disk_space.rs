@@ -289,3 +289,23 @@ fn node_recovers_from_a_corrupt_or_empty_wal_on_a_volume_of_its_own() {
         }
     });
 }
+
+#[test]
+#[ignore = "needs user namespaces, to mount a small file system"]
+fn corrupt_wal_is_not_copied_into_the_reserve_of_the_data_volume() {
+    run_in_mount_namespace(|| {
+        let SmallDisk { cluster, directory } = &start_with_wal_volume(100, 1);
+        cluster.stop_node(NODE).unwrap();
+        let config_path = cluster.node_config_path(NODE);
+        let config = fs::read_to_string(&config_path).unwrap();
+        let config = config.replace("disk_reserve_mib = 32", "disk_reserve_mib = 4000000000");
+        fs::write(config_path, config).unwrap();
+        fs::read_dir(directory)
+            .unwrap()
+            .for_each(|it| fs::write(it.unwrap().path(), [7; 8192]).unwrap());
+        cluster.start_node(NODE).unwrap();
+        wait_until_growth_is_refused(cluster, NODE, true);
+        let kept_files = fs::read_dir(directory.with_extension("damaged"));
+        assert_eq!(kept_files.into_iter().flatten().count(), 0);
+    });
+}

@@ -5,6 +5,7 @@
 //! Entries that no longer fit, as in a long catch-up, wait for space.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -175,10 +176,22 @@ fn is_wal_volume_nearly_full(
     if free_bytes >= reserve_bytes {
         return false;
     }
-    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    free_bytes + sum_segment_bytes(&directory).saturating_sub(retained_bytes) < reserve_bytes
+}
+
+/// Returns whether the WAL's segments can move to `data_directory` without using its reserve.
+pub(crate) fn can_keep_wal(data_directory: &Path, reserve_bytes: u64) -> bool {
+    let directory = data_directory.join("wal");
+    let get_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
+    get_device(&directory) == get_device(data_directory)
+        || get_free_bytes(read_volume(data_directory))
+            >= sum_segment_bytes(&directory) + 2 * reserve_bytes
+}
+
+fn sum_segment_bytes(wal_directory: &Path) -> u64 {
+    let entries = fs::read_dir(wal_directory).into_iter().flatten().flatten();
     let segments = entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "wal"));
-    let segment_bytes: u64 = segments.filter_map(|it| Some(it.metadata().ok()?.len())).sum();
-    free_bytes + segment_bytes.saturating_sub(retained_bytes) < reserve_bytes
+    segments.filter_map(|it| Some(it.metadata().ok()?.len())).sum()
 }
 
 fn read_volume(directory: &Path) -> Option<StatVfs> {

@@ -57,7 +57,7 @@ use self::context::StorageContext;
 pub(crate) use self::context::StorageCounters;
 use self::deletion::ReleasedShard;
 use self::disk_space::DiskSpace;
-pub(crate) use self::disk_space::{read_fullest_volume, release_ballast_if_full};
+pub(crate) use self::disk_space::{can_keep_wal, read_fullest_volume, release_ballast_if_full};
 pub(crate) use self::file_scrub::ScrubTarget;
 use self::inventory::Inventory;
 use self::node_archive::NodeArchive;
