@@ -96,5 +96,6 @@ pub fn build_startup(node: u8) -> Startup {
         checkpoints: vec![machine.version().clone()],
         mark: None,
         voucher: None,
+        fence_record: Default::default(),
     }
 }

@@ -16,7 +16,8 @@ pub enum ForkReport {
     Fenced,
     /// The cell's log contains every certified head of the evidence.
     Consistent,
-    /// The cell refuses a head of the evidence, because its signers are retired, as after a restore.
+    /// The cell refuses a head of the evidence, because its signers are retired, as after a restore,
+    /// or because a recovery has discarded its history.
     Retired,
     /// [`crate::Client::disable_fork_reports`] was called.
     Disabled,

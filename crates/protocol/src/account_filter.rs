@@ -68,6 +68,7 @@ const FINGERPRINT_BITS: u8 = 8 * FINGERPRINT_BYTES as u8;
 const BUCKET_SECTION: u8 = 1;
 const PERMIT_SECTION: u8 = 2;
 const SUSPENSION_SECTION: u8 = 3;
+pub(crate) const RESET_SECTION: u8 = 4;
 /// A larger bucket is split. State roots depend on it. `journal/account-filter.md` has the choice.
 const BUCKET_LENGTH_MAX: usize = 128;
 /// The fingerprints of one [`FilterChange::Mark`], which must fit in an identifier.
@@ -75,7 +76,7 @@ pub const CHANGE_FINGERPRINTS_MAX: usize = 40;
 /// The notices of one [`FilterChange::Announce`], which must fit in an identifier.
 const CHANGE_NOTICES_MAX: usize = 15;
 
-/// How far the activation of a shard's filter has come. It never decreases.
+/// How far the activation of a shard's filter has come. Only a [reset](crate::RecoveryReset) lowers it.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
@@ -169,7 +170,7 @@ impl SuspensionNotice {
     }
 }
 
-fn build_filter_key(section: u8, prefix: &[u8]) -> Key {
+pub(crate) fn build_filter_key(section: u8, prefix: &[u8]) -> Key {
     let mut digest = Hash::default();
     digest[..prefix.len()].copy_from_slice(prefix);
     ObjectKey::for_account_filter().to_entry_key(&EntryPosition { section, digest })
@@ -274,38 +275,24 @@ impl FilterChange {
     /// # Panics
     /// If `shard` is not below `shard_count`, or a mark has too many fingerprints.
     pub fn build_write(shard: ShardId, shard_count: u8, changes: &[Self]) -> WriteBody {
-        assert!(shard.0 < shard_count, "shard {shard} is not below {shard_count}");
-        let parse_id = |id: String| Identifier::parse("id", id).expect("the id is short and ASCII");
-        let group = (0..u32::MAX)
-            .map(|number| parse_id(format!("{GROUP_PREFIX}{number}")))
-            .find(|group| ObjectKey::for_group(group).compute_shard(shard_count) == shard)
-            .expect("every shard has a group");
-        let changes = changes.iter().map(|change| {
-            GroupChange::Remove(Principal::Service(parse_id(match change {
-                Self::Mark(marks) => format!(
-                    "mark:{}",
-                    hex::encode(Vec::from_iter(marks.iter().flat_map(|mark| mark.0)))
-                ),
-                Self::Announce(notices) => format!(
-                    "suspension:{}",
-                    hex::encode(Vec::from_iter(notices.iter().flat_map(|notice| notice.0)))
-                ),
-                Self::Permit(digest) => format!("permit:{}", hex::encode(digest)),
-                Self::Raise(stage) => format!("stage:{}", hex::encode([*stage as u8])),
-            })))
+        let ids = changes.iter().map(|change| match change {
+            Self::Mark(marks) => format!(
+                "mark:{}",
+                hex::encode(Vec::from_iter(marks.iter().flat_map(|mark| mark.0)))
+            ),
+            Self::Announce(notices) => format!(
+                "suspension:{}",
+                hex::encode(Vec::from_iter(notices.iter().flat_map(|notice| notice.0)))
+            ),
+            Self::Permit(digest) => format!("permit:{}", hex::encode(digest)),
+            Self::Raise(stage) => format!("stage:{}", hex::encode([*stage as u8])),
         });
-        WriteBody::Group { group, changes: changes.collect() }
+        build_filter_write(shard, shard_count, ids)
     }
 
     /// Lists the changes to a filter that `body` holds.
     pub fn list_changes(body: &WriteBody) -> impl Iterator<Item = Self> {
-        let changes = match body {
-            WriteBody::Group { group, changes } if group.as_str().starts_with(GROUP_PREFIX) => {
-                &changes[..]
-            }
-            _ => &[],
-        };
-        changes.iter().filter_map(Self::parse_change)
+        list_arguments(body).filter_map(|(name, bytes)| Self::parse_change(name, &bytes))
     }
 
     /// Refuses an application's `body` that holds a change to a filter, which would skip the steps
@@ -317,10 +304,7 @@ impl FilterChange {
         })
     }
 
-    fn parse_change(change: &GroupChange) -> Option<Self> {
-        let GroupChange::Remove(Principal::Service(id)) = change else { return None };
-        let (name, argument) = id.as_str().split_once(':')?;
-        let bytes = hex::decode(argument).ok()?;
+    fn parse_change(name: &str, bytes: &[u8]) -> Option<Self> {
         match (name, bytes.as_chunks()) {
             ("mark", (marks, [])) => {
                 Some(Self::Mark(marks.iter().copied().map(Fingerprint).collect()))
@@ -328,9 +312,40 @@ impl FilterChange {
             ("suspension", _) if let (notices, []) = bytes.as_chunks() => {
                 Some(Self::Announce(notices.iter().copied().map(SuspensionNotice).collect()))
             }
-            ("permit", _) => decode(&bytes).ok().map(Self::Permit),
-            ("stage", _) => decode(&bytes).ok().map(Self::Raise),
+            ("permit", _) => decode(bytes).ok().map(Self::Permit),
+            ("stage", _) => decode(bytes).ok().map(Self::Raise),
             _ => None,
         }
     }
+}
+
+/// Returns the write that removes the services with these `ids` from the reserved group of `shard`.
+pub(crate) fn build_filter_write(
+    shard: ShardId,
+    shard_count: u8,
+    ids: impl Iterator<Item = String>,
+) -> WriteBody {
+    assert!(shard.0 < shard_count, "shard {shard} is not below {shard_count}");
+    let parse_id = |id: String| Identifier::parse("id", id).expect("the id is short and ASCII");
+    let group = (0..u32::MAX)
+        .map(|number| parse_id(format!("{GROUP_PREFIX}{number}")))
+        .find(|group| ObjectKey::for_group(group).compute_shard(shard_count) == shard)
+        .expect("every shard has a group");
+    let changes = ids.map(|id| GroupChange::Remove(Principal::Service(parse_id(id))));
+    WriteBody::Group { group, changes: changes.collect() }
+}
+
+/// Lists the name and the argument of each change that `body` makes to a reserved group.
+pub(crate) fn list_arguments(body: &WriteBody) -> impl Iterator<Item = (&str, Vec<u8>)> {
+    let changes = match body {
+        WriteBody::Group { group, changes } if group.as_str().starts_with(GROUP_PREFIX) => {
+            &changes[..]
+        }
+        _ => &[],
+    };
+    changes.iter().filter_map(|change| {
+        let GroupChange::Remove(Principal::Service(id)) = change else { return None };
+        let (name, argument) = id.as_str().split_once(':')?;
+        Some((name, hex::decode(argument).ok()?))
+    })
 }

@@ -8,6 +8,10 @@ use crate::{Certificate, Hash, Head, ShardId};
 /// A member fences a shard once this many others have. One alone may have a diverged replica.
 pub const FENCE_WITNESS_COUNT: usize = 2;
 
+/// The reason in the [`Refusal::Invalid`] for a conflicting head that fences nothing.
+pub const DISCARDED_HISTORY_REASON: &str =
+    "invalid evidence: the head may be from the history that a recovery has discarded";
+
 const FENCED_REASON: &str = "the shard is fenced, because a client proved a rollback or fork";
 
 /// A certified head, which a node is to compare with its cell's log.

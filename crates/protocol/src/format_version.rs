@@ -14,6 +14,9 @@ impl FormatVersion {
     /// Adds peer messages, a write's send time, the [principal index](crate::principal_index), the
     /// [account filter](crate::account_filter), parents, expiring entries, suspensions and actors.
     pub const V3: Self = Self(3);
+    /// Announced to peers by a program that applies a [reset](crate::RecoveryReset). It is never
+    /// activated, so a ledger without such a recovery stays at [`Self::V3`].
+    pub const WITH_RESETS: Self = Self(4);
     /// The newest version that this program supports. It supports all earlier ones too.
     pub const NEWEST: Self = Self::V3;
 

@@ -29,6 +29,7 @@ pub mod principal_index;
 mod quorum_sizes;
 mod read;
 mod record;
+mod recovery_reset;
 mod replacement;
 pub mod schedule;
 mod shard_move;
@@ -47,7 +48,7 @@ pub use credential::{Credential, CredentialRole, SignedCredential};
 pub use duration::parse_duration;
 pub use encoding::{DecodeError, decode, encode};
 pub use error::InputError;
-pub use evidence::{FENCE_WITNESS_COUNT, HeadEvidence};
+pub use evidence::{DISCARDED_HISTORY_REASON, FENCE_WITNESS_COUNT, HeadEvidence};
 pub use expiry::compute_expiry;
 pub use format_version::FormatVersion;
 pub use freshledger_proof::Hash;
@@ -66,6 +67,7 @@ pub use read::{EntryPosition, LeafRead, Read};
 pub use record::{
     Entry, Header, ObjectKey, ObjectKind, ObjectStatus, Parent, UntrashRecord, Version,
 };
+pub use recovery_reset::{AppliedResets, DiscardedHistory, RecoveryReset};
 pub use replacement::Replacement;
 pub use shard_move::{MovePhase, ShardMove};
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};

@@ -35,7 +35,14 @@ fn derive_key(node: u8) -> SigningKey {
 
 fn build_version(shard: ShardId, position: RaftPosition) -> ShardVersion {
     let head = Head { shard, epoch: Epoch(1), size: 0, log_root: [0; 32], state_root: [0; 32] };
-    ShardVersion { position, head, frontier: None, state: StateTree::new(), is_activated: true }
+    ShardVersion {
+        position,
+        head,
+        frontier: None,
+        state: StateTree::new(),
+        is_activated: true,
+        resets: Arc::default(),
+    }
 }
 
 fn parse_tuning() -> Tuning {
@@ -77,6 +84,7 @@ fn start_node(node: u8) -> Consensus {
         checkpoints: checkpoints.map(Arc::new).collect(),
         mark: None,
         voucher: None,
+        fence_record: Default::default(),
     };
     Consensus::new(startup).expect("the startup is valid")
 }

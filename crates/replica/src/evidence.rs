@@ -15,14 +15,15 @@ use freshledger_merkle::log::{self, LeafReader};
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, Certificate, Hash, Head, HeadEvidence, Manifest, NodeSignature, RoundStatement, ShardId,
+    Cell, Certificate, DISCARDED_HISTORY_REASON, DiscardedHistory, Hash, Head, HeadEvidence,
+    Manifest, NodeSignature, RoundStatement, ShardId,
 };
 
 use crate::BrokenVariant;
 
 /// A head that a quorum has signed, with at least one current member in it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct VerifiedHead(Head);
+pub struct VerifiedHead(pub(crate) Head);
 
 impl VerifiedHead {
     /// Verifies `evidence` under the node's `manifest`, with at most [`CELL_SIZE`] signature checks.
@@ -94,6 +95,8 @@ fn verify_signers(
 pub struct HeadComparison {
     pub(crate) reported: VerifiedHead,
     pub(crate) applied: Head,
+    /// A conflicting head of this history proves only what the operator has accepted.
+    pub(crate) discarded: DiscardedHistory,
 }
 
 impl HeadComparison {
@@ -104,7 +107,7 @@ impl HeadComparison {
 
     /// Compares the heads, with O(log size) hashes from `reader`. May block on the disk.
     pub fn find_conflict(self, reader: &impl LeafReader) -> Result<Option<HeadConflict>, Refusal> {
-        let Self { reported: VerifiedHead(reported), applied } = self;
+        let Self { reported: VerifiedHead(reported), applied, discarded } = self;
         let is_conflict = reported.size > applied.size
             || (reported.size > 0
                 && reported.log_root
@@ -113,6 +116,14 @@ impl HeadComparison {
                         tracing::warn!(%shard, %error, "cannot compare a client's head");
                         Refusal::Storage(format!("the log of shard {shard} is unavailable"))
                     })?);
+        if is_conflict && discarded.may_contain(&reported) {
+            tracing::error!(
+                ?reported,
+                ?applied,
+                "not fenced: the head may be from a discarded history"
+            );
+            return Err(Refusal::Invalid(DISCARDED_HISTORY_REASON.to_owned()));
+        }
         Ok(is_conflict.then_some(HeadConflict { reported, applied }))
     }
 }

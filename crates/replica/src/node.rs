@@ -12,8 +12,8 @@ use freshledger_protocol::{
 
 use crate::certification::{CertificationMetrics, CertificationTuning, LearnerCoordinator};
 use crate::consensus::{
-    ConsensusCounters, Follower, FrameError, LearnerMetrics, MembershipError, ServiceDelays,
-    Startup, StartupError,
+    ConsensusCounters, FenceRecord, Follower, FrameError, LearnerMetrics, MembershipError,
+    ServiceDelays, Startup, StartupError,
 };
 use crate::output::replace_refusals;
 use crate::voter::Voter;
@@ -177,10 +177,31 @@ impl Node {
         voter.consensus.poll_head_comparison()
     }
 
-    /// Fences the shard of `conflict`: the node never signs for it again.
+    /// Fences the shard of `conflict` and all others on its disk: the node never signs for them again.
     pub fn handle_head_conflict(&mut self, conflict: HeadConflict) {
         if let Role::Voter(voter) = &mut self.role {
             voter.consensus.handle_head_conflict(conflict);
+        }
+    }
+
+    /// Returns a record that the runtime must store outside the data directory, before it confirms
+    /// a fence. Call it after each flush.
+    pub fn poll_fence_record(&mut self) -> Option<FenceRecord> {
+        let Role::Voter(voter) = &mut self.role else { return None };
+        voter.consensus.poll_fence_record()
+    }
+
+    /// Returns a head of a [`FenceRecord`] that the runtime must compare with the log, and answer
+    /// with [`Self::handle_recorded_head`]. Call it after each flush.
+    pub fn poll_recorded_head(&mut self) -> Option<HeadComparison> {
+        let Role::Voter(voter) = &mut self.role else { return None };
+        voter.consensus.poll_recorded_head()
+    }
+
+    /// Takes the result of [`HeadComparison::find_conflict`] for [`Self::poll_recorded_head`].
+    pub fn handle_recorded_head(&mut self, result: Result<Option<HeadConflict>, Refusal>) {
+        if let Role::Voter(voter) = &mut self.role {
+            voter.consensus.handle_recorded_head(result);
         }
     }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use freshledger_merkle::log::Frontier;
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{Head, RequestId};
+use freshledger_protocol::{AppliedResets, Head, RequestId};
 
 /// The index of a Raft entry. An entry yields any number of leaves, so this is never a log size.
 ///
@@ -93,6 +93,8 @@ pub struct ShardVersion {
     pub state: StateTree,
     /// False from an epoch leaf until its activation leaf. [`Self::load`] reads it from `state`.
     pub is_activated: bool,
+    /// The resets after recoveries. [`Self::load`] reads them from `state`.
+    pub resets: Arc<AppliedResets>,
 }
 
 /// What the state machine decided for one write.

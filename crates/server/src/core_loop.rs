@@ -19,6 +19,7 @@ use crate::context::NodeContext;
 use crate::core_requests::CoreRequests;
 use crate::events::{CoreStatus, Event};
 use crate::evidence::EvidenceReplies;
+use crate::fence_file::FenceFile;
 use crate::installation::InstallationReplies;
 use crate::peers::PeerChannels;
 use crate::shard_moves::get_released_shards;
@@ -78,6 +79,7 @@ impl CoreLoop {
         context: Arc<NodeContext>,
         channels: PeerChannels,
         wal: std::sync::mpsc::Sender<WalCommand>,
+        fence_file: FenceFile,
     ) -> Self {
         Self {
             node,
@@ -86,7 +88,7 @@ impl CoreLoop {
             channels,
             wal,
             requests: CoreRequests::default(),
-            evidence: EvidenceReplies::default(),
+            evidence: EvidenceReplies::new(fence_file),
             installations: InstallationReplies::default(),
             silent_peers: Vec::new(),
             isolated_at: None,
@@ -113,7 +115,7 @@ impl CoreLoop {
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             self.node.flush(&mut outputs);
             self.execute_outputs(&mut outputs);
-            self.evidence.send_replies(&mut self.node);
+            self.evidence.send_replies(&mut self.node, &self.context);
             self.context.shards.set_format_version(self.node.get_format_version());
             *self.context.greeting.lock() = self.node.build_greeting();
             self.publish_leases();
@@ -175,7 +177,8 @@ impl CoreLoop {
         let Some(deadline) = self.stop_deadline else { return false };
         let NodeStatus { node, replicas, .. } = self.node.status();
         let is_leader = replicas.iter().any(|replica| replica.leader == Some(node));
-        (self.requests.is_empty() && !is_leader) || Instant::now() >= deadline
+        (self.requests.is_empty() && !is_leader && self.node.are_fences_durable())
+            || Instant::now() >= deadline
     }
 
     fn handle_event(&mut self, event: Event) -> Result<(), NodeError> {

@@ -20,8 +20,9 @@ pub(crate) type ComparisonSender = oneshot::Sender<Result<HeadComparison, Refusa
 
 pub(crate) enum EvidenceEvent {
     Head(VerifiedHead, ComparisonSender),
-    /// The reply follows the fence's WAL sync.
+    /// The reply follows the fence's WAL sync, and its record.
     Conflict(HeadConflict, oneshot::Sender<()>),
+    RecordedHead(Result<Option<HeadConflict>, Refusal>),
 }
 
 pub(crate) enum Event {

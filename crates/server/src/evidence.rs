@@ -6,22 +6,27 @@ use std::sync::Arc;
 
 use freshledger_protocol::HeadEvidence;
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_replica::{Node, RequestHandle, VerifiedHead};
+use freshledger_replica::{HeadComparison, HeadConflict, Node, RequestHandle, VerifiedHead};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use crate::context::NodeContext;
 use crate::events::{ComparisonSender, Event, EvidenceEvent};
+use crate::fence_file::FenceFile;
 
 /// The core's unanswered [`EvidenceEvent`]s. Admission bounds their number.
-#[derive(Default)]
 pub(crate) struct EvidenceReplies {
+    fence_file: FenceFile,
     head_count: u64,
     heads: BTreeMap<RequestHandle, ComparisonSender>,
     conflicts: Vec<oneshot::Sender<()>>,
 }
 
 impl EvidenceReplies {
+    pub(crate) fn new(fence_file: FenceFile) -> Self {
+        Self { fence_file, head_count: 0, heads: BTreeMap::new(), conflicts: Vec::new() }
+    }
+
     pub(crate) fn handle_event(&mut self, node: &mut Node, event: EvidenceEvent) {
         match event {
             EvidenceEvent::Head(head, reply) => {
@@ -36,13 +41,27 @@ impl EvidenceReplies {
                 node.handle_head_conflict(conflict);
                 self.conflicts.push(reply);
             }
+            EvidenceEvent::RecordedHead(result) => node.handle_recorded_head(result),
         }
     }
 
     /// Must follow each flush of `node`.
-    pub(crate) fn send_replies(&mut self, node: &mut Node) {
+    pub(crate) fn send_replies(&mut self, node: &mut Node, context: &Arc<NodeContext>) {
         while let Some((handle, result)) = node.poll_head_comparison() {
             drop(self.heads.remove(&handle).expect("each head has one result").send(result));
+        }
+        if let Some(comparison) = node.poll_recorded_head() {
+            let context = Arc::clone(context);
+            tokio::spawn(async move {
+                let result = find_conflict(&context, comparison).await;
+                context.core.send(Event::Evidence(Box::new(EvidenceEvent::RecordedHead(result))));
+            });
+        }
+        // The write blocks the core, which signs nothing any more.
+        if let Some(Err(error)) =
+            node.poll_fence_record().map(|it| self.fence_file.save_record(&it))
+        {
+            tracing::error!(%error, "cannot save the fence record; restart the node before you change its disk");
         }
         if node.are_fences_durable() {
             self.conflicts.drain(..).for_each(|reply| _ = reply.send(()));
@@ -59,13 +78,26 @@ pub(crate) async fn check_evidence(
     let (core, (reply, result)) = (context.core.clone(), oneshot::channel());
     core.send(Event::Evidence(Box::new(EvidenceEvent::Head(head, reply))));
     let comparison = result.await.map_err(|_| Refusal::NotActive)??;
-    let log = context.shards.find_log(head.shard()).ok_or(Refusal::NotActive)?;
-    let find_conflict = move || comparison.find_conflict(&log.blocking_reader());
-    let conflict = spawn_blocking(find_conflict).await.map_err(|_| Refusal::NotActive)??;
+    let conflict = find_conflict(&context, comparison).await?;
     if let Some(conflict) = conflict {
         let (reply, result) = oneshot::channel();
         core.send(Event::Evidence(Box::new(EvidenceEvent::Conflict(conflict, reply))));
         result.await.map_err(|_| Refusal::NotActive)?;
+        // If the handover began meanwhile, this node may have given its statement before the fence.
+        let manifest = context.manifests.get_newest();
+        let cell = manifest.contents.find_cell(context.cell_index);
+        if !cell.is_some_and(|cell| cell.shards.contains(head.shard())) {
+            return Err(context.manifests.build_redirect());
+        }
     }
     Ok(Response::HeadChecked { is_conflict: conflict.is_some() })
+}
+
+async fn find_conflict(
+    context: &NodeContext,
+    comparison: HeadComparison,
+) -> Result<Option<HeadConflict>, Refusal> {
+    let log = context.shards.find_log(comparison.shard()).ok_or(Refusal::NotActive)?;
+    let compare_heads = move || comparison.find_conflict(&log.blocking_reader());
+    spawn_blocking(compare_heads).await.map_err(|_| Refusal::NotActive)?
 }

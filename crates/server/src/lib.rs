@@ -13,6 +13,7 @@ mod data_directory;
 mod error;
 mod events;
 mod evidence;
+mod fence_file;
 mod installation;
 mod learner_store;
 mod listener;

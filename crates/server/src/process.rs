@@ -22,6 +22,7 @@ use crate::context::NodeContext;
 use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
 use crate::events::{CoreHandle, Event};
+use crate::fence_file::FenceFile;
 use crate::learner_store::LearnerStore;
 use crate::listener::bind_listener;
 use crate::logging::install_logging;
@@ -73,6 +74,8 @@ fn run_threads(
     let dialer = build_dialer(&config)?;
     let connections_max = compute_connections_max(&config, &dialer)?;
     let lock = lock_data_directory(&config)?;
+    let fence_file = FenceFile::new(&config);
+    let fence_record = fence_file.load_record()?;
     let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config)?;
     let (core, events) = CoreHandle::new();
     let (context, checkpoints) = open_context(&config, &dialer, &core, metrics, connections_max)?;
@@ -91,6 +94,7 @@ fn run_threads(
         checkpoints,
         mark,
         voucher,
+        fence_record,
     };
     let node = create_node(startup, private_key, &context.learners)
         .map_err(|error| FileError::new(&config.manifest_file, error))?;
@@ -112,7 +116,7 @@ fn run_threads(
     let client_runtime = start_client_runtime(&config, &context, connections_max)?;
     tracing::info!(node = %config.id, has_mark = mark.is_some(), is_vouched, "node started");
     let channels = PeerChannels::new(dialer.clone(), core);
-    let core_loop = CoreLoop::new(node, clock, Arc::clone(&context), channels, wal);
+    let core_loop = CoreLoop::new(node, clock, Arc::clone(&context), channels, wal, fence_file);
     let core_runtime = Builder::new_current_thread().enable_all().build()?;
     let result = core_runtime.block_on(async {
         tokio::spawn(accept_peers(

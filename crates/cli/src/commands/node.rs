@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use clap::Args;
 use freshledger_cluster::{get_node_pid, run_node_process, survey_disks, vouch_for_node};
 use freshledger_protocol::limits::QUORUM;
@@ -45,6 +45,14 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
     let config = NodeConfig::load(&arguments.node.config)?;
     let pid = get_node_pid(&config)?;
     let survey = survey_disks(&config);
+    if let Some(DiskSurvey { voucher, outdated_peers, .. }) = &survey
+        && let Some(peer) = outdated_peers.first()
+        && voucher.damaged_disks.len() >= QUORUM
+    {
+        bail!(
+            "node {peer} runs an earlier release, which cannot recover from three damaged disks; upgrade all five nodes first"
+        );
+    }
     let NodeConfig { id, data_directory, .. } = config;
     let (claim, warning) = match arguments.accept_data_loss {
         true => ("accept-data-loss", DATA_LOSS_WARNING.to_owned()),
@@ -74,7 +82,7 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
 }
 
 fn describe_survey(id: NodeId, survey: Option<&DiskSurvey>) -> String {
-    let Some(DiskSurvey { voucher, silent_peers }) = survey else {
+    let Some(DiskSurvey { voucher, silent_peers, .. }) = survey else {
         return format!(
             "Node {id} reports no disks on its metrics_listen_address, so the voucher accepts \
              the loss of none."
@@ -85,7 +93,10 @@ fn describe_survey(id: NodeId, survey: Option<&DiskSurvey>) -> String {
         false => Vec::from_iter(ids.iter().map(ToString::to_string)).join(", "),
     };
     let consequence = match voucher.damaged_disks.len() >= QUORUM {
-        true => "The voucher discards every write that only the damaged disks held.",
+        true => {
+            "The voucher discards every write that only the damaged disks held.\n\
+                 If you use the account filter, run `cluster activate-filter` once all nodes are ready."
+        }
         false => "If three disks turn out to be damaged, the cell waits for a new voucher.",
     };
     format!(

@@ -89,12 +89,18 @@ impl<'a> WritePipeline<'a> {
         accounts: &[ObjectKey],
         announcements: &[FilterChange],
     ) -> Result<(), Error> {
-        // A shard below format version 3 ignores a notice. The stage proves that there is none, but
-        // only for the notices that are sent after it was read.
-        if self.requires_permits(accounts).await? {
-            try_join(self.obtain_permits(accounts), self.change_all_filters(announcements)).await?;
-        } else {
-            let receipts = self.change_all_filters(announcements).await?;
+        let stage = self.read_highest_stage(accounts).await?;
+        let obtain_permits = async {
+            match stage >= FilterStage::Required {
+                true => self.obtain_permits(accounts).await,
+                false => Ok(()),
+            }
+        };
+        let (_, receipts) =
+            try_join(obtain_permits, self.change_all_filters(announcements)).await?;
+        // A shard below format version 3 ignores a notice. A complete filter proves that there is none,
+        // but only for the notices that are sent after it was read. A reset also sets `Required`.
+        if stage < FilterStage::Complete {
             try_join_all(receipts.into_iter().map(|receipt| self.require_version_3(receipt)))
                 .await?;
         }
@@ -122,7 +128,7 @@ impl<'a> WritePipeline<'a> {
         let request = (!accounts.is_empty()).then(build_request)?;
         Some(Box::pin(async move {
             let retry = async {
-                if !self.requires_permits(&accounts).await? {
+                if self.read_highest_stage(&accounts).await? < FilterStage::Required {
                     return Ok(None);
                 }
                 self.obtain_permits(&accounts).await?;
@@ -133,15 +139,15 @@ impl<'a> WritePipeline<'a> {
         }))
     }
 
-    /// Returns whether a shard of `accounts` requires permits, which proves that all shards store marks.
-    async fn requires_permits(self, accounts: &[ObjectKey]) -> Result<bool, Error> {
+    /// Returns the highest stage of a shard of `accounts`.
+    async fn read_highest_stage(self, accounts: &[ObjectKey]) -> Result<FilterStage, Error> {
         let shard_count = self.context.state.shard_count;
         let shards = ShardMask::from_iter(accounts.iter().map(|it| it.compute_shard(shard_count)));
         let stages = self.read_stages(shards.iter()).await?;
-        Ok(stages.iter().any(|stage| *stage >= FilterStage::Required))
+        Ok(stages.into_iter().max().unwrap_or_default())
     }
 
-    /// Obtains the permits to delete or suspend `accounts`, after [`Self::requires_permits`].
+    /// Obtains the permits to delete or suspend `accounts`, once one of their shards requires them.
     async fn obtain_permits(self, accounts: &[ObjectKey]) -> Result<(), Error> {
         let (state, mut permits) = (self.context.state, BTreeMap::<_, Vec<_>>::new());
         for account in accounts {

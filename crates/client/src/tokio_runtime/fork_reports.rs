@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::{Refusal, Request, Response};
-use freshledger_protocol::{Member, ShardId};
+use freshledger_protocol::{DISCARDED_HISTORY_REASON, Member, ShardId};
 use freshledger_verifier::{ForkEvidence, InvalidProof, TrustedHead, TrustedManifest};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -103,6 +103,11 @@ async fn report_to_cell(
             Ok(true) => conflict_count += 1,
             Ok(false) => consistent_count += 1,
             Err(Error::InvalidInput(_)) if evidence.has_disjoint_members() => retired_count += 1,
+            Err(Error::InvalidInput(error))
+                if error.to_string().contains(DISCARDED_HISTORY_REASON) =>
+            {
+                retired_count += 1
+            }
             Err(error) => failure = error,
         }
     }

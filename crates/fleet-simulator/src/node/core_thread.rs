@@ -63,6 +63,7 @@ impl CoreThread {
             checkpoints: storage.shards.values().map(ShardState::get_version).collect(),
             mark: storage.mark,
             voucher: None,
+            fence_record: Default::default(),
         };
         let list = Signed::new(deployment.learners.clone(), &derive_key(NodeId(0)));
         let node = match deployment.learners.find_learner(id) {

@@ -46,6 +46,7 @@ pub(super) struct Context {
     pub(super) manifest: SignedManifest,
     /// The node's cell in `manifest`.
     pub(super) cell: Cell,
+    pub(super) shard_count: u8,
     /// Whether `cell` has replaced this node.
     pub(super) is_retired: bool,
     /// The version that the node has activated.

@@ -1,5 +1,7 @@
 //! The shards that this node no longer certifies, and how that spreads through the cell.
 //!
+//! The shards of a cell share their disks, so a proven rollback of one fences them all.
+//!
 //! A fence is not in the Raft log, which is the thing that has proven unreliable. It is in each
 //! member's WAL and in every frame that the member sends. A new or wiped node needs frames from
 //! three peers to complete log recovery, so it has adopted the cell's fences before it can sign.
@@ -9,7 +11,7 @@ use std::collections::BTreeMap;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{FENCE_WITNESS_COUNT, FormatVersion, NodeId, ShardMask};
 
-use super::Consensus;
+use super::{Consensus, FenceRecord};
 use crate::{BrokenVariant, HeadComparison, HeadConflict, RequestHandle, VerifiedHead};
 
 #[derive(Default)]
@@ -19,15 +21,17 @@ pub(super) struct Fences {
     sequence: u64,
     /// The fenced shards in each peer's last frame, if it had any.
     peer_shards: BTreeMap<NodeId, ShardMask>,
+    pub(super) record: FenceRecord,
+    pub(super) is_record_dirty: bool,
 }
 
 impl Fences {
-    pub(super) fn restore(shards: ShardMask) -> Self {
+    pub(super) fn restore(shards: ShardMask, record: FenceRecord) -> Self {
         if shards.is_empty() || BrokenVariant::VolatileFence.is_enabled() {
-            return Self::default();
+            return Self { record, ..Self::default() };
         }
         tracing::error!(shards = ?Vec::from_iter(shards.iter()), "the WAL has fenced shards");
-        Self { shards, ..Self::default() }
+        Self { shards, record, ..Self::default() }
     }
 
     /// Returns the trailer of frames and WAL records, which only a cell with a fence pays for.
@@ -44,12 +48,19 @@ impl Consensus {
         head: VerifiedHead,
     ) -> Result<(), Refusal> {
         let shard = head.shard();
+        if self.context.moves.former_shards.contains(shard) {
+            return Err(Refusal::ManifestOutdated(Box::new(self.manifest().clone())));
+        }
         if !self.context.cell.shards.contains(shard) {
             return Err(Refusal::Invalid(format!("shard {shard} is not in this node's cell")));
         }
         if self.format_version() < FormatVersion::V3 {
             let reason = "fencing needs format version 3; upgrade all nodes of the cell";
             return Err(Refusal::Invalid(reason.to_owned()));
+        }
+        // Until its reset, the state lacks the bound of the discarded history.
+        if self.awaits_reset(shard) {
+            return Err(Refusal::NotActive);
         }
         self.replicas.get_mut(shard).queue_evidence(handle, head)
     }
@@ -62,10 +73,11 @@ impl Consensus {
 
     pub(crate) fn handle_head_conflict(&mut self, conflict: HeadConflict) {
         let HeadConflict { reported, applied } = conflict;
-        if self.fence_shards(applied.shard.into()) {
+        if self.fence_shards(self.replicas.shards()) {
             let shard = applied.shard;
             tracing::error!(%shard, ?reported, ?applied, "fenced: the log lacks a certified head");
         }
+        self.update_fence_record(Some(reported));
     }
 
     /// Takes the trailer of a frame from the peer `from`. A fence holds whatever its incarnation.

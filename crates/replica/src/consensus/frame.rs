@@ -15,6 +15,7 @@ use super::incarnation::IncarnationVector;
 use super::placement::Fitness;
 use super::raft_message::RaftMessage;
 use super::recovery::{RecoveryNonce, ReplicaReport};
+use super::resets::RequiredReset;
 use crate::RaftPosition;
 use crate::certification::CertificationMessage;
 
@@ -47,6 +48,9 @@ pub(super) enum PeerMessage {
     /// Once format version 3 is active, it accompanies each ping, and precedes a write with an expiry.
     ReportRequest(ClockReading),
     Report(MemberReport),
+    /// The answer of a node that reports a voucher, or has resets to apply. Release 0.2.0 cannot
+    /// decode it, and so cannot complete that recovery without a reset.
+    RecoveryAnswerWithResets(RecoveryNonce, Vec<ReplicaReport>, Vec<RequiredReset>),
 }
 
 impl PeerMessage {
@@ -141,7 +145,8 @@ impl Frame {
                 | PeerMessage::EpochStatement(shard, _) => {
                     check_shard(*shard, true)?;
                 }
-                PeerMessage::RecoveryAnswer(_, reports) => reports
+                PeerMessage::RecoveryAnswer(_, reports)
+                | PeerMessage::RecoveryAnswerWithResets(_, reports, _) => reports
                     .iter()
                     .try_for_each(|report| check_shard(report.shard, report.is_valid()))?,
                 PeerMessage::Certification(_)
@@ -164,7 +169,8 @@ impl Frame {
             | PeerMessage::Commit(shard, _)
             | PeerMessage::Forward(shard, _)
             | PeerMessage::EpochStatement(shard, _) => !shards.contains(*shard),
-            PeerMessage::RecoveryAnswer(_, reports) => {
+            PeerMessage::RecoveryAnswer(_, reports)
+            | PeerMessage::RecoveryAnswerWithResets(_, reports, _) => {
                 reports.retain(|report| !shards.contains(report.shard));
                 true
             }

@@ -9,6 +9,7 @@ use super::Consensus;
 use super::frame::{Frame, PeerMessage};
 use super::incarnation::Incarnation;
 use super::recovery::{DiskState, RecoveryNonce, RecoveryRound, ReplicaReport};
+use super::resets::RequiredReset;
 use crate::BrokenVariant;
 
 impl Consensus {
@@ -132,7 +133,12 @@ impl Consensus {
 
     pub(super) fn answer_recovery_request(&mut self, from: NodeId, nonce: RecoveryNonce) {
         let reports = self.replicas.iter().map(|it| self.build_replica_report(it.shard()));
-        let answer = PeerMessage::RecoveryAnswer(nonce, reports.collect());
+        let (reports, resets) = (Vec::from_iter(reports), self.resets.list_pending());
+        let answer =
+            match resets.is_empty() && reports.iter().all(|it| it.disk != DiskState::Vouched) {
+                true => PeerMessage::RecoveryAnswer(nonce, reports),
+                false => PeerMessage::RecoveryAnswerWithResets(nonce, reports, resets.to_vec()),
+            };
         // The asker's incarnation and everything reported must be durable first.
         self.context.outbox.send_after_flush(from, answer);
     }
@@ -142,6 +148,7 @@ impl Consensus {
         from: NodeId,
         nonce: RecoveryNonce,
         reports: Vec<ReplicaReport>,
+        resets: Vec<RequiredReset>,
     ) {
         self.record_peer_disk(from, &reports);
         let Some(mut round) = self.recovery.take_if(|round| round.nonce == nonce) else {
@@ -152,6 +159,7 @@ impl Consensus {
             if !self.replicas.get(report.shard).needs_target() {
                 continue;
             }
+            self.require_resets(resets.iter().filter(|it| it.shard == report.shard).copied());
             round.record_report(from, report);
             round.record_report(own_id, self.build_replica_report(report.shard));
             // A voucher shortens only the first recovery of the process.
@@ -160,7 +168,11 @@ impl Consensus {
             let accepted_losses = is_vouched.then_some(&accepted_losses[..]);
             if let Some(target) =
                 round.find_target(own_id, report.shard, &self.context.cell, accepted_losses)
+                && (!target.is_lossy || self.can_apply_resets())
             {
+                if target.is_lossy {
+                    self.require_reset_after_loss(report.shard);
+                }
                 self.replicas.get_mut(report.shard).adopt_target(target);
                 round.discard_reports(report.shard);
             }

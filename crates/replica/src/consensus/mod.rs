@@ -11,6 +11,7 @@ mod context;
 mod delays;
 mod divergence;
 mod error;
+mod fence_record;
 mod fences;
 mod frame;
 mod frame_access;
@@ -31,6 +32,7 @@ mod raft_message;
 mod recovery;
 mod replica;
 mod replica_set;
+mod resets;
 mod slow_members;
 mod startup;
 #[cfg(test)]
@@ -52,6 +54,7 @@ pub use self::context::ConsensusCounters;
 use self::context::Context;
 pub use self::delays::ServiceDelays;
 pub use self::error::{FrameError, MembershipError};
+pub use self::fence_record::FenceRecord;
 pub use self::frame::PEER_FRAME_BYTES_MAX;
 use self::frame::{Frame, ManifestStamp, PeerMessage};
 pub use self::frame_access::{build_certification_frame, list_certification_messages};
@@ -96,6 +99,7 @@ pub struct Consensus {
     leases: Leases,
     root_exchange: divergence::RootExchange,
     fences: fences::Fences,
+    resets: resets::Resets,
     /// Whether the runtime has yet to be told of the manifest.
     is_manifest_dirty: bool,
 }
@@ -134,10 +138,12 @@ impl Consensus {
         if tick.is_multiple_of(RETRY_TICKS) {
             self.request_recovery();
             self.refresh_peer_disks();
+            self.propose_resets();
         }
         if tick.is_multiple_of(ELECTION_TICKS) {
             self.update_peers();
             self.offer_manifest();
+            self.offer_manifest_to_sources();
             self.announce_learner_list();
         }
     }
@@ -204,7 +210,10 @@ impl Consensus {
                 PeerMessage::Report(report) => self.handle_member_report(from, report),
                 PeerMessage::RecoveryRequest(nonce) => self.answer_recovery_request(from, nonce),
                 PeerMessage::RecoveryAnswer(nonce, reports) => {
-                    self.handle_recovery_answer(from, nonce, reports);
+                    self.handle_recovery_answer(from, nonce, reports, Vec::new());
+                }
+                PeerMessage::RecoveryAnswerWithResets(nonce, reports, resets) => {
+                    self.handle_recovery_answer(from, nonce, reports, resets);
                 }
                 PeerMessage::Manifest(_) => {}
                 PeerMessage::SizeReport(report) => self.handle_size_report(from, *report),
@@ -320,6 +329,8 @@ impl Consensus {
             }
         }
         self.request_clock_confirmation();
+        self.remove_applied_resets();
+        self.update_fence_record(None);
         if recovered_shards != self.recovered_shards {
             self.recovered_shards = recovered_shards;
             self.unproven_shards = self.unproven_shards - recovered_shards;
@@ -328,7 +339,9 @@ impl Consensus {
         }
         if std::mem::take(&mut self.is_node_state_dirty) || is_base {
             record.node_state = Some(self.node_state.clone());
-            record.fenced_shards = self.fences.to_trailer();
+            record.resets = self.build_reset_trailer();
+            let empty_trailer = record.resets.as_ref().map(|_| ShardMask::EMPTY);
+            record.fenced_shards = self.fences.to_trailer().or(empty_trailer);
         }
         if record.node_state.is_some() || !record.updates.is_empty() {
             self.emit_record(&record, outputs);
@@ -355,11 +368,12 @@ impl Consensus {
 
     /// Returns whether the replica of `shard` may sign: it has completed log recovery and ReadIndex
     /// catch-up, and has applied the activation of the manifest's epoch, of which this node is a
-    /// member.
+    /// member, and every reset that a recovery requires.
     pub fn is_active(&self, shard: ShardId) -> bool {
         let configuration = Configuration::from_cell(&self.context.cell);
         !self.context.is_retired
             && self.context.cell.shards.contains(shard)
+            && !self.awaits_reset(shard)
             && self.replicas.find(shard).is_some_and(|replica| {
                 replica.state() == ReplicaState::Active
                     && !replica.has_diverged()

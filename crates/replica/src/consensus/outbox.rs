@@ -145,7 +145,7 @@ impl Outbox {
         fenced_shards: Option<ShardMask>,
         outputs: &mut Vec<Output>,
     ) {
-        let stamp = VersionStamp { active, supported: FormatVersion::NEWEST };
+        let stamp = VersionStamp { active, supported: FormatVersion::WITH_RESETS };
         let encode_frame = |messages: &[PeerMessage], has_stamp| match (has_stamp, fenced_shards) {
             (true, Some(shards)) => encode(&(manifest, vector, messages, stamp, shards)),
             (true, None) => encode(&(manifest, vector, messages, stamp)),

@@ -59,6 +59,8 @@ impl ReplicaReport {
 pub(super) struct RecoveryTarget {
     pub(super) term: u64,
     pub(super) position: RaftPosition,
+    /// Whether three disks are damaged, so that the position may lack committed entries.
+    pub(super) is_lossy: bool,
 }
 
 /// The answers to one nonce.
@@ -95,11 +97,16 @@ impl RecoveryRound {
         if !voter_sets.iter().all(|voters| self.has_quorum(asker, shard, voters, accepted_losses)) {
             return None;
         }
+        let is_lossy = voter_sets.iter().any(|voters| {
+            let reports = self.list_reports(shard, voters);
+            reports.filter(|(_, it)| it.disk == DiskState::Damaged).count() >= QUORUM
+        });
         let voters = voter_sets.concat();
         let reports = || self.list_reports(shard, &voters).map(|(_, report)| report);
         Some(RecoveryTarget {
             term: reports().map(|report| report.term).max()?,
             position: reports().map(|report| report.last).max()?,
+            is_lossy,
         })
     }
 

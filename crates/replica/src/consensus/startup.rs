@@ -21,7 +21,7 @@ use super::replica_set::ReplicaSet;
 use super::voucher::Vouching;
 use super::wal_record::{NodeState, WalReplay};
 use super::wal_tracker::WalTracker;
-use super::{Consensus, Tuning};
+use super::{Consensus, FenceRecord, Tuning};
 use crate::certification::Identity;
 use crate::{Mark, ShardVersion, Time};
 
@@ -52,6 +52,8 @@ pub struct Startup<Key = SigningKey> {
     pub mark: Option<Mark>,
     /// An operator's assertion that the disk is current (log recovery case d).
     pub voucher: Option<Voucher>,
+    /// The last result of [`Node::poll_fence_record`](crate::Node::poll_fence_record) on this host.
+    pub fence_record: FenceRecord,
 }
 
 /// Why a node cannot start.
@@ -89,7 +91,7 @@ impl<Key: Clone> Startup<Key> {
     /// Replaces the key.
     pub fn with_key<Other>(self, signing_key: Other) -> Startup<Other> {
         let Self { node, root_key, manifest, tuning, seed, now, wal, checkpoints, mark, .. } = self;
-        let Self { next_wal_sequence, voucher, .. } = self;
+        let Self { next_wal_sequence, voucher, fence_record, .. } = self;
         Startup {
             node,
             signing_key,
@@ -103,6 +105,7 @@ impl<Key: Clone> Startup<Key> {
             checkpoints,
             mark,
             voucher,
+            fence_record,
         }
     }
 
@@ -151,6 +154,7 @@ impl Startup {
             root_key: self.root_key,
             manifest: self.manifest.clone(),
             cell: cell.clone(),
+            shard_count: manifest.shard_count,
             is_retired: cell.find_member(self.node).is_none(),
             format_version: self.wal.format_version,
             tuning: self.tuning,
@@ -203,6 +207,7 @@ impl Consensus {
             replicas.insert(Replica::new(&context, replayed, checkpoint));
         }
         node_state.damaged_shards = node_state.damaged_shards | lost_shards;
+        let recorded_resets = startup.fence_record.list_resets(startup.wal.fenced_shards);
         let mut consensus = Self {
             next_tick_time: startup.now.monotonic + startup.tuning.tick_interval(),
             manifest_stamp: ManifestStamp::new(manifest_version, &context.cell),
@@ -211,7 +216,8 @@ impl Consensus {
             size_reports: Default::default(),
             leases: Default::default(),
             root_exchange: Default::default(),
-            fences: Fences::restore(startup.wal.fenced_shards),
+            fences: Fences::restore(startup.wal.fenced_shards, startup.fence_record),
+            resets: Default::default(),
             is_manifest_dirty: context.manifest != configured_manifest,
             context,
             replicas,
@@ -225,6 +231,7 @@ impl Consensus {
             is_base_record_due: true,
         };
         consensus.update_peers();
+        consensus.require_resets(startup.wal.resets.into_iter().chain(recorded_resets));
         // The mark covers only the WAL, so it proves nothing about a disk that lost other files.
         match startup.mark.filter(|_| lost_shards.is_empty()) {
             Some(mark) => consensus.resume_incarnation(mark),

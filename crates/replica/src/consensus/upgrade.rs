@@ -31,17 +31,24 @@ impl Consensus {
     /// Handles the `stamp` of a frame from the peer `from`.
     pub(super) fn handle_version_stamp(&mut self, from: NodeId, stamp: VersionStamp) {
         self.activate_version(stamp.active);
+        let tick = self.context.tick;
+        self.peer_support.insert(from, (stamp.supported, tick));
         if self.format_version() == FormatVersion::NEWEST {
             return;
         }
-        let tick = self.context.tick;
-        self.peer_support.insert(from, (stamp.supported, tick));
         // Support expires, because an operator may try the new program on one node and revert it.
         let supported_versions = self.peers.iter().map(|peer| match self.peer_support.get(peer) {
             Some(&(version, stamp_tick)) if tick < stamp_tick + ELECTION_TICKS => version,
             _ => FormatVersion::V1,
         });
         self.activate_version(supported_versions.fold(FormatVersion::NEWEST, Ord::min));
+    }
+
+    /// Lists the peers whose last stamp was from a program that ignores resets.
+    pub(super) fn list_outdated_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().copied().filter(|peer| {
+            self.peer_support.get(peer).is_some_and(|(it, _)| *it < FormatVersion::WITH_RESETS)
+        })
     }
 
     /// Announces the node's support to its peers, unless all of its frames do so.

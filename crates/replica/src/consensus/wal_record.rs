@@ -15,6 +15,7 @@ use freshledger_protocol::{
 use super::incarnation::IncarnationVector;
 use super::log::{LogEntry, MemoryLog};
 use super::raft_message::COUNTER_MAX;
+use super::resets::RequiredReset;
 use crate::{BrokenVariant, RaftIndex, RaftPosition};
 
 /// Durable state that belongs to no single shard.
@@ -63,6 +64,10 @@ pub(super) struct WalRecord {
     /// The node's fences, if it has any, in each record with `node_state`.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub(super) fenced_shards: Option<ShardMask>,
+    /// The pending resets, in each such record of a node that has ever had one. It needs
+    /// `fenced_shards`.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub(super) resets: Option<Vec<RequiredReset>>,
 }
 
 impl WalRecord {
@@ -110,6 +115,7 @@ pub struct WalReplay {
     pub(super) format_version: FormatVersion,
     pub(super) is_rolled_back: bool,
     pub(super) fenced_shards: ShardMask,
+    pub(super) resets: Vec<RequiredReset>,
     pub(super) node_state: Option<NodeState>,
     pub(super) manifest: Option<SignedManifest>,
     pub(super) shards: BTreeMap<ShardId, ReplayedShard>,
@@ -135,6 +141,9 @@ impl WalReplay {
         self.format_version = self.format_version.max(version);
         self.has_base |= record.is_base;
         self.fenced_shards = self.fenced_shards | record.fenced_shards.unwrap_or_default();
+        if record.node_state.is_some() {
+            self.resets = record.resets.unwrap_or_default();
+        }
         self.node_state = record.node_state.or(self.node_state.take());
         self.manifest = record.manifest.or(self.manifest.take());
         for update in record.updates {

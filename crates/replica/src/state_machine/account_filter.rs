@@ -1,12 +1,16 @@
 //! Stores a shard's [account filter](freshledger_protocol::account_filter), and admits deletions
 //! and suspensions.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use freshledger_merkle::state::{Key, PageError, Query};
 use freshledger_protocol::account_filter::{
     Bucket, FilterChange, FilterStage, Fingerprint, compute_permit_key,
 };
-use freshledger_protocol::{FormatVersion, Header, ObjectKey, WriteBody, decode};
+use freshledger_protocol::{
+    AppliedResets, FormatVersion, Header, ObjectKey, RecoveryReset, WriteBody, decode, encode,
+};
 
 use super::Batch;
 use super::plan::{read_record, write_record};
@@ -62,6 +66,16 @@ impl Batch {
         }
         marks.sort_unstable();
         self.store_marks(&marks)
+    }
+
+    pub(super) fn apply_reset(&mut self, reset: RecoveryReset) -> Result<(), PageError> {
+        if self.format_version < FormatVersion::V3 {
+            return Ok(());
+        }
+        if Arc::make_mut(&mut self.resets).add_reset(reset) {
+            write_record(&mut self.editor, FilterStage::compute_key(), &FilterStage::Required)?;
+        }
+        self.editor.insert(AppliedResets::compute_key(), &encode(&*self.resets))
     }
 
     /// Adds the sorted `marks`, and rewrites each of their buckets once.

@@ -1,13 +1,15 @@
 //! The epoch and activation commands, and the state record that links them.
 
+use std::sync::Arc;
+
 use std::collections::BTreeMap;
 
 use freshledger_merkle::state::{Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    EntryPosition, Epoch, EpochStatement, FormatVersion, Head, LeafContent, NodeId, ObjectKey,
-    PublicKey, Signature, SignedManifest, decode, encode,
+    AppliedResets, EntryPosition, Epoch, EpochStatement, FormatVersion, Head, LeafContent, NodeId,
+    ObjectKey, PublicKey, Signature, SignedManifest, decode, encode,
 };
 
 use super::{Batch, StateMachine};
@@ -25,7 +27,16 @@ impl ShardVersion {
     /// Builds the version of a checkpoint or snapshot. May block on page reads.
     pub fn load(position: RaftPosition, head: Head, state: StateTree) -> Result<Self, PageError> {
         let is_activated = head.epoch == FIRST_EPOCH || state.get(&get_record_key())?.is_none();
-        Ok(Self { position, head, frontier: None, state, is_activated })
+        let resets = state.get(&AppliedResets::compute_key())?;
+        let resets = resets.map(|it| decode(&it).expect("the state machine wrote the resets"));
+        Ok(Self {
+            position,
+            head,
+            frontier: None,
+            state,
+            is_activated,
+            resets: Arc::new(resets.unwrap_or_default()),
+        })
     }
 }
 

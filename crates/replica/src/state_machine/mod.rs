@@ -23,7 +23,9 @@ use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, Frontier};
 use freshledger_merkle::state::{Editor, Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
-use freshledger_protocol::{Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId, decode};
+use freshledger_protocol::{
+    AppliedResets, Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId, decode,
+};
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
 pub use replay::ReplayError;
 pub use restore::{RestoreError, WindowSnapshot};
@@ -62,6 +64,7 @@ struct Batch {
     editor: Editor,
     epoch: Epoch,
     is_activated: bool,
+    resets: Arc<AppliedResets>,
     /// The version of the next leaf.
     format_version: FormatVersion,
     /// Whether this batch has seen that the principal index needs no migration.
@@ -97,6 +100,7 @@ impl StateMachine {
                 frontier: None,
                 state,
                 is_activated: true,
+                resets: Arc::default(),
             }),
             frontier: Frontier::default(),
             window: Window::new(config.window, 0),
@@ -159,12 +163,13 @@ impl StateMachine {
     }
 
     fn begin_batch(&self) -> Batch {
-        let ShardVersion { head, state, is_activated, .. } = &*self.version;
+        let ShardVersion { head, state, is_activated, resets, .. } = &*self.version;
         assert_eq!(self.frontier.size(), head.size, "the state machine was used after an error");
         Batch {
             editor: state.edit(),
             epoch: head.epoch,
             is_activated: *is_activated,
+            resets: Arc::clone(resets),
             format_version: self.window.get_format_version(),
             is_index_complete: false,
             ignores_send_times: false,
@@ -209,7 +214,7 @@ impl StateMachine {
     }
 
     fn finish_batch(&mut self, batch: Batch, position: RaftPosition) -> AppliedEntry {
-        let Batch { editor, epoch, is_activated, results, .. } = batch;
+        let Batch { editor, epoch, is_activated, resets, results, .. } = batch;
         let size = self.frontier.size();
         self.version = Arc::new(if size == self.version.head.size {
             ShardVersion { position, ..ShardVersion::clone(&self.version) }
@@ -218,7 +223,7 @@ impl StateMachine {
             let (log_root, state_root) = (self.frontier.root(), state.root());
             let head = Head { shard: self.config.shard, epoch, size, log_root, state_root };
             let frontier = Some(Arc::new(self.frontier.clone()));
-            ShardVersion { position, head, frontier, state, is_activated }
+            ShardVersion { position, head, frontier, state, is_activated, resets }
         });
         AppliedEntry { version: Arc::clone(&self.version), results }
     }

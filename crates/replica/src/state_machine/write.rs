@@ -3,7 +3,7 @@
 use freshledger_merkle::state::PageError;
 use freshledger_protocol::{
     CredentialId, FormatVersion, Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome,
-    Rejection, Write, WriteBody,
+    RecoveryReset, Rejection, Write, WriteBody,
 };
 
 use super::plan::{Assignments, Plan, read_record, write_record};
@@ -69,6 +69,8 @@ impl StateMachine {
         if rejection.is_none() {
             assignments.store_ancestor_hints(&mut batch.editor, &object)?;
             batch.update_filter(&write.body)?;
+            RecoveryReset::list_resets(credential, &write.body)
+                .try_for_each(|it| batch.apply_reset(it))?;
         }
         let positions = assignments.list_positions(batch.format_version);
         self.window.record_write(size, request_id, outcome, &object, positions);
@@ -92,7 +94,9 @@ impl StateMachine {
             header.is_some_and(|header| header.status == ObjectStatus::Deleted)
         };
         let credential_key = ObjectKey::for_credential(credential).to_header_key();
-        if is_deleted(read_record(editor, &credential_key)?.as_ref()) {
+        if is_deleted(read_record(editor, &credential_key)?.as_ref())
+            && RecoveryReset::list_resets(credential, &write.body).next().is_none()
+        {
             return Ok(Some(Rejection::CredentialRevoked));
         }
         if plan.object.kind == ObjectKind::Document && is_deleted(header) {

@@ -135,7 +135,7 @@ impl CheckpointStore {
             cluster_id,
             has_failed: false,
         };
-        Ok((store, ShardVersion { frontier: None, state: tree, ..*empty }))
+        Ok((store, ShardVersion { frontier: None, state: tree, ..empty.clone() }))
     }
 
     /// Makes `version` the durable checkpoint. The log must already hold its leaves.

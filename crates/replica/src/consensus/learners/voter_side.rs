@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::{
-    AvoidedShares, Command, Endpoint, Greeting, NodeId, PublicKey, ShardId, SignedLearnerList,
-    SignedManifest, decode,
+    AvoidedShares, Command, Endpoint, Greeting, NodeId, PublicKey, RecoveryReset, ShardId,
+    SignedLearnerList, SignedManifest, decode,
 };
 
 use super::LearnerMetrics;
@@ -135,6 +135,7 @@ impl Consensus {
                     roster.handle_version(outbox, from, version)
                 }
                 LearnerMessage::List(list) => drop(self.handle_learner_list(*list)?),
+                LearnerMessage::Manifest(manifest) => self.adopt_newer_manifest(&manifest)?,
                 // The sender has missed the end of a move, and waits for this cell's reports.
                 LearnerMessage::ManifestVersion(version)
                     if version < self.manifest_stamp.version =>
@@ -234,6 +235,6 @@ impl Consensus {
 
 /// A learner may forward only what a client could have written, and no command of the protocol.
 fn is_client_write(command: &[u8], shard: ShardId, shard_count: u8) -> bool {
-    matches!(decode(command), Ok(Command::Write(_, write))
-        if write.body.validate().is_ok() && write.body.compute_shard(shard_count) == shard)
+    matches!(decode(command), Ok(Command::Write(credential, write))
+        if RecoveryReset::list_resets(credential, &write.body).next().is_none() && write.body.validate().is_ok() && write.body.compute_shard(shard_count) == shard)
 }

@@ -49,6 +49,15 @@ impl Consensus {
         Ok(())
     }
 
+    /// A source that loses three disks may be left with no member that knows of the move. It then
+    /// waits for an operator, and learns the manifest meanwhile.
+    pub(super) fn offer_manifest_to_sources(&mut self) {
+        let moves = &self.context.moves;
+        for &member in moves.source_members.iter().filter(|it| !moves.is_partner(**it)) {
+            self.context.learners.send_manifest(member, &self.context.manifest);
+        }
+    }
+
     /// The shards pause until both cells hold the manifest of the handover, so it waits for no ping.
     pub(super) fn send_manifest_to_partners(&mut self) {
         for &partner in &self.context.moves.partners {

@@ -55,14 +55,15 @@ impl Consensus {
     /// States that this node has applied the seal of `shard`, if it has.
     ///
     /// Before log recovery, an earlier process of the node may still sign. A fenced shard must not resume
-    /// in another cell.
+    /// in another cell, nor one that lacks a reset.
     fn send_statement(&mut self, shard: ShardId, receivers: &[NodeId]) {
         let is_fenced = self.get_fenced_shards().contains(shard)
             && !BrokenVariant::StatementDespiteFence.is_enabled();
+        let awaits_reset = self.awaits_reset(shard);
         let (replica, context) = (self.replicas.get(shard), &mut self.context);
         let has_recovered =
             replica.has_recovered_log() || BrokenVariant::StatementBeforeRecovery.is_enabled();
-        if !replica.is_sealed(&context.cell) || !has_recovered || is_fenced {
+        if !replica.is_sealed(&context.cell) || !has_recovered || is_fenced || awaits_reset {
             return;
         }
         let statement = context.build_epoch_statement(shard, replica.configuration().epoch);

@@ -23,6 +23,8 @@ pub(in crate::consensus) struct Moves {
     pub(in crate::consensus) former_shards: ShardMask,
     /// The members of the destination, or of all sources.
     pub(super) partners: Vec<NodeId>,
+    /// The members of the cells that have handed shards over to this one.
+    pub(super) source_members: Vec<NodeId>,
     /// On a source, the moving shards and the destination's first epoch.
     pub(super) outgoing: Option<(ShardMask, Epoch)>,
     /// On the destination, one for each source.
@@ -47,6 +49,9 @@ impl Moves {
         let (cell_index, pending) = (self.cell_index, manifest.list_pending_moves());
         let handovers = manifest.moves.iter().filter(|it| it.source == cell_index);
         self.former_shards = handovers.flat_map(|it| it.shards.iter()).collect();
+        let takeovers = manifest.moves.iter().filter(|it| it.destination == cell_index);
+        let sources = takeovers.filter_map(|it| manifest.find_cell(it.source));
+        self.source_members = sources.flat_map(|cell| &cell.members).map(|it| it.id).collect();
         self.is_copying_phase = matches!(manifest.move_phase, MovePhase::Copying(_));
         self.partners = manifest.list_move_partners(cell_index).map(|member| member.id).collect();
         self.outgoing = (pending.iter().find(|it| it.source == cell_index))

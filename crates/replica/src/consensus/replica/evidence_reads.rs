@@ -90,8 +90,10 @@ impl Replica {
             }
             return;
         };
+        let discarded = self.resets.discarded;
         for (handle, reported) in reads.batch.take().into_iter().flat_map(|batch| batch.heads) {
-            let comparison = result.clone().map(|applied| HeadComparison { reported, applied });
+            let comparison =
+                result.clone().map(|applied| HeadComparison { reported, applied, discarded });
             context.head_comparisons.push((handle, comparison));
         }
     }

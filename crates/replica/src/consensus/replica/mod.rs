@@ -16,8 +16,11 @@ mod recovery_phase;
 mod snapshot;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use freshledger_protocol::{Cell, Hash, Head, NodeId, ReplicaState, ReplicaStatus, ShardId};
+use freshledger_protocol::{
+    AppliedResets, Cell, Hash, Head, NodeId, ReplicaState, ReplicaStatus, ShardId,
+};
 
 use raft::{Config, INVALID_ID, Raft, StateRole};
 
@@ -52,6 +55,7 @@ pub(super) struct Replica {
     fetch: SnapshotFetch,
     /// The newest applied head.
     head: Head,
+    resets: Arc<AppliedResets>,
     history: HistoryCheck,
     /// Whether three members have had another log root at one of its indexes.
     has_diverged: bool,
@@ -120,6 +124,7 @@ impl Replica {
             timers: Timers::default(),
             fetch: SnapshotFetch::default(),
             head: checkpoint.head,
+            resets: Arc::clone(&checkpoint.resets),
             history: HistoryCheck::new(applied.index.0, truncate_root(&checkpoint.head.log_root)),
             has_diverged: false,
             configuration: Configuration::from_version(checkpoint),
@@ -180,6 +185,14 @@ impl Replica {
         self.head.size
     }
 
+    pub(super) fn get_applied_head(&self) -> Head {
+        self.head
+    }
+
+    pub(super) fn get_resets(&self) -> &AppliedResets {
+        &self.resets
+    }
+
     /// Returns the applied index, and the log root after that entry.
     pub(super) fn get_applied_root(&self) -> (u64, Hash) {
         (self.raft.raft_log.applied, self.head.log_root)
@@ -215,7 +228,7 @@ impl Replica {
         // Assigned directly, because `commit_apply` rejects an index above the local durable log.
         // A committed entry is durable on a majority, so a slow local disk need not delay it.
         self.raft.raft_log.applied = version.position.index.0;
-        self.head = version.head;
+        (self.head, self.resets) = (version.head, Arc::clone(&version.resets));
         self.history.record_own_root(version.position.index.0, truncate_root(&self.head.log_root));
         if self.configuration != Configuration::from_version(version) {
             self.configuration = Configuration::from_version(version);

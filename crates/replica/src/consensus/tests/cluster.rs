@@ -160,6 +160,7 @@ impl Cluster {
                 .collect(),
             mark: *mark,
             voucher: voucher.clone(),
+            fence_record: Default::default(),
         }
     }
 

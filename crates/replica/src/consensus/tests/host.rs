@@ -6,7 +6,8 @@ use std::sync::Arc;
 use freshledger_merkle::log::hash_leaf;
 use freshledger_merkle::state::StateTree;
 use freshledger_protocol::{
-    Command, Epoch, FormatVersion, Hash, Head, NodeId, ShardId, Voucher, decode,
+    AppliedResets, Command, CredentialId, Epoch, FormatVersion, Hash, Head, NodeId, RecoveryReset,
+    ShardId, Voucher, decode,
 };
 
 use crate::consensus::{Consensus, WalReplay};
@@ -23,6 +24,7 @@ pub(super) struct Machine {
     pub(super) timestamp_ms: u64,
     /// Whether the last entry with commands has [`Command::IgnoreSendTimes`].
     pub(super) ignores_send_times: bool,
+    pub(super) resets: AppliedResets,
 }
 
 impl Machine {
@@ -36,6 +38,7 @@ impl Machine {
             frontier: None,
             state: StateTree::new(),
             is_activated: true,
+            resets: Arc::new(self.resets.clone()),
         })
     }
 
@@ -51,6 +54,11 @@ impl Machine {
             match decode(&command) {
                 Ok(Command::Upgrade(version)) => self.format_version = version,
                 Ok(Command::IgnoreSendTimes) => self.ignores_send_times = true,
+                Ok(Command::Write(credential @ CredentialId::RECOVERY, write)) => {
+                    for reset in RecoveryReset::list_resets(credential, &write.body) {
+                        self.resets.add_reset(reset);
+                    }
+                }
                 _ => {
                     self.log_root = hash_leaf(&[&self.log_root[..], &command].concat());
                     self.commands.push(command);

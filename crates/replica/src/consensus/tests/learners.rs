@@ -28,6 +28,7 @@ fn start_learner(cluster: &Cluster) -> Follower {
         checkpoints: voter.checkpoints,
         mark: None,
         voucher: None,
+        fence_record: Default::default(),
     };
     Follower::new(startup, Signed::new(list, &derive_key(0))).unwrap()
 }

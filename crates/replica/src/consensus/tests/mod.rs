@@ -17,6 +17,7 @@ mod quorum_sizes;
 mod read_replays;
 mod recovery;
 mod replication;
+mod resets;
 mod rollback;
 mod slow_members;
 mod upgrade;

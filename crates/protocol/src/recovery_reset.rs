@@ -1,0 +1,93 @@
+//! The leaf that a shard appends after a recovery in which it may have lost acknowledged writes.
+//!
+//! The lost writes may include marks of the [account filter](crate::account_filter), or its
+//! activation. So a reset sets the shard's stage to exactly `Required`: checks stop relying on the
+//! filter, and deletions of the shard's accounts mark every shard. It travels like a change to the
+//! filter, so every client decodes its leaf.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_proof::state::Key;
+
+use crate::account_filter::{RESET_SECTION, build_filter_key, build_filter_write, list_arguments};
+use crate::{CredentialId, Head, ShardId, WriteBody, decode, encode};
+
+const CHANGE_NAME: &str = "reset";
+
+impl CredentialId {
+    /// The id that the members record for their own resets. No credential has it.
+    pub const RECOVERY: Self = Self(0);
+}
+
+/// Bounds the heads of a history that an operator has discarded. The default bounds none.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct DiscardedHistory {
+    epoch: u64,
+    size: u64,
+}
+
+impl DiscardedHistory {
+    /// Returns the bound that also covers `head`.
+    #[must_use]
+    pub fn with_head(self, head: &Head) -> Self {
+        self.merge_bounds(Self { epoch: head.epoch.0, size: head.size })
+    }
+
+    /// Returns whether `head` may belong to that history.
+    pub fn may_contain(self, head: &Head) -> bool {
+        head.epoch.0 <= self.epoch && head.size <= self.size
+    }
+
+    fn merge_bounds(self, other: Self) -> Self {
+        Self { epoch: self.epoch.max(other.epoch), size: self.size.max(other.size) }
+    }
+}
+
+/// One reset of a shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryReset {
+    /// A random id. Only the first reset with it changes the stage.
+    pub id: [u8; 16],
+    /// The history that the recovery has discarded, if its extent is known.
+    pub discarded: DiscardedHistory,
+}
+
+impl RecoveryReset {
+    /// Returns the write of `resets` to `shard`, which needs [`CredentialId::RECOVERY`].
+    pub fn build_write(shard: ShardId, shard_count: u8, resets: &[Self]) -> WriteBody {
+        let ids = resets.iter().map(|it| format!("{CHANGE_NAME}:{}", hex::encode(encode(it))));
+        build_filter_write(shard, shard_count, ids)
+    }
+
+    /// Lists the resets that `body` holds, if `credential` has sent it.
+    pub fn list_resets(credential: CredentialId, body: &WriteBody) -> impl Iterator<Item = Self> {
+        let body = (credential == CredentialId::RECOVERY).then_some(body);
+        let arguments = body.into_iter().flat_map(list_arguments);
+        arguments.filter_map(|(name, bytes)| decode(&bytes).ok().filter(|_| name == CHANGE_NAME))
+    }
+}
+
+/// The state record of a shard's resets. A shard without any has none.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AppliedResets {
+    /// Their ids, in the order of the log.
+    pub ids: Vec<[u8; 16]>,
+    /// Covers all of their discarded histories.
+    pub discarded: DiscardedHistory,
+}
+
+impl AppliedResets {
+    /// Returns the state key of the record. No read covers it.
+    pub fn compute_key() -> Key {
+        build_filter_key(RESET_SECTION, &[])
+    }
+
+    /// Adds `reset`, and returns whether its id is new.
+    pub fn add_reset(&mut self, reset: RecoveryReset) -> bool {
+        self.discarded = self.discarded.merge_bounds(reset.discarded);
+        let is_new = !self.ids.contains(&reset.id);
+        self.ids.extend(is_new.then_some(reset.id));
+        is_new
+    }
+}

@@ -1,0 +1,57 @@
+//! What a node remembers of its fences outside the data directory.
+//!
+//! The current disks that an operator puts back equal those of a cold start. Only this record tells
+//! the node that another history was certified meanwhile. Each entry is a [reset](super::resets)
+//! that any unfenced disk must apply, and no entry is ever removed.
+//!
+//! An entry bounds the heads that its node has signed on the fenced disk. Three members signed each
+//! certified head, so the entries of any three members bound the whole discarded history.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::{DiscardedHistory, Head, RecoveryReset, ShardMask};
+use rand::RngExt;
+
+use super::Consensus;
+use super::resets::RequiredReset;
+
+/// The resets that one node's fences require.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FenceRecord(Vec<RequiredReset>);
+
+impl FenceRecord {
+    /// Lists the resets for a disk on which only `fenced_shards` are fenced.
+    pub(super) fn list_resets(&self, fenced_shards: ShardMask) -> Vec<RequiredReset> {
+        self.0.iter().filter(|it| !fenced_shards.contains(it.shard)).copied().collect()
+    }
+}
+
+impl Consensus {
+    /// Gives each fenced shard an entry that its state lacks, and that covers its applied head.
+    /// `conflicting_head` is the certified head that has just caused a fence.
+    pub(super) fn update_fence_record(&mut self, conflicting_head: Option<Head>) {
+        for shard in self.get_fenced_shards().iter() {
+            let entries = &self.fences.record.0;
+            let index = entries.iter().rposition(|it| it.shard == shard && self.is_unapplied(it));
+            let mut entry = index.map(|index| entries[index]).unwrap_or_else(|| {
+                let (id, discarded) = (self.context.rng.random(), DiscardedHistory::default());
+                RequiredReset { shard, reset: RecoveryReset { id, discarded }, head: None }
+            });
+            let applied = self.replicas.get(shard).get_applied_head();
+            entry.reset.discarded = entry.reset.discarded.with_head(&applied);
+            entry.head = entry.head.or(conflicting_head.filter(|head| head.shard == shard));
+            let entries = &mut self.fences.record.0;
+            self.fences.is_record_dirty |= !entries.contains(&entry);
+            match index {
+                Some(index) => entries[index] = entry,
+                None => entries.push(entry),
+            }
+        }
+    }
+
+    /// See [`Node::poll_fence_record`](crate::Node::poll_fence_record).
+    pub(crate) fn poll_fence_record(&mut self) -> Option<FenceRecord> {
+        // A record without the WAL's fence would look like a change of disks after a crash.
+        (self.are_fences_durable() && std::mem::take(&mut self.fences.is_record_dirty))
+            .then(|| self.fences.record.clone())
+    }
+}

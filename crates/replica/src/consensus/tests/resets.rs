@@ -1,0 +1,81 @@
+//! The reset that follows a recovery from three damaged disks.
+
+use freshledger_protocol::{FormatVersion, NodeId, ReplicaState};
+
+use super::cluster::{Cluster, NODES, SHARD};
+use crate::consensus::frame::PeerMessage;
+use crate::consensus::raft_message::{RaftBody, RaftMessage};
+
+const LOST_NODES: [u32; 3] = [1, 2, 3];
+
+fn count_resets(cluster: &Cluster, node: u32) -> usize {
+    cluster.host(node).machines[0].resets.ids.len()
+}
+
+fn start_with_lost_disks(lost_nodes: &[u32]) -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.commit_command(4, "grant");
+    lost_nodes.iter().for_each(|&node| cluster.restart_wiped(node));
+    cluster
+}
+
+#[test]
+fn two_lost_disks_cause_no_reset() {
+    let mut cluster = start_with_lost_disks(&[1, 2]);
+    cluster.wait_until_active(&NODES);
+    assert_eq!(NODES.map(|node| count_resets(&cluster, node)), [0; 5]);
+}
+
+#[test]
+fn no_quorum_signs_before_the_reset_although_its_proposers_reboot_and_lose_a_disk() {
+    let mut cluster = start_with_lost_disks(&LOST_NODES);
+    // Only a survivor can lead, and it gets no forwarded reset.
+    cluster.set_filter(|from, _, message| match message {
+        PeerMessage::Forward(..) => false,
+        PeerMessage::Raft(_, RaftMessage { body: RaftBody::VoteRequest { .. }, .. }) => {
+            !LOST_NODES.contains(&from)
+        }
+        _ => true,
+    });
+    cluster.vouch_for_nodes(&[4, 5]);
+    let assert_no_signer = |cluster: &mut Cluster| {
+        cluster.wait_until(|it| LOST_NODES.iter().all(|&node| it.has_applied(node, "grant")));
+        for _ in 0..200 {
+            cluster.run_for_ms(5);
+            for node in LOST_NODES {
+                assert!(!cluster.driver(node).is_active(SHARD) || count_resets(cluster, node) > 0);
+            }
+        }
+    };
+    assert_no_signer(&mut cluster);
+    assert_eq!(count_resets(&cluster, 4), 0);
+    cluster.cut_power(&[1]);
+    cluster.start_nodes(&[1]);
+    assert_no_signer(&mut cluster);
+    for node in LOST_NODES {
+        cluster.restart_wiped(node);
+        assert_no_signer(&mut cluster);
+    }
+    cluster.heal_network();
+    cluster.wait_until_active(&NODES);
+    let reset_count = count_resets(&cluster, 1);
+    assert!(reset_count > 0);
+
+    cluster.cut_power(&NODES);
+    cluster.start_nodes(&NODES);
+    cluster.wait_until_active(&NODES);
+    assert_eq!(NODES.map(|node| count_resets(&cluster, node)), [reset_count; 5]);
+}
+
+#[test]
+fn lossy_recovery_waits_until_every_member_applies_resets() {
+    let mut cluster = start_with_lost_disks(&LOST_NODES);
+    (cluster.old_nodes, cluster.old_version) = (vec![5], FormatVersion::V3);
+    cluster.vouch_for_nodes(&[4, 5]);
+    cluster.run_for_ms(3_000);
+    assert_eq!(LOST_NODES.map(|node| cluster.get_state(node)), [ReplicaState::Waiting; 3]);
+    assert_eq!(cluster.driver_mut(4).survey_disks().outdated_peers, [NodeId(5)]);
+    cluster.old_nodes.clear();
+    cluster.wait_until_active(&NODES);
+    assert!(count_resets(&cluster, 5) > 0);
+}

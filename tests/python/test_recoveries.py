@@ -1,0 +1,182 @@
+"""The runbook's recoveries from three or more bad disks of a cell."""
+
+import contextlib
+import shutil
+
+from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, Operator, start_operator
+from local_agent import start_agent
+from local_cluster import PORTS_PER_NODE, Cluster, reserve_ports, run_program, wait_until
+
+SECOND_CELL = range(6, 11)
+
+
+def roll_back_revocations(operator, documents, node_ids=FIRST_CELL):
+    """Leave a cell on disks that lack a revocation on each of `documents`."""
+    for document in documents:
+        operator.cluster.run_client("grant", document, "anyone", "editor")
+    operator.save_disks("old", node_ids)
+    for document in documents:
+        operator.cluster.run_client("revoke", document, "anyone")
+    operator.save_disks("current", node_ids)
+    reboot_on_disks(operator, "old", node_ids)
+
+
+def reboot_on_disks(operator, name, node_ids=FIRST_CELL):
+    """Reboot the nodes on a copy of `save_disks`, which stays available."""
+    for node_id in node_ids:
+        shutil.copytree(
+            operator.get_node_path(node_id, name), operator.get_node_path(node_id, "next")
+        )
+    operator.install_disks("next", node_ids)
+    operator.start_nodes(node_ids)
+
+
+def wait_until_fenced(operator, shards, node_ids=FIRST_CELL):
+    wait_until(lambda: all(operator.get_node(it)["fenced_shards"] == shards for it in node_ids))
+
+
+def stop_current_nodes(operator, node_ids, document):
+    """Stop the nodes once each has applied the earlier writes to the shard of `document`."""
+    for node_id in node_ids:
+        operator.cluster.run_client("document-status", document, "--node", node_id)
+    operator.stop_nodes(node_ids)
+
+
+def assert_deleted_and_denied(operator, document, account):
+    """A client relies on the filter only after some answers, so several checks are needed."""
+    with start_agent(operator.create_client().config_path) as agent:
+        for _ in range(2):
+            assert [agent.get_decision(document, account) for _ in range(5)] == ["denied"] * 5
+            assert agent.post("/v1/account-status", principal=account)["status"] == "deleted"
+    assert operator.get_decision(document, account) == "denied"
+
+
+def assert_filter_can_be_completed(operator, document, account):
+    operator.run_command("cluster", "activate-filter", "--timeout", "60s")
+    assert_deleted_and_denied(operator, document, account)
+    operator.create_client().run_client("audit")
+
+
+def test_deleted_account_stays_denied_after_another_cell_loses_its_marks():
+    with start_operator(node_count=10) as operator:
+        document, account = operator.find_document(1), operator.find_account(0)
+        operator.cluster.run_client("grant", document, account, "editor")
+        stop_current_nodes(operator, [6, 7], document)
+        operator.cluster.run_client("delete-account", account)
+        operator.recover_from_lost_disks([6, 7], [8, 9, 10])
+        assert_deleted_and_denied(operator, document, account)
+        operator.run_command("cluster", "add-learner", "--cell", 1)
+        client = operator.create_client()
+        client.run_client("check", document, account, "--node", 11, exit_codes=(1,))
+        assert_filter_can_be_completed(operator, document, account)
+
+
+@contextlib.contextmanager
+def start_two_cells_without_filter(directory):
+    """`cluster up` activates the filter of a cluster that it starts for the first time."""
+    with reserve_ports(10 * PORTS_PER_NODE) as base_port:
+        options = ("--nodes", 10, "--shards", 2, "--base-port", base_port)
+        run_program("cluster", "init", "--dir", directory, *options)
+        try:
+            operator = Operator(Cluster(directory), shard_count=2)
+            operator.start_nodes([*FIRST_CELL, *SECOND_CELL])
+            yield operator
+        finally:
+            run_program("cluster", "down", "--dir", directory)
+
+
+def test_later_deletion_is_denied_after_its_cell_loses_the_activation(tmp_path):
+    with start_two_cells_without_filter(tmp_path / "cluster") as operator:
+        document, account = operator.find_document(0), operator.find_account(1)
+        operator.cluster.run_client("grant", document, account, "editor")
+        stop_current_nodes(operator, [6, 7], operator.find_document(1))
+        operator.run_command("cluster", "activate-filter", "--timeout", "60s")
+        operator.recover_from_lost_disks([6, 7], [8, 9, 10])
+        operator.create_client().run_client("delete-account", account)
+        assert_deleted_and_denied(operator, document, account)
+
+
+def test_deleted_account_stays_denied_after_the_current_disks_return():
+    with start_operator(node_count=10) as operator:
+        document, account = operator.find_document(1), operator.find_account(0)
+        operator.cluster.run_client("grant", document, account, "editor")
+        roll_back_revocations(operator, [document], SECOND_CELL)
+        operator.create_client().run_client("delete-account", account)
+        operator.cluster.run_client("check", document, "anyone", exit_codes=(4,))
+        wait_until_fenced(operator, [1], SECOND_CELL)
+        # The second time, the disks lack the reset again.
+        for _ in range(2):
+            reboot_on_disks(operator, "current", SECOND_CELL)
+            operator.run_command("cluster", "up")
+            assert_deleted_and_denied(operator, document, account)
+        assert_filter_can_be_completed(operator, document, account)
+
+
+def test_proven_rollback_stops_every_shard_until_the_current_disks_return():
+    with start_operator() as operator:
+        documents = [operator.find_document(shard) for shard in (0, 1)]
+        roll_back_revocations(operator, documents)
+        operator.cluster.run_client("check", documents[0], "anyone", exit_codes=(4,))
+        assert operator.get_decision(documents[1], "anyone") == "unavailable"
+        wait_until_fenced(operator, [0, 1])
+
+        # No client with a newer head calls the cell this time.
+        reboot_on_disks(operator, "old")
+        assert operator.get_decision(documents[1], "anyone") == "unavailable"
+        wait_until_fenced(operator, [0, 1])
+
+        reboot_on_disks(operator, "current")
+        operator.run_command("cluster", "up")
+        assert [operator.get_decision(it, "anyone") for it in documents] == ["denied"] * 2
+
+
+def test_only_heads_beyond_the_discarded_history_fence_the_recovered_cell():
+    with start_operator(shard_count=1) as operator:
+        roll_back_revocations(operator, ["plan"])
+        cursor_path, client = operator.directory / "cursor.json", operator.create_client()
+        for index in range(8):
+            client.run_client("grant", "notes", f"user:{index}", "viewer")
+        client.run_client("heads", "--save", cursor_path)
+        operator.cluster.run_client("check", "plan", "anyone", exit_codes=(4,))
+        wait_until_fenced(operator, [0])
+        reboot_on_disks(operator, "current")
+        operator.run_command("cluster", "up")
+        operator.save_disks("recovered")
+
+        operator.create_client().run_client("changes", "--since", cursor_path, exit_codes=(4,))
+        arguments = ("check", "plan", "anyone", "--config", client.config_path, "--timeout", "60s")
+        assert "is not fenced" in run_program(*arguments, exit_codes=(4,)).stderr
+        assert operator.list_fenced_shards() == []
+        assert operator.get_decision("plan", "anyone") == "denied"
+
+        for index in range(12):
+            operator.cluster.run_client("revoke", "notes", f"user:{index}")
+        reboot_on_disks(operator, "recovered")
+        operator.cluster.run_client("check", "plan", "anyone", exit_codes=(4,))
+        wait_until_fenced(operator, [0])
+
+
+def test_recovered_source_does_not_serve_a_moved_shard():
+    with start_operator() as operator:
+        document, old_client = operator.find_document(1), operator.create_client()
+        first_manifest = operator.get_node_path(3, "manifest").read_bytes()
+        operator.cluster.run_client("grant", document, "user:bob", "editor")
+        stop_current_nodes(operator, [1, 2], document)
+        operator.run_command("cluster", "add-cell")
+        operator.cluster.run_client("revoke", document, "user:bob")
+        operator.stop_nodes([3, 4, 5])
+        for node_id in (3, 4, 5):
+            operator.get_node_path(node_id, "manifest").write_bytes(first_manifest)
+        operator.power_off_hosts(FIRST_CELL)
+        for node_id in (3, 4, 5):
+            shutil.rmtree(operator.get_node_path(node_id, "data"))
+        operator.start_nodes(FIRST_CELL)
+        version = operator.get_node(6)["manifest_version"]
+        wait_until(
+            lambda: all(operator.get_node(it)["manifest_version"] == version for it in FIRST_CELL)
+        )
+        for node_id in (1, 2):
+            operator.vouch_for_node(node_id)
+        operator.run_command("cluster", "up")
+        result = old_client.run_client("check", document, "user:bob", exit_codes=ANY_EXIT_CODE)
+        assert result.get("decision") == "denied"
