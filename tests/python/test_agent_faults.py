@@ -147,5 +147,6 @@ def test_rollback_of_every_disk_is_reported_with_evidence(document):
         assert not any(node["fenced_shards"] for node in cluster.list_nodes())
         with start_agent(cluster.config_path) as restarted:
             restarted.post("/v1/check", 502, **access)
-            wait_until(lambda: all(it["fenced_shards"] == [shard] for it in cluster.list_nodes()))
+            shards = list(range(64))
+            wait_until(lambda: all(it["fenced_shards"] == shards for it in cluster.list_nodes()))
             restarted.post("/v1/check", 502, **access)

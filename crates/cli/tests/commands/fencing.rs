@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use freshledger_client::{Client, Error, Unavailable};
-use freshledger_protocol::{Identifier, NodeId, Principal};
+use freshledger_protocol::{Identifier, NodeId, Principal, ShardId};
 use serde_json::json;
 use tokio::task::block_in_place;
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
-use crate::raw_connection::fetch_endpoint;
+use crate::raw_connection::{fetch_endpoint, find_document};
 use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
 const READER_CHECK: &str = "check plan user:alice --config reader.toml";
@@ -38,10 +38,9 @@ fn lose_revocation(cluster: &TestCluster) -> u64 {
     receipt["shard"].as_u64().unwrap()
 }
 
-fn wait_until_fenced(cluster: &TestCluster, shard: u64) {
-    wait_until(|| {
-        list_field(&cluster.read_status()["nodes"], "fenced_shards") == [&json!([shard]); 5]
-    });
+fn wait_until_fenced(cluster: &TestCluster) {
+    let shards = json!(Vec::from_iter(0..cluster.load_manifest().unwrap().shard_count));
+    wait_until(|| list_field(&cluster.read_status()["nodes"], "fenced_shards") == [&shards; 5]);
 }
 
 #[test]
@@ -53,18 +52,19 @@ fn a_command_fences_a_restored_cell_across_a_reboot_and_a_replacement() {
 
     cluster.run_json("check plan user:alice").expect_error(4, &format!("and fenced shard {shard}"));
     cluster.run_command(&format!("{READER_CHECK} --timeout 2m")).expect_error(3, FENCED_ERROR);
-    wait_until_fenced(&cluster, shard);
+    wait_until_fenced(&cluster);
     let status = cluster.run_command("cluster status --dir .").expect_code(3).stdout;
     assert!(status.contains(&format!("shard {shard}: FENCED on nodes ")), "{status}");
     assert_eq!(fetch_endpoint(&cluster, NodeId(1), "/ready").unwrap().0, 503);
     let (_, metrics) = fetch_endpoint(&cluster, NodeId(1), "/metrics").unwrap();
     assert!(metrics.contains(&format!("freshledger_replica_fenced{{shard=\"{shard}\"}} 1")));
-    let check_other = |index| cluster.run_json(&format!("acl other-{index} --config reader.toml"));
-    assert!((0..20).any(|index| check_other(index).code == Some(0)), "other shards still serve");
+    let other = find_document(ShardId(shard as u8 ^ 1));
+    let read_other = format!("acl {other} --config reader.toml --timeout 2m");
+    cluster.run_command(&read_other).expect_error(3, FENCED_ERROR);
 
     reboot_cell(&cluster, |_, _| {});
     cluster.run_successfully("cluster replace --dir . --node 1");
-    wait_until_fenced(&cluster, shard);
+    wait_until_fenced(&cluster);
     let check = format!("{READER_CHECK} --node 6 --timeout 2m");
     cluster.run_command(&check).expect_error(3, FENCED_ERROR);
 }
@@ -83,12 +83,12 @@ async fn a_running_client_fences_after_each_restore_until_the_current_disks_retu
     let client = cluster.open_client().await;
     assert!(matches!(check_access(&client).await, Err(Error::Fork(_))));
     block_in_place(|| {
-        wait_until_fenced(&cluster, 0);
+        wait_until_fenced(&cluster);
         reboot_cell(&cluster, |data, backup| copy_directory(backup, data));
     });
     for _ in 0..2 {
         assert!(matches!(check_access(&client).await, Err(Error::Fork(_))));
-        block_in_place(|| wait_until_fenced(&cluster, 0));
+        block_in_place(|| wait_until_fenced(&cluster));
     }
     let result = check_access(&cluster.open_client().await).await;
     assert!(matches!(result, Err(Error::Unavailable(Unavailable::Fenced(_)))), "{result:?}");
@@ -141,11 +141,11 @@ fn a_fence_holds_through_a_learner_and_ends_with_the_restore_of_a_backup() {
 #[test]
 fn a_fence_during_the_copy_prevents_the_handover() {
     let cluster = TestCluster::start();
-    let shard = lose_revocation(&cluster);
+    lose_revocation(&cluster);
     cluster.begin_move(None, TIMEOUT).unwrap();
     cluster.start_stopped_nodes().unwrap();
     cluster.run_json("check plan user:alice").expect_error(4, "and fenced shard");
     let error = cluster.hand_over_shards(TIMEOUT).unwrap_err().to_string();
-    assert!(error.contains(&format!("shard {shard} is fenced")), "{error}");
+    assert!(error.contains("shard 0 is fenced"), "{error}");
     cluster.run_successfully("cluster add-cell --dir . --cancel");
 }
