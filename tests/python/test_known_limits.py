@@ -8,17 +8,16 @@ import os
 import re
 import socket
 import ssl
-import subprocess
 import threading
 import time
 
-from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, start_operator
+from cluster_operator import ANY_EXIT_CODE, start_operator
 from independent_verifier import keys, records
 from independent_verifier.certificate import verify_manifest
 from independent_verifier.connection import read_hex_file
 from known_issue import expect_result, known_issue
 from local_agent import start_agent
-from local_cluster import REPOSITORY, Cluster, reserve_ports, run_program, wait_until
+from local_cluster import Cluster, reserve_ports, run_program, wait_until
 from test_agent_late_writes import encode_request, read_statuses
 from test_wire_protocol import DocumentClient
 
@@ -128,29 +127,6 @@ def test_client_with_an_old_manifest_sends_no_credential_to_a_retired_member(tmp
             listener.shutdown(socket.SHUT_RDWR)
         credential = read_hex_file(client.directory / "credential", "credential")
         expect_result(any(credential in frame for frame in frames), right=False, known=True)
-
-
-@known_issue
-def test_expired_write_is_rejected_after_every_clock_is_set_back(tmp_path):
-    library_path = tmp_path / "shifted_clock.so"
-    source_path = REPOSITORY / "crates/cli/tests/commands/shifted_clock.c"
-    subprocess.run(["cc", "-shared", "-fPIC", source_path, "-o", library_path], check=True)
-    with start_operator(shard_count=1) as operator:
-        operator.cluster.run_client("revoke", "plan", "user:bob")
-        operator.stop_nodes(FIRST_CELL)
-        operator.start_nodes(FIRST_CELL, LD_PRELOAD=str(library_path), CLOCK_SHIFT_SECONDS="-3600")
-        body = records.DocumentBody("plan", [records.Grant(records.Anyone(), records.Role.VIEWER)])
-        with open_wire_client(operator.cluster, "plan") as client:
-            # A leader accepts expiries only once it has compared the clocks.
-            deadline = time.monotonic() + 60
-            while time.monotonic() < deadline:
-                expiry_ms = time.time_ns() // 1_000_000 - 3_600_000 + 8_000
-                request_id = os.urandom(8) + expiry_ms.to_bytes(8, "little")
-                with contextlib.suppress(AssertionError):
-                    if send_write(client, body, request_id, 0).outcome == records.Changed():
-                        break
-                time.sleep(0.5)
-        expect_result(operator.get_decision("plan", "user:eve"), right="denied", known="allowed")
 
 
 @known_issue

@@ -118,6 +118,14 @@ pub(super) struct CellClock {
 }
 
 impl CellClock {
+    /// Returns the clock of a process whose WAL ends with an entry of `timestamp_ms`.
+    ///
+    /// It takes the newest timestamp and not the highest, or a corrected forward jump would suspend
+    /// expiries for its whole length, across every restart.
+    pub(super) fn resume_after(timestamp_ms: u64) -> Self {
+        Self { highest_ms: timestamp_ms.saturating_sub(STAMP_ERROR_MS), ..Self::default() }
+    }
+
     /// Records that `peer` answered the request of `requested_at` with `peer_unix_ms`.
     pub(super) fn record_sample(
         &mut self,

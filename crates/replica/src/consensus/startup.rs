@@ -10,6 +10,7 @@ use freshledger_protocol::{
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use super::clock::CellClock;
 use super::context::Context;
 use super::fences::Fences;
 use super::frame::ManifestStamp;
@@ -170,7 +171,7 @@ impl Startup {
             detector: Default::default(),
             delays: Default::default(),
             slow_members: Default::default(),
-            clock: Default::default(),
+            clock: CellClock::resume_after(self.wal.timestamp_ms),
             clock_requests: Default::default(),
             counters: Default::default(),
             head_comparisons: Vec::new(),

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::schedule::{deserialize_trailer, serialize_trailer};
 use freshledger_protocol::{
-    ClusterId, DecodeError, FormatVersion, NodeId, ShardId, ShardMask, SignedManifest, decode,
-    encode,
+    ClusterId, Command, DecodeError, FormatVersion, NodeId, ShardId, ShardMask, SignedManifest,
+    decode, encode,
 };
 
 use super::incarnation::IncarnationVector;
@@ -114,6 +114,8 @@ pub struct WalReplay {
     /// The highest version of any record.
     pub(super) format_version: FormatVersion,
     pub(super) is_rolled_back: bool,
+    /// The timestamp of the last entry, if the members' clocks have bounded it.
+    pub(super) timestamp_ms: u64,
     pub(super) fenced_shards: ShardMask,
     pub(super) resets: Vec<RequiredReset>,
     pub(super) node_state: Option<NodeState>,
@@ -149,12 +151,23 @@ impl WalReplay {
         for update in record.updates {
             let shard = self.shards.entry(update.shard).or_default();
             (shard.hard_state, shard.commit) = (update.hard_state, update.commit);
+            let timestamp_ms = update.entries.iter().rev().find_map(find_bounded_timestamp);
+            self.timestamp_ms = timestamp_ms.unwrap_or(self.timestamp_ms);
             shard.locations.record_update(sequence, &update);
             shard.log.truncate_after(update.previous);
             update.entries.into_iter().for_each(|entry| shard.log.push(entry));
         }
         Ok(())
     }
+}
+
+/// Reads the start of an [`EntryData`](crate::EntryData). Below format version 3, a leader stamps it
+/// with its own clock alone.
+fn find_bounded_timestamp(entry: &LogEntry) -> Option<u64> {
+    let (timestamp_ms, _command_count, first_command) =
+        <(u64, u32, Vec<u8>)>::deserialize(&mut &entry.data[..]).ok()?;
+    matches!(decode(&first_command), Ok(Command::Upgrade(version)) if version >= FormatVersion::V3)
+        .then_some(timestamp_ms)
 }
 
 #[derive(Debug, Clone, Copy)]

@@ -147,6 +147,46 @@ fn expiries_are_suspended_after_all_clocks_are_set_back_until_the_old_ones_have_
     assert!(matches!(order_write(&mut cluster, GRANT, -1_000), Some((_, true))));
 }
 
+fn restart_with_offsets(cluster: &mut Cluster, offsets_ms: [i64; 5]) {
+    cluster.kill_nodes(&NODES);
+    cluster.run_for_ms(100);
+    cluster.clock_offsets_ms = offsets_ms;
+    cluster.start_nodes(&NODES);
+    cluster.wait_until_active(&NODES);
+    cluster.run_for_ms(3_000);
+    assert!(cluster.is_leader(1));
+}
+
+#[test]
+fn expiries_stay_suspended_if_the_nodes_restart_with_clocks_that_were_set_back() {
+    let mut cluster = start_with_offsets([0; 5]);
+    order_write(&mut cluster, REVOCATION, 0).unwrap();
+    restart_with_offsets(&mut cluster, [-5_000; 5]);
+    assert_eq!(order_write(&mut cluster, GRANT, -1_000), None);
+    cluster.run_for_ms(2_000 + WRITE_LIFETIME_MS_MAX);
+    assert!(matches!(order_write(&mut cluster, GRANT, -1_000), Some((_, true))));
+}
+
+#[test]
+fn a_write_and_a_restart_end_the_suspension_after_a_forward_jump() {
+    let mut cluster = start_with_offsets([86_400_000; 5]);
+    cluster.run_for_ms(1_000);
+    order_write(&mut cluster, REVOCATION, 0).unwrap();
+    restart_with_offsets(&mut cluster, [0; 5]);
+    assert!(!get_clock(&cluster, 1).accepts_expiries);
+    order_write(&mut cluster, REVOCATION, 0).unwrap();
+    restart_with_offsets(&mut cluster, [0; 5]);
+    assert!(matches!(order_write(&mut cluster, GRANT, 1_000), Some((_, true))));
+}
+
+#[test]
+fn two_fast_clocks_suspend_no_expiry_after_a_restart() {
+    let mut cluster = start_with_offsets([86_400_000, 86_400_000, 0, 0, 0]);
+    order_write(&mut cluster, REVOCATION, 0).unwrap();
+    restart_with_offsets(&mut cluster, [0; 5]);
+    assert!(matches!(order_write(&mut cluster, GRANT, 1_000), Some((_, true))));
+}
+
 #[test]
 fn send_times_count_only_650_ms_after_an_election_or_an_entry_with_an_unchecked_timestamp() {
     let assert_ignored_for_650_ms = |cluster: &mut Cluster| {
