@@ -130,6 +130,28 @@ def test_proven_rollback_stops_every_shard_until_the_current_disks_return():
         assert [operator.get_decision(it, "anyone") for it in documents] == ["denied"] * 2
 
 
+def test_current_disks_wait_for_the_members_that_are_still_on_fenced_ones():
+    with start_operator(shard_count=1) as operator:
+        roll_back_revocations(operator, ["plan"])
+        client = operator.create_client()
+        for index in range(8):
+            client.run_client("grant", "notes", f"user:{index}", "viewer")
+        operator.cluster.run_client("check", "plan", "anyone", exit_codes=(4,))
+        wait_until_fenced(operator, [0])
+        operator.power_off_hosts(FIRST_CELL)
+        operator.start_nodes([1, 2])
+        reboot_on_disks(operator, "current", [3, 4, 5])
+        arguments = ("--config", client.config_path, "--timeout", "3s")
+        run_program("check", "plan", "anyone", *arguments, exit_codes=(3,))
+        assert [operator.get_node(it)["fenced_shards"] for it in (3, 4, 5)] == [[]] * 3
+        wait_until(lambda: operator.get_node(3)["waiting_for"] == [1, 2])
+
+        reboot_on_disks(operator, "current", [1, 2])
+        operator.run_command("cluster", "up")
+        assert operator.get_decision("plan", "anyone") == "denied"
+        assert operator.get_decision("notes", "user:7") == "denied"
+
+
 def test_only_heads_beyond_the_discarded_history_fence_the_recovered_cell():
     with start_operator(shard_count=1) as operator:
         roll_back_revocations(operator, ["plan"])

@@ -8,7 +8,7 @@
 //! certified head, so the entries of any three members bound the whole discarded history.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{DiscardedHistory, Head, RecoveryReset, ShardMask};
+use freshledger_protocol::{DiscardedHistory, Head, NodeId, RecoveryReset, ShardMask};
 use rand::RngExt;
 
 use super::Consensus;
@@ -46,6 +46,23 @@ impl Consensus {
                 None => entries.push(entry),
             }
         }
+    }
+
+    /// Returns whether this node's disk was put back, and `from` is still on a fenced one. Its log
+    /// could replace the current one, and two such peers would fence the current disks.
+    ///
+    /// A peer that was unfenced during this process has found that the disks are still old.
+    pub(super) fn is_on_discarded_disk(&mut self, from: NodeId, is_fenced: bool) -> bool {
+        let is_recorded = |it: &RequiredReset| it.reset.discarded != DiscardedHistory::default();
+        if !self.resets.list_pending().iter().any(is_recorded) {
+            return false;
+        }
+        if !is_fenced {
+            self.fences.unfenced_peers.insert(from);
+        }
+        !self.fences.unfenced_peers.contains(&from)
+            && self.get_fenced_shards().is_empty()
+            && (self.node_state.damaged_shards & self.replicas.shards()).is_empty()
     }
 
     /// See [`Node::poll_fence_record`](crate::Node::poll_fence_record).

@@ -6,7 +6,7 @@
 //! member's WAL and in every frame that the member sends. A new or wiped node needs frames from
 //! three peers to complete log recovery, so it has adopted the cell's fences before it can sign.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{FENCE_WITNESS_COUNT, FormatVersion, NodeId, ShardMask};
@@ -23,6 +23,8 @@ pub(super) struct Fences {
     peer_shards: BTreeMap<NodeId, ShardMask>,
     pub(super) record: FenceRecord,
     pub(super) is_record_dirty: bool,
+    /// The peers that have sent a frame without a fence while a recorded reset was pending.
+    pub(super) unfenced_peers: BTreeSet<NodeId>,
 }
 
 impl Fences {

@@ -175,6 +175,9 @@ impl Consensus {
         if let Some(stamp) = frame.versions {
             self.handle_version_stamp(from, stamp);
         }
+        if self.is_on_discarded_disk(from, frame.fenced_shards.is_some()) {
+            return Ok(Vec::new());
+        }
         self.handle_peer_fences(from, frame.fenced_shards);
         if !self.admit_frame(from, &frame) {
             return Ok(Vec::new());
