@@ -1,5 +1,7 @@
 # Fencing by evidence
 
+A fence now covers [every shard of its cell](fence-scope.md), and leaves a [record](discarded-history.md) outside the data directory.
+
 ## Problem
 Revoke a grant, restore all five data directories and reboot. The cell reported five active replicas, and allowed the revoked
 grant to a client without heads. The writer exited with `reported_rollback`, and could tell nobody.

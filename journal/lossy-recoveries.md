@@ -1,6 +1,7 @@
 # Recoveries that lose more than their stated price
 
-Found by independent models. **This is a first design. None of it is built, and its [review](#review) requires changes**, and `tests/python/test_known_recoveries.py` holds the expected failures.
+Found by independent models. It took three designs, each read by another model against the code, and the third is built.
+`tests/python/test_recoveries.py` follows the runbook's steps, and `test_known_recoveries.py` holds what remains.
 
 ## The bugs
 
@@ -15,12 +16,14 @@ Found by independent models. **This is a first design. None of it is built, and 
 
 A wider fence (C) makes B worse, and keeping a healthy cell's writes (D) gives up the [single instant](backup-cut.md) of a backup. So they need one design.
 
+Each has its own entry: [A](lost-filter-marks.md), [B](discarded-history.md), [C](fence-scope.md), E ([source](recovered-source.md), [new cell](formatted-data-copied-again.md)) and [F](pending-voucher.md). D is in the entries on backups.
+
 ## Common cause
 
 A cell resumes after a loss with its old keys, its old epoch and its own view of state that spans cells. Only `cluster restore` repairs all three.
 No node can tell B's evidence from that of a real rollback, because it is true: writes that the discarded history acknowledged are lost. Only the root key can say which history counts.
 
-## Design
+## First design: quarantine
 
 **Every recovery that abandons a certified history ends in a new generation, and the cell answers no application before that.**
 
@@ -38,7 +41,7 @@ No node can tell B's evidence from that of a real rollback, because it is true: 
 
 The order is 6, 4 and 5, which stand alone, then 2, then 1.
 
-## Rejected
+### Rejected
 
 | Option | Reason |
 | --- | --- |
@@ -46,17 +49,17 @@ The order is 6, 4 and 5, which stand alone, then 2, then 1.
 | An online command that lifts the quarantine after it has copied marks and revocations | It avoids a restore's downtime, but the old keys stay, so a client that saw a lost write still fences the cell. |
 | Ignore evidence from before a recovery | A certificate has no trusted time. |
 
-## Expected cost
+### Expected cost
 
 Three lost disks then take a restore of the whole cluster, where the cell now resumes by itself. Frames and WAL records get a second mask, so it needs format 4 on all five members.
 
-## What no design closes
+### What it left open
 
 Disks that are put back without `vouch --quarantine` look like a cold start. A shard that has moved away before a report stays unfenced.
 
-## Review
+### Review
 
-A second model read this design against the code. It is not ready to build.
+It was not ready to build.
 
 | Step | Objection | Consequence |
 | --- | --- | --- |
@@ -85,3 +88,41 @@ The reviewer checked the arguments for the issues without a complete fix, too:
 | All clocks set back | Fails for the tested case. | The log holds the later timestamp, so `highest_ms` in `clock.rs` can start from it. |
 | A checker sees neighbors | Only a format's cost. | Hash the neighbors in proofs of absence. |
 | The agent's port | Holds for unprivileged ports. | Socket activation. |
+
+## Second design: a reset, and a mode for backups only
+
+Three lost disks whose survivors are current usually lose nothing, and should not cost a restore of every cell. So the vouched recovery stays online, and appends a leaf that resets the filter.
+Putting the current disks back would still end in a new generation: a marker file would make a node serve only an admin's backup.
+
+| Its review found | Consequence |
+| --- | --- |
+| A replica that reports `Damaged` until its reset deadlocks the cell: once both survivors have a target, no branch admits the three empty nodes. | A separate flag, inherited from any report. |
+| An older member ignores the reset, and three of them can certify the old state. | All five must be upgraded before the recovery. |
+| `Required` no longer proves format version 3 on every shard. | The client checks that below `Complete`. |
+| A restore could omit a deletion on a reset shard. | It counts a reset as `Required`. |
+| The marker is a runbook step, and the cell answers wrongly without it. A host usually outlives its data disk. | A record beside the manifest. |
+
+## Third design: a reset, and a fence record
+
+The mode for backups is gone. A fenced node writes a record outside its data directory. Other disks that start beside it append a reset, which also stores a bound on the discarded history.
+
+| Its review found | What was built |
+| --- | --- |
+| A lagging node's bound is too low, and a node that adopted the fence has no head to compare. | Records travel in recovery reports, and every replica waits for all of them. Evidence is refused until then. |
+| Deleting a record reopens the bugs when the same copy is installed again. | One rule for both recoveries: a reset is pending while the state lacks its id. No record is deleted. |
+| A record could fence a restored cell, and a bound could outlive a restore. | The record names its cluster and node, whose id a restore retires. The bound includes the epoch. |
+| A crash between record and fence looks like a change of disks. | The WAL's fence comes first. A fenced node writes a missing record again. |
+| A check in `vouch` misses a restart on 0.2.0, and putting disks back needs no voucher. | Nodes check their peers' stamps. An answer with a voucher or a reset, and the WAL after one, are undecodable for 0.2.0. |
+| The bound hides a second rollback. | Not closed. The node logs an error. Fencing on signatures that are timed after the reset was not built. |
+| The default deployment keeps the record on the data volume. | The runbook says to copy it. |
+
+Unlike the design, a reset is not a variant of `FilterChange`, because it depends on the leaf's credential.
+
+## Not closed
+
+- Disks that are put back before any fence, or on hosts without the records, look like a cold start. With fewer than three records the bound can be too low.
+- A snapshot between the rollback and the current disks passes if it holds the reported head.
+- A vouched loss with fewer than three detected damaged disks causes no reset.
+- Lost credential revocations and suspension notices are not restored. The runbook says to repeat them.
+- An activation that is paused across a whole recovery can complete the filter again. So can a deletion's marks be lost, if it is paused across a recovery and the next activation.
+- A shard that is in its handover when its source loses three disks cannot append the reset, so it gives no statement. Unless the new cell already has three, the move needs a restore.

@@ -1,5 +1,7 @@
 # Lost disks, misleading signals and the checker role
 
+A voucher is now [bound to the damaged disks](pending-voucher.md) that its operator saw.
+
 ## Three lost disks
 
 With three empty disks, true vouchers for the two current nodes did nothing: a voucher shortened only its own node's recovery, and those

@@ -17,7 +17,7 @@ A voucher was one bit. It enabled both the branch for three undamaged disks and 
 The node takes a lossy branch only if its voucher names every damaged disk, and reports its voucher to peers only then. New damage always starts an incarnation, so no clock is involved.
 The check is on the vouched node, so peers of release 0.2.0 need no change.
 
-A timer was rejected in [review](lossy-recoveries.md): empty mounts can appear within it, and a slow start voids a true voucher.
+A timer was rejected in [review](lossy-recoveries.md#review): empty mounts can appear within it, and a slow start voids a true voucher.
 The confirmation text does not name the disks, so that existing procedures keep working. With `--confirm`, the list is therefore that of the confirming run.
 
 The first version asked the peers with a nonce of its own. A peer answers only the last request of a flush, so a vouched node that still waited never got an answer to its recovery request. The survey now uses the round's nonce.
