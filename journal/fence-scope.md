@@ -12,7 +12,7 @@ A fence covered the shard of the evidence, although all shards of a node share o
 
 ## Fix
 
-A conflict fences every shard that the node hosts. The WAL and the frames already held a mask, so members of 0.2.0 adopt the wider fence.
+A conflict fences every shard that the node hosts. The WAL and the frames already held a mask, so members of 0.2.0 adopt the wider fence. A fence of that release, in a WAL or in frames, is widened too.
 A member redirects a report for a shard that has left its cell. If the handover began during the comparison, it fences itself and still redirects, because it may have given its statement.
 
 It was built together with the [fence record](discarded-history.md). Without that, one old cursor would have fenced a whole recovered cell.

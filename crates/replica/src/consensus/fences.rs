@@ -95,7 +95,7 @@ impl Consensus {
             if witnesses.count() >= FENCE_WITNESS_COUNT
                 || BrokenVariant::FenceFromOneWitness.is_enabled()
             {
-                self.fence_shards(shard.into());
+                self.fence_shards(self.replicas.shards() | shard.into());
                 tracing::error!(%shard, "fenced: {FENCE_WITNESS_COUNT} peers have fenced the shard");
             }
         }

@@ -208,6 +208,10 @@ impl Consensus {
             replicas.insert(Replica::new(&context, replayed, checkpoint));
         }
         node_state.damaged_shards = node_state.damaged_shards | lost_shards;
+        // Release 0.2.0 fenced only the shard of the evidence.
+        if !(startup.wal.fenced_shards & shards).is_empty() {
+            startup.wal.fenced_shards = startup.wal.fenced_shards | shards;
+        }
         let recorded_resets = startup.fence_record.list_resets(startup.wal.fenced_shards);
         let mut consensus = Self {
             next_tick_time: startup.now.monotonic + startup.tuning.tick_interval(),

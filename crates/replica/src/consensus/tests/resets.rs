@@ -1,10 +1,11 @@
 //! The reset that follows a recovery from three damaged disks.
 
-use freshledger_protocol::{FormatVersion, NodeId, ReplicaState};
+use freshledger_protocol::{FormatVersion, NodeId, ReplicaState, ShardMask};
 
 use super::cluster::{Cluster, NODES, SHARD};
 use crate::consensus::frame::PeerMessage;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
+use crate::consensus::{Consensus, Tuning};
 
 const LOST_NODES: [u32; 3] = [1, 2, 3];
 
@@ -65,6 +66,19 @@ fn no_quorum_signs_before_the_reset_although_its_proposers_reboot_and_lose_a_dis
     cluster.start_nodes(&NODES);
     cluster.wait_until_active(&NODES);
     assert_eq!(NODES.map(|node| count_resets(&cluster, node)), [reset_count; 5]);
+}
+
+/// Release 0.2.0 fences only the shard of the evidence.
+#[test]
+fn fence_of_one_shard_in_a_wal_or_in_two_frames_covers_the_cell() {
+    let (mut cluster, all_shards) = (Cluster::start_with(2, Tuning::default()), ShardMask(0b11));
+    let mut startup = cluster.build_startup(1);
+    startup.wal.fenced_shards = SHARD.into();
+    assert_eq!(Consensus::new(startup).unwrap().get_fenced_shards(), all_shards);
+    for peer in [2, 3] {
+        cluster.driver_mut(1).handle_peer_fences(NodeId(peer), Some(SHARD.into()));
+    }
+    assert_eq!(cluster.driver(1).get_fenced_shards(), all_shards);
 }
 
 #[test]
