@@ -384,7 +384,15 @@ pub(crate) fn a_fenced_shard_does_not_resume_in_the_new_cell() -> ScriptResult {
     let mut world = start_with_copy()?;
     report_lost_revocation(&mut world, &NODES)?;
     hand_over_through(&mut world, 6)?;
-    check_result(&mut world, CallResult::Unknown, Property::Fencing)
+    check_result(&mut world, CallResult::Unknown, Property::Fencing)?;
+    // That check also needs the account's shard, which is fenced in the source. This one does not.
+    let Call::Check(document, _) = build_check(find_moved_document(), 0) else { unreachable!() };
+    let check = Call::Check(document, Principal::Anyone);
+    let call = world.start_call(READER, &NODES, check, CALL_TIMEOUT);
+    match world.wait_for_result(call)? {
+        CallResult::Unknown => Ok(()),
+        result => Err(Violation { property: Property::Fencing, detail: format!("{result:?}") }),
+    }
 }
 
 #[test]
