@@ -27,8 +27,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
-    Certificate, EntryPosition, Head, Leaf, LeafContent, NodeId, Nonce, Outcome, Read, Rejection,
-    ShardId, decode,
+    Certificate, CredentialId, EntryPosition, Head, Leaf, LeafContent, NodeId, Nonce, Outcome,
+    Read, Rejection, ShardId, decode,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
@@ -155,7 +155,14 @@ impl Observer {
         for bytes in &leaves[history.leaves.len()..] {
             let leaf: Leaf = decode(bytes).expect("the state machine encoded the leaf");
             self.deadlines.record_leaf(now, &leaf);
-            if let LeafContent::Write { write, outcome, .. } = &leaf.content {
+            // No client has issued a reset.
+            let is_reset = matches!(
+                leaf.content,
+                LeafContent::Write { credential: CredentialId::RECOVERY, .. }
+            );
+            if is_reset {
+                logged_count += 1;
+            } else if let LeafContent::Write { write, outcome, .. } = &leaf.content {
                 self.writes.record_leaf(write, *outcome)?;
                 let is_stale = *outcome == Outcome::Rejected(Rejection::StaleBase);
                 self.statistics.add_count(Counter::StaleBaseWrite, is_stale.into());
@@ -174,7 +181,9 @@ impl Observer {
                 version.position.index,
                 self.window,
             )?;
-            self.check_conditions(shard, &leaf)?;
+            if !is_reset {
+                self.check_conditions(shard, &leaf)?;
+            }
         }
         let expired_count =
             applied.results.iter().filter(|result| result.leaf_index.is_none()).count();

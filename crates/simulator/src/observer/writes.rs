@@ -99,7 +99,7 @@ impl Observer {
         let has_outcome = |leaf: &TrueLeaf, outcome| {
             leaf.logged.as_ref().is_some_and(|logged| {
                 logged.outcome == outcome
-                    && is_of_call(&self.writes.attempts[&logged.write.request_id])
+                    && self.writes.attempts.get(&logged.write.request_id).is_some_and(is_of_call)
             })
         };
         let (outcome, is_true) = match *result {

@@ -1,0 +1,31 @@
+//! The loss of more disks than the fault model allows, and the operator's vouchers.
+
+use std::time::Duration;
+
+use crate::{CrashKind, DiskFault, Fault, Violation, World};
+
+const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
+const SURVEY_COUNT: usize = 10;
+
+impl World {
+    /// Restarts `nodes` on empty disks, however many that makes. The observer still reports the loss
+    /// of a committed write.
+    pub fn lose_disks(&mut self, nodes: &[u32]) -> Result<(), Violation> {
+        for node in nodes {
+            self.hosts[*node].damage_disk(&mut self.environment, DiskFault::Wipe);
+        }
+        nodes.iter().try_for_each(|node| self.inject_fault(Fault::Start(*node)))
+    }
+
+    /// Restarts the running `node` with a voucher for the damage that it finds, as `vouch` does.
+    pub fn vouch_for_node(&mut self, node: u32) -> Result<(), Violation> {
+        let mut voucher = None;
+        for _ in 0..SURVEY_COUNT {
+            self.run_for(SURVEY_INTERVAL)?;
+            voucher = self.hosts[node].survey_disks().map(|survey| survey.voucher);
+        }
+        self.inject_fault(Fault::Crash(node, CrashKind::Kill))?;
+        self.hosts[node].machine.voucher = voucher;
+        self.inject_fault(Fault::Start(node))
+    }
+}
