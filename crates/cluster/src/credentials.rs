@@ -66,6 +66,7 @@ impl ClusterDirectory {
         }
         // A counter would repeat ids after this directory is restored from a backup.
         let id = std::iter::repeat_with(|| CredentialId(rand::random()))
+            .filter(|id| *id != CredentialId::RECOVERY)
             .find(|id| cluster.credentials.iter().all(|record| record.id != *id))
             .expect("the iterator is infinite");
         let record = CredentialRecord { id, name: name.to_owned(), role };

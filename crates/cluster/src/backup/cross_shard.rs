@@ -11,8 +11,8 @@ use freshledger_protocol::account_filter::{
 };
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
-    CredentialId, FormatVersion, Leaf, LeafContent, ObjectKey, ObjectKind, Outcome, ShardId,
-    ShardMask, WriteBody,
+    CredentialId, FormatVersion, Leaf, LeafContent, ObjectKey, ObjectKind, Outcome, RecoveryReset,
+    ShardId, ShardMask, WriteBody,
 };
 
 #[derive(Debug, Default)]
@@ -27,11 +27,19 @@ pub(super) struct CrossShardState {
 impl CrossShardState {
     /// The order of the leaves does not matter.
     pub(super) fn record_leaf(&mut self, leaf: &Leaf) {
-        let LeafContent::Write { write, outcome: Outcome::Changed | Outcome::Unchanged, .. } =
-            &leaf.content
+        let LeafContent::Write {
+            credential,
+            write,
+            outcome: Outcome::Changed | Outcome::Unchanged,
+            ..
+        } = &leaf.content
         else {
             return;
         };
+        // Its shard requires permits, even if the filter was never activated.
+        if RecoveryReset::list_resets(*credential, &write.body).next().is_some() {
+            self.stage = self.stage.max(FilterStage::Required);
+        }
         if let WriteBody::RevokeCredential { shard, credential } = write.body {
             self.revocations.entry(credential).or_default().insert(shard);
         }
@@ -96,5 +104,38 @@ impl CrossShardState {
         let chunks = changes.chunks(WRITE_CHANGES_MAX);
         writes.extend(chunks.map(|it| FilterChange::build_write(shard, shard_count, it)));
         writes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::{DiscardedHistory, Principal, RequestId, Write};
+
+    use super::*;
+
+    #[test]
+    fn deletion_gets_a_permit_after_a_reset_in_a_cluster_without_the_filter() {
+        let reset = RecoveryReset { id: [1; 16], discarded: DiscardedHistory::default() };
+        let body = RecoveryReset::build_write(ShardId(0), 1, &[reset]);
+        let write = Write {
+            request_id: RequestId([0; 16]),
+            base_size: 0,
+            if_version: None,
+            actor: None,
+            body,
+        };
+        let deletion = WriteBody::DeleteAccount("user:bob".parse::<Principal>().unwrap());
+        for (credential, expected) in [(CredentialId(1), false), (CredentialId::RECOVERY, true)] {
+            let (write, outcome) = (write.clone(), Outcome::Unchanged);
+            let content =
+                LeafContent::Write { credential, write, outcome, previous_leaf_index: None };
+            let mut state = CrossShardState::default();
+            state.record_leaf(&Leaf {
+                format_version: FormatVersion::V3,
+                timestamp_ms: 0,
+                content,
+            });
+            assert_eq!(state.build_permit(&deletion, ShardId(0), 1).is_some(), expected);
+        }
     }
 }
