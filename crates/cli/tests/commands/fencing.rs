@@ -115,6 +115,7 @@ fn a_fence_holds_through_a_learner_and_ends_with_the_restore_of_a_backup() {
         let command = format!("{command} --node 6 --timeout 2m");
         cluster.run_command(&command).expect_error(3, FENCED_ERROR);
     }
+    wait_until(|| fetch_endpoint(&cluster, learner, "/ready").unwrap().1 == "a shard is fenced\n");
     cluster.run_json(BACKUP).expect_error(3, FENCED_ERROR);
 
     cluster.stop_all_nodes().unwrap();

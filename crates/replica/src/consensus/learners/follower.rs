@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{
-    AvoidedShares, Cell, FormatVersion, Greeting, NodeId, NodeStatus, PublicKey, ShardId,
-    ShardMask, SignedLearnerList, SignedManifest, StatusDetails, encode,
+    AvoidedShares, Cell, FENCE_WITNESS_COUNT, FormatVersion, Greeting, NodeId, NodeStatus,
+    PublicKey, ShardId, ShardMask, SignedLearnerList, SignedManifest, StatusDetails, encode,
 };
 
 use super::LearnerMetrics;
@@ -46,6 +46,8 @@ pub(crate) struct Follower {
     shards: BTreeMap<ShardId, FollowedShard>,
     roster: Roster,
     voters: Voters,
+    /// The shards that each voter has last reported as fenced, and the tick of that report.
+    voter_fences: BTreeMap<NodeId, (ShardMask, u64)>,
     sources: Sources,
     feed: Feed,
     outbox: LearnerOutbox,
@@ -91,6 +93,7 @@ impl Follower {
             shards: shards.collect(),
             roster,
             voters: Voters::default(),
+            voter_fences: BTreeMap::new(),
             sources: Sources::new(node, cell.members[0].id),
             cell,
             feed: Feed::default(),
@@ -238,6 +241,9 @@ impl Follower {
                         let Some(shard) = self.shards.get_mut(&shard) else { continue };
                         shard.history.record_voter_root(from, index, log_root);
                     }
+                }
+                LearnerMessage::FencedShards(shards) => {
+                    self.voter_fences.insert(from, (shards, self.tick));
                 }
                 LearnerMessage::Sizes(sizes) => self.sizes = sizes.remove_own_statement(from),
                 LearnerMessage::RoundReply(reply) => replies.push(*reply),
@@ -429,8 +435,24 @@ impl Follower {
             waiting_for: self.list_silent_voters().filter(|_| needs_voters).collect(),
             missing_segment_count: 0,
             replicas: replicas.collect(),
-            details: StatusDetails::new(FormatVersion::V3),
+            details: StatusDetails {
+                fenced_shards: self
+                    .shards
+                    .keys()
+                    .copied()
+                    .filter(|it| self.is_fenced(*it))
+                    .collect(),
+                ..StatusDetails::new(FormatVersion::V3)
+            },
         }
+    }
+
+    /// Returns whether enough voters have recently reported a fence for the others to adopt it.
+    fn is_fenced(&self, shard: ShardId) -> bool {
+        let fences = self.voter_fences.values();
+        let witnesses = fences
+            .filter(|(shards, tick)| shards.contains(shard) && self.tick <= tick + LEASE_TICKS);
+        witnesses.count() >= FENCE_WITNESS_COUNT
     }
 
     pub(crate) fn get_learner_metrics(&self) -> LearnerMetrics {

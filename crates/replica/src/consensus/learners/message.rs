@@ -67,6 +67,8 @@ pub(in crate::consensus) enum LearnerMessage {
     LogRoots(BTreeMap<ShardId, (u64, RootPrefix)>),
     /// Asks a member to send its log roots to all members. It has a frame of its own too.
     LogRootRequest,
+    /// From a fenced voter to a learner, with each report. It has a frame of its own too.
+    FencedShards(ShardMask),
 }
 
 /// Identifies a ping, and tells its sender when it was sent.
@@ -178,7 +180,12 @@ impl LearnerOutbox {
         for (to, mut messages) in std::mem::take(&mut self.0) {
             // The roots go first, so that the report which they accompany finds them compared.
             let roots = messages.extract_if(.., |it| {
-                matches!(it, LearnerMessage::LogRoots(_) | LearnerMessage::LogRootRequest)
+                matches!(
+                    it,
+                    LearnerMessage::LogRoots(_)
+                        | LearnerMessage::LogRootRequest
+                        | LearnerMessage::FencedShards(_)
+                )
             });
             let frames = roots.map(|message| encode(&(FRAME_PREFIX, version, vec![message])));
             outputs.extend(frames.map(|frame| Output::Send { to, frame }));

@@ -191,6 +191,9 @@ impl Consensus {
             is_growth_stopped: learners.is_growth_stopped,
         };
         self.context.learners.outbox.send(from, LearnerMessage::Report(Box::new(report)));
+        if let Some(shards) = self.fences.to_trailer() {
+            self.context.learners.outbox.send(from, LearnerMessage::FencedShards(shards));
+        }
     }
 
     fn build_greeting_sizes(&self) -> GreetingSizes {
