@@ -179,11 +179,43 @@ fn backup_that_proves_a_rollback_fences_and_the_next_one_updates_the_other_cell(
 
     cluster.run_successfully(&format!("grant {healthy} user:bob owner --config admin.toml"));
     let report = cluster.run_json(BACKUP).expect_error(3, "proved a rollback").expect_json(3);
-    assert!(report["fenced_shards"].as_array().unwrap().contains(shard), "{report}");
+    assert_eq!(report["fenced_shards"], list_shards(&cluster, 1));
     let restored = restore_with_option(&cluster, "--keep-newer-shards");
     assert_eq!(json!(list_field(&restored["fenced_shards"], "shard")), report["fenced_shards"]);
     assert_eq!(cluster.check_access(&format!("{healthy} user:bob")), "owner");
     assert_eq!(cluster.check_access(&format!("{rolled_back} user:eve")), "denied");
     cluster.run_successfully(BACKUP);
     assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["fenced_shards"], json!([]));
+}
+
+#[test]
+fn run_that_proves_a_rollback_updates_the_other_cell_and_no_shard_of_that_one() {
+    let cluster = start_two_cells();
+    let [healthy, rolled_back] = find_documents(&cluster);
+    let shards = cluster.load_manifest().unwrap().cells[1].shards;
+    let sibling = crate::raw_connection::find_document(shards.iter().nth(1).unwrap());
+    copy_disks(&cluster, &SECOND_CELL, "data", "old");
+    cluster.run_script(&format!("revoke {rolled_back} user:eve; {BACKUP}"));
+    copy_disks(&cluster, &SECOND_CELL, "old", "data");
+    for document in [&healthy, &sibling] {
+        cluster.run_successfully(&format!("grant {document} anyone viewer --config admin.toml"));
+    }
+    cluster.run_json(BACKUP).expect_error(4, "The backup is updated, except");
+
+    let report = restore_with_option(&cluster, "--keep-newer-shards");
+    assert_eq!(json!(list_field(&report["fenced_shards"], "shard")), list_shards(&cluster, 1));
+    assert_eq!(cluster.check_access(&format!("{healthy} anyone")), "viewer");
+    assert_eq!(cluster.check_access(&format!("{sibling} anyone")), "denied");
+}
+
+#[test]
+fn backup_of_only_fenced_shards_lists_them_and_changes_nothing() {
+    let (cluster, nodes) = (TestCluster::start(), [1, 2, 3, 4, 5].map(NodeId));
+    copy_disks(&cluster, &nodes, "data", "old");
+    cluster.run_script(&format!("revoke plan user:eve; {BACKUP}"));
+    copy_disks(&cluster, &nodes, "old", "data");
+    let heads = cluster.read_file("backup/heads.json");
+    cluster.run_json(BACKUP).expect_error(4, "The backup is unchanged");
+    assert_eq!(cluster.run_json(BACKUP).expect_json(3)["fenced_shards"], json!([0, 1, 2, 3]));
+    assert_eq!(cluster.read_file("backup/heads.json"), heads);
 }

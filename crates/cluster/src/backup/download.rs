@@ -26,10 +26,12 @@ pub struct BackupSummary {
 
 impl ClusterDirectory {
     /// Makes `store` hold every write that was acknowledged before the call, except on a shard that
-    /// is fenced or unavailable. `timeout` limits each request. After an error, `store` still holds its previous backup.
+    /// is unavailable, or whose cell has a fence or one of `forked_shards`.
+    /// `timeout` limits each request. After an error, `store` still holds its previous backup.
     pub fn update_backup(
         &self,
         store: &BackupStore,
+        forked_shards: ShardMask,
         timeout: Duration,
     ) -> Result<BackupSummary, ClusterError> {
         let _lock = self.lock_subdirectory(".")?;
@@ -40,7 +42,8 @@ impl ClusterDirectory {
             (self.load_manifest()?, previous.as_ref().map(|it| &it.heads));
         let trusted = previous_heads.map_or(&[][..], SavedHeads::heads).iter().cloned();
         let client = self.create_client_with_heads(SavedHeads::new(manifest, trusted), timeout)?;
-        let mut cut = store.runtime.block_on(Cut::fetch_cut(&client, previous_heads))?;
+        let mut cut =
+            store.runtime.block_on(Cut::fetch_cut(&client, previous_heads, forked_shards))?;
         let stale_shards = cut.stale_shards;
         if let Some(heads) = previous_heads.filter(|_| stale_shards.to_mask() != ShardMask::EMPTY) {
             // The previous cut has the same name, and may be that of a complete backup.

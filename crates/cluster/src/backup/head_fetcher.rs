@@ -1,13 +1,13 @@
 //! Fetches the heads of a backup. A shard that certifies none keeps that of the previous backup.
 
 use freshledger_client::{Client, Error, SavedHeads, Unavailable};
-use freshledger_protocol::ShardMask;
+use freshledger_protocol::{Manifest, ShardMask};
 use futures_util::future::join_all;
 
 /// The shards that have the head of an earlier backup. A backup with any is *partial*.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StaleShards {
-    /// The shards that were fenced.
+    /// The shards of each cell that has a fence, or whose rollback the run has proven.
     pub fenced: ShardMask,
     /// The shards that did not answer before the timeout.
     pub unavailable: ShardMask,
@@ -20,6 +20,16 @@ impl StaleShards {
     pub fn to_mask(self) -> ShardMask {
         self.fenced | self.unavailable
     }
+
+    /// All shards of a cell share its disks, but a node of release 0.2.0 fences only the reported one.
+    fn extend_fences_to_cells(&mut self, manifest: &Manifest) {
+        for cell in &manifest.cells {
+            if cell.shards & self.fenced != ShardMask::EMPTY {
+                self.fenced = self.fenced | cell.shards;
+            }
+        }
+        self.unavailable = self.unavailable - self.fenced;
+    }
 }
 
 pub(super) struct HeadFetcher<'a> {
@@ -31,12 +41,21 @@ pub(super) struct HeadFetcher<'a> {
 }
 
 impl<'a> HeadFetcher<'a> {
-    pub(super) fn new(client: &'a Client, previous: Option<&'a SavedHeads>) -> Self {
-        Self { client, previous, stale_shards: StaleShards::NONE }
+    pub(super) fn new(
+        client: &'a Client,
+        previous: Option<&'a SavedHeads>,
+        forked_shards: ShardMask,
+    ) -> Self {
+        let mut stale_shards = StaleShards::NONE;
+        if previous.is_some() {
+            stale_shards.fenced = forked_shards;
+            stale_shards.extend_fences_to_cells(&client.manifest());
+        }
+        Self { client, previous, stale_shards }
     }
 
     /// Returns a head of every shard, which is fresh unless the shard is in `stale_shards`. Fails if
-    /// all of them are.
+    /// all of them are unavailable.
     pub(super) async fn fetch_heads(&mut self) -> Result<SavedHeads, Error> {
         let Some(previous) = self.previous else { return self.client.fetch_heads().await };
         let (all_shards, stale_mask) = (previous.manifest().shards(), self.stale_shards.to_mask());
@@ -51,13 +70,17 @@ impl<'a> HeadFetcher<'a> {
                         Unavailable::Fenced(_) => self.stale_shards.fenced.insert(shard),
                         _ => self.stale_shards.unavailable.insert(shard),
                     }
-                    if self.stale_shards.to_mask() == all_shards {
+                    if self.stale_shards.unavailable == all_shards {
                         return Err(cause.into());
                     }
                 }
                 Err(error @ Error::Fork(_)) => return Err(error),
                 Err(error) => failure = Some(error),
             }
+        }
+        self.stale_shards.extend_fences_to_cells(&self.client.manifest());
+        for shard in self.stale_shards.fenced.iter() {
+            heads[shard.index()] = previous.heads()[shard.index()].clone();
         }
         failure.map_or_else(|| Ok(SavedHeads::new(self.client.manifest(), heads)), Err)
     }

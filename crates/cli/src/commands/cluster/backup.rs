@@ -7,9 +7,10 @@ use anyhow::{anyhow, bail};
 use clap::Args;
 use freshledger_client::{Error as ClientError, SavedHeads};
 use freshledger_cluster::{
-    Address, BackupStore, ClusterDirectory, ClusterError, RestoreSummary, VerifiedBackup,
+    Address, BackupStore, BackupSummary, ClusterDirectory, ClusterError, RestoreSummary,
+    VerifiedBackup,
 };
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, ShardMask};
 use serde_json::{Value, json};
 
 use crate::client_arguments::{print_fork_report, save_fork_evidence};
@@ -26,7 +27,7 @@ const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are fro
 const CHOICE_REQUEST: &str = "the newest backup is partial, so its shards are from different times. Pass --keep-newer-shards to \
     restore it: until you repeat the lost narrowings of the older shards, it may allow what the ledger never allowed. Or pass \
     --last-complete to restore the last complete backup, and lose the newer shards' writes since then";
-const CONFLICT_ADVICE: &str = "the cluster does not extend the backup, which is unchanged. If you have discarded the backup's history \
+const CONFLICT_ADVICE: &str = "the cluster does not extend the backup. If you have discarded the backup's history \
     on purpose, by a restore, a vouched loss or putting the current disks back, keep this location as evidence and back up to a new one";
 const CONFIRMATION_REQUEST: &str = "Nothing was changed. To test the backup, use --rehearse, never --yes: every client of this \
     cluster accepts the result of --yes. For a real restore, stop every node, empty its data directory, and destroy every copy of its \
@@ -87,13 +88,7 @@ pub(crate) struct RestoreArguments {
 pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     let store = BackupStore::open(&arguments.to)?;
-    let result = cluster.update_backup(&store, arguments.timeout);
-    if let Err(ClusterError::Client(ClientError::Fork(evidence))) = &result {
-        save_fork_evidence(&cluster.admin_config_path(), evidence);
-        print_fork_report(evidence, cluster.report_fork(evidence, arguments.timeout));
-        return Err(anyhow!(ClientError::Fork(evidence.clone())).context(CONFLICT_ADVICE));
-    }
-    let summary = result?;
+    let summary = update_backup(&cluster, &store, arguments.timeout)?;
     mark_outdated_archives(&cluster);
     if arguments.verify_all {
         store.verify_backup(&cluster.root_key())?;
@@ -104,14 +99,14 @@ pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> 
     let unavailable_shards = Vec::from_iter(summary.stale_shards.unavailable.iter());
     json["fenced_shards"] = json!(fenced_shards);
     json["unavailable_shards"] = json!(unavailable_shards);
-    let counts =
-        format!("Leaves: {}, of which {} are new.", json["leaf_count"], summary.added_leaf_count);
+    let text = describe_update(&summary);
     if fenced_shards.is_empty() && unavailable_shards.is_empty() {
-        return Ok(Report::new(format!("The backup is complete. {counts}"), json));
+        return Ok(Report::new(text, json));
     }
+    json["message"] = json!(text);
     for shard in fenced_shards {
         print_diagnostic(&format!(
-            "Shard {shard} stays at the previous backup. It is fenced, because a client proved a rollback or fork."
+            "Shard {shard} stays at the previous backup. Its cell is fenced, because a client proved a rollback or fork."
         ));
     }
     for shard in unavailable_shards {
@@ -119,9 +114,49 @@ pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> 
             "Shard {shard} stays at the previous backup. It is unavailable."
         ));
     }
-    let text =
-        format!("The backup is updated, except for the fenced or unavailable shards. {counts}");
     Ok(Report::new(text, json).with_status(ExitStatus::Unavailable))
+}
+
+/// Reports each fork that the backup proves, and then still updates the other cells. Any fork is an error.
+fn update_backup(
+    cluster: &ClusterDirectory,
+    store: &BackupStore,
+    timeout: Duration,
+) -> anyhow::Result<BackupSummary> {
+    let (mut forked_shards, mut first_fork) = (ShardMask::EMPTY, None);
+    let result = loop {
+        let result = cluster.update_backup(store, forked_shards, timeout);
+        let Err(ClusterError::Client(ClientError::Fork(evidence))) = &result else { break result };
+        save_fork_evidence(&cluster.admin_config_path(), evidence);
+        print_fork_report(evidence, cluster.report_fork(evidence, timeout));
+        first_fork.get_or_insert_with(|| ClientError::Fork(evidence.clone()));
+        let shard = evidence.heads().larger().shard;
+        // After a restore, no cell's new history belongs beside the discarded one.
+        if evidence.has_disjoint_members() || forked_shards.contains(shard) {
+            break result;
+        }
+        forked_shards.insert(shard);
+    };
+    let Some(fork) = first_fork else { return Ok(result?) };
+    print_diagnostic(&match result {
+        Ok(summary) => describe_update(&summary),
+        Err(ClusterError::Client(ClientError::Fork(_))) => "The backup is unchanged.".to_owned(),
+        Err(error) => format!("The other cells cannot be backed up: {error}"),
+    });
+    Err(anyhow!(fork).context(CONFLICT_ADVICE))
+}
+
+fn describe_update(summary: &BackupSummary) -> String {
+    let outcome = match summary.stale_shards.to_mask() {
+        ShardMask::EMPTY => "complete",
+        mask if mask == summary.heads.manifest().shards() => "unchanged",
+        _ => "updated, except for the fenced or unavailable shards",
+    };
+    let leaf_count = &describe_position(&summary.heads)["leaf_count"];
+    format!(
+        "The backup is {outcome}. Leaves: {leaf_count}, of which {} are new.",
+        summary.added_leaf_count
+    )
 }
 
 pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report> {
