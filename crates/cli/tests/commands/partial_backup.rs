@@ -219,3 +219,19 @@ fn backup_of_only_fenced_shards_lists_them_and_changes_nothing() {
     assert_eq!(cluster.run_json(BACKUP).expect_json(3)["fenced_shards"], json!([0, 1, 2, 3]));
     assert_eq!(cluster.read_file("backup/heads.json"), heads);
 }
+
+#[test]
+fn earlier_preview_hides_no_later_write() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(&format!("grant plan user:bob editor; {BACKUP}"));
+    let run_preview = || cluster.run_command(&format!("{PREVIEW} --timeout 2m"));
+    assert_eq!(run_preview().expect_json(2)["comparisons"][0]["is_in_backup"], true);
+    let findings = cluster.read_file("restore-preview.toml");
+    cluster.run_successfully("revoke plan user:bob");
+    lose_all_disks(&cluster);
+    let report = run_preview().expect_error(2, "no comparison ran").expect_json(2);
+    assert_eq!(report["comparisons"][0]["is_in_backup"], Value::Null);
+    // The operator may also skip the second preview.
+    cluster.write_file("restore-preview.toml", findings);
+    cluster.run_command(RESTORE).expect_error(0, "discards any write since then");
+}

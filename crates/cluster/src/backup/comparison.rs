@@ -59,14 +59,18 @@ impl ClusterDirectory {
         write_toml(&self.path.join(OBSERVED_HEADS_FILE), observed)
     }
 
-    /// Replaces the head in `observed` of each shard that certifies one within `timeout`. The client
-    /// trusts no head of `backup`, so it finds no fork, and fences nothing.
+    /// Replaces the head in `observed` of each shard that certifies one within `timeout`. Of the
+    /// other shards, only heads that `backup` lacks stay, since the rest may hide later writes.
+    ///
+    /// The client trusts no head of `backup`, so it finds no fork, and fences nothing.
     pub fn update_observed_heads(
         &self,
         observed: &mut ObservedHeads,
         backup: &VerifiedBackup,
         timeout: Duration,
     ) -> Result<(), ClusterError> {
+        let mut comparisons = backup.compare_heads(observed)?.into_iter();
+        observed.heads.retain(|_| comparisons.next().is_some_and(|it| !it.is_in_backup));
         let manifest = self.select_newest_manifest(backup)?;
         let refusing_nodes = list_refusing_nodes(&self.list_nodes(&manifest)?);
         let may_answer = |cell: &&Cell| {

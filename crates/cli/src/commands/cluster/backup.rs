@@ -186,7 +186,7 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
         mark_outdated_archives(&cluster);
         cluster.validate_restore(&backup)?;
         let result = cluster.update_observed_heads(&mut observed, &backup, arguments.timeout);
-        if let Err(error) = result.and_then(|()| cluster.save_observed_heads(&observed)) {
+        if let Err(error) = cluster.save_observed_heads(&observed).and(result) {
             print_diagnostic(&format!("warning: the cluster's heads are not saved: {error}"));
         }
     }
@@ -202,7 +202,7 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
         }));
     }
     json["comparisons"] = json!(rows);
-    describe_comparisons(&rows).iter().for_each(|line| print_diagnostic(line));
+    describe_comparisons(&rows, arguments.yes).iter().for_each(|line| print_diagnostic(line));
     if !arguments.yes {
         if needs_choice {
             print_diagnostic(&format!("warning: {CHOICE_REQUEST}"));
@@ -288,13 +288,16 @@ fn format_time(timestamp_ms: u64) -> String {
 }
 
 /// Returns a line for each outcome among the `rows` of `comparisons`, with its oldest time.
-fn describe_comparisons(rows: &[Value]) -> Vec<String> {
+fn describe_comparisons(rows: &[Value], is_from_earlier_run: bool) -> Vec<String> {
     let describe_outcome = |is_in_backup: Option<bool>| {
         let rows = rows.iter().filter(|row| row["is_in_backup"].as_bool() == is_in_backup);
         let time = rows.clone().filter_map(|row| row["time"].as_str()).min().unwrap_or_default();
         let shards = rows.map(|row| row["shard"].to_string());
         let shards = shards.reduce(|all, shard| format!("{all}, {shard}"))?;
         Some(match is_in_backup {
+            Some(true) if is_from_earlier_run => format!(
+                "warning: these shards were last compared at {time}, and the restore discards any write since then: {shards}."
+            ),
             Some(true) => {
                 format!("At {time}, these shards held nothing that the backup lacks: {shards}.")
             }
@@ -303,7 +306,7 @@ fn describe_comparisons(rows: &[Value]) -> Vec<String> {
                  To keep later writes, stop the writers and back up once more before you stop the nodes."
             ),
             None => format!(
-                "warning: no comparison ran for these shards, because no preview reached them: {shards}. \
+                "warning: no comparison ran for these shards, because the last preview, if any, did not reach them: {shards}. \
                  A restore discards any later writes that their disks hold."
             ),
         })
