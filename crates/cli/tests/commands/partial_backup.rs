@@ -148,10 +148,15 @@ fn restore_names_the_shards_whose_writes_it_discards_and_undoes_no_credential_re
     cluster.run_command("credential revoke app --dir . --timeout 1s").expect_code(3);
 
     lose_all_disks(&cluster);
-    assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["comparisons"], preview["comparisons"]);
+    // A preview that reaches no node keeps only the findings of a loss.
+    let mut expected = preview["comparisons"].clone();
+    for row in expected.as_array_mut().unwrap().iter_mut().filter(|it| it["is_in_backup"] == true) {
+        *row = json!({ "shard": row["shard"], "time": null, "size": null, "is_in_backup": null });
+    }
+    assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["comparisons"], expected);
     let output = cluster.run_command(RESTORE).expect_error(0, &format!("DISCARDS: {shard}."));
     let report = output.expect_error(0, "no comparison ran").expect_json(0);
-    assert_eq!(report["comparisons"], preview["comparisons"]);
+    assert_eq!(report["comparisons"], expected);
     cluster.run_successfully("cluster up --dir .");
     remove_head_files(&cluster);
     assert_eq!(read_credential_status(&cluster), "revoked");
