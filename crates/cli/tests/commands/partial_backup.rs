@@ -240,3 +240,29 @@ fn earlier_preview_hides_no_later_write() {
     cluster.write_file("restore-preview.toml", findings);
     cluster.run_command(RESTORE).expect_error(0, "discards any write since then");
 }
+
+#[test]
+fn damage_in_a_partial_backup_spares_the_last_complete_one() {
+    let cluster = start_two_cells();
+    let [healthy, _] = find_documents(&cluster);
+    cluster.run_command("credential issue app --role writer --dir .").expect_code(0);
+    cluster.run_script(&format!(
+        "grant {healthy} anyone viewer; {BACKUP}; credential revoke app --dir ."
+    ));
+    fs::remove_dir_all(cluster.path().join("revoked-credentials")).unwrap();
+    cluster.kill_nodes(&SECOND_CELL).unwrap();
+    back_up_first_cell(&cluster);
+    let chunks = fs::read_dir(cluster.path().join("backup/00")).unwrap();
+    fs::write(chunks.map(|entry| entry.unwrap().path()).max().unwrap(), "damaged").unwrap();
+    lose_all_disks(&cluster);
+    cluster.run_command(&format!("{RESTORE} --keep-newer-shards")).expect_error(4, "altered");
+
+    let output = cluster.run_command(&format!("{RESTORE} --last-complete"));
+    assert_eq!(output.expect_error(0, "cannot be read").expect_json(0)["leaf_count"], 1);
+    cluster.run_successfully("cluster up --dir .");
+    remove_head_files(&cluster);
+    // The healthy cell's other shard still has the revocation.
+    assert_eq!(read_credential_status(&cluster), "revoked");
+    cluster.write_file("backup/heads.json", cluster.read_file("backup/complete-heads.json"));
+    assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["leaf_count"], 1);
+}

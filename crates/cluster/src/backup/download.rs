@@ -56,6 +56,7 @@ impl ClusterDirectory {
             let stored = previous.as_ref().and_then(|it| it.heads.get_head(head.shard));
             download_shard(&client, store, stored.map(|it| it.head()), head)
         })?;
+        cut.complete_heads.iter().try_for_each(|heads| store.save_complete_heads(heads))?;
         store.save_cut(&cut)?;
         store.save_heads(previous.as_ref(), &cut.heads)?;
         self.record_location(store, &cut.heads)?;

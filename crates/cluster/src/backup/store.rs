@@ -17,6 +17,8 @@ use crate::ClusterError;
 use crate::error::WithPath;
 
 const HEADS_OBJECT: &str = "heads.json";
+/// No command reads it. An operator can put it in place of the heads of a damaged partial backup.
+const COMPLETE_HEADS_OBJECT: &str = "complete-heads.json";
 /// The last byte is the version of the format.
 const CHUNK_MAGIC: [u8; 8] = *b"FLDGBAK1";
 /// A chunk ends with the leaf that reaches this length.
@@ -142,6 +144,11 @@ impl BackupStore {
         let path = self.location().join(HEADS_OBJECT);
         let reason = format!("another run has changed {path:?} meanwhile; repeat the command");
         Err(ClusterError::Unavailable { reason })
+    }
+
+    /// Keeps the `heads` of a complete backup that a partial one is about to follow.
+    pub(super) fn save_complete_heads(&self, heads: &SavedHeads) -> Result<(), ClusterError> {
+        Ok(self.archive.replace_object(COMPLETE_HEADS_OBJECT, heads.to_json().as_bytes())?)
     }
 
     /// Returns the verified last chunk of `end`.

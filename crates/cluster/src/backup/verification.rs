@@ -97,14 +97,6 @@ impl VerifiedBackup<'_> {
         self.complete_heads.is_some()
     }
 
-    /// Verifies and returns the store's last complete backup. That keeps the credential revocations,
-    /// marks and notices of this one.
-    pub fn select_last_complete(self) -> Result<Self, ClusterError> {
-        let Some(heads) = self.complete_heads else { return Ok(self) };
-        let heads = heads.with_newer_manifest(self.heads.manifest());
-        self.store.verify_heads(heads, self.heads.manifest().root_key(), self.cross_shard)
-    }
-
     /// Makes a restore revoke `credentials` on every shard.
     pub fn add_revocations(&mut self, credentials: Vec<CredentialId>) {
         credentials.into_iter().for_each(|it| self.cross_shard.add_revocation(it));
@@ -130,9 +122,43 @@ impl VerifiedBackup<'_> {
 impl BackupStore {
     /// Verifies the heads under `root_key`, and every leaf against them. It needs no node.
     pub fn verify_backup(&self, root_key: &PublicKey) -> Result<VerifiedBackup<'_>, ClusterError> {
-        let heads = self.load_heads(root_key)?;
-        let stored = heads.ok_or("it holds no complete backup").with_path(self.location())?;
-        self.verify_heads(stored.heads, root_key, CrossShardState::default())
+        self.verify_heads(self.require_heads(root_key)?, root_key, CrossShardState::default())
+    }
+
+    /// Like [`Self::verify_backup`], for the last complete backup. That gets the credential revocations,
+    /// marks and notices of a newer, partial one. Also returns the damage that may hide some of those.
+    pub fn verify_last_complete(
+        &self,
+        root_key: &PublicKey,
+    ) -> Result<(VerifiedBackup<'_>, Vec<ClusterError>), ClusterError> {
+        let cut = self.load_cut(self.require_heads(root_key)?, root_key)?;
+        let Some(heads) = cut.complete_heads.clone() else {
+            return Ok((
+                self.verify_heads(cut.heads, root_key, CrossShardState::default())?,
+                Vec::new(),
+            ));
+        };
+        let cross_shard = Mutex::default();
+        let results = map_in_parallel(cut.heads.heads(), |head| {
+            match self.verify_shard(head, &cut, &cross_shard) {
+                Err(damage @ ClusterError::InvalidBackup { .. }) => Ok(Err(damage)),
+                result => result.map(Ok),
+            }
+        })?;
+        let mut cross_shard = cross_shard.into_inner().expect("no thread panicked");
+        results
+            .iter()
+            .flatten()
+            .flat_map(|it| &it.cut.leaves)
+            .for_each(|it| cross_shard.record_leaf(it));
+        let heads = heads.with_newer_manifest(cut.heads.manifest());
+        let damage = results.into_iter().filter_map(Result::err).collect();
+        Ok((self.verify_heads(heads, root_key, cross_shard)?, damage))
+    }
+
+    fn require_heads(&self, root_key: &PublicKey) -> Result<SavedHeads, ClusterError> {
+        let heads = self.load_heads(root_key)?.map(|stored| stored.heads);
+        heads.ok_or("it holds no complete backup").with_path(self.location())
     }
 
     /// Verifies the backup of `heads`, whose leaves add to `cross_shard`.

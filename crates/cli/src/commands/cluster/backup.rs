@@ -162,9 +162,14 @@ fn describe_update(summary: &BackupSummary) -> String {
 pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     let store = BackupStore::open(&arguments.from)?;
-    let mut backup = store.verify_backup(&cluster.root_key())?;
-    if arguments.last_complete {
-        backup = backup.select_last_complete()?;
+    let (mut backup, damage) = match arguments.last_complete {
+        true => store.verify_last_complete(&cluster.root_key())?,
+        false => (store.verify_backup(&cluster.root_key())?, Vec::new()),
+    };
+    for error in damage {
+        print_diagnostic(&format!(
+            "warning: the newer, partial backup may hold credential revocations that cannot be read; check `credential list` after the restore: {error}"
+        ));
     }
     let needs_choice = backup.has_earlier_complete_backup() && !arguments.keep_newer_shards;
     if needs_choice && (arguments.yes || arguments.rehearse.is_some()) {
