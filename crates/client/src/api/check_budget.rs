@@ -2,14 +2,16 @@
 //!
 //! The size of a record is unknown until it arrives. So a pending read counts with its largest
 //! possible result, in a pool of its cell, and an unavailable cell exhausts only its own pool. The
-//! records that checks hold count with their real size, in one further pool.
+//! records that checks hold count with their real size, in one further pool. The checks of a batch
+//! share ancestors, so a repeated read of one counts by the size that it has had during the call.
 //!
 //! A call may grow only while it uses less of a pool than is free, which leaves room for other calls.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, IDENTIFIER_BYTES_MAX, SHARD_COUNT_MAX};
-use freshledger_protocol::{Entry, Principal, Read};
+use freshledger_protocol::{Entry, ObjectKey, Principal, Read};
 use freshledger_verifier::{Check, ProvenRead};
 
 use crate::Client;
@@ -25,6 +27,10 @@ const HELD_RESERVE_BYTES: usize = 16 << 20;
 /// A document's header and grants, each in a response and decoded.
 const ACCESS_READ_BYTES: usize =
     2 * ACCESS_RECORD_LIMIT as usize * (size_of::<Entry>() + IDENTIFIER_BYTES_MAX);
+/// What a repeated read of an ancestor counts beyond twice its last size, for its proof and new grants.
+const ANCESTOR_SLACK_BYTES: usize = ACCESS_READ_BYTES / 32;
+/// The ancestors whose sizes one call records.
+const ANCESTOR_SIZES_MAX: usize = 4_096;
 /// Any other read of a check, with its proof.
 const OTHER_READ_BYTES: usize = 2 << 10;
 
@@ -89,7 +95,8 @@ impl<'a> PoolShare<'a> {
 
 impl Drop for PoolShare<'_> {
     fn drop(&mut self) {
-        self.total_bytes.fetch_sub(self.published_bytes, Ordering::Relaxed);
+        self.own_bytes = 0;
+        self.publish_usage();
     }
 }
 
@@ -97,17 +104,19 @@ impl Drop for PoolShare<'_> {
 #[derive(Clone, Copy)]
 pub(super) struct ReadCharge {
     cell_index: u8,
-    is_access: bool,
+    byte_count: u32,
 }
 
 impl ReadCharge {
     pub(super) fn new(context: CallContext<'_>, read: &Read) -> Self {
         let cell_index = context.state.get_cell_index(context.compute_shard(read)) as u8;
-        Self { cell_index, is_access: matches!(read, Read::Access { .. }) }
+        let is_access = matches!(read, Read::Access { .. });
+        let byte_count = if is_access { ACCESS_READ_BYTES } else { OTHER_READ_BYTES };
+        Self { cell_index, byte_count: byte_count as u32 }
     }
 
     fn get_byte_count(self) -> usize {
-        if self.is_access { ACCESS_READ_BYTES } else { OTHER_READ_BYTES }
+        self.byte_count as usize
     }
 }
 
@@ -116,6 +125,8 @@ impl ReadCharge {
 pub(super) struct BudgetShare<'a> {
     pending: Vec<PoolShare<'a>>,
     held: Option<PoolShare<'a>>,
+    /// What a further read of each ancestor counts.
+    ancestor_bytes: HashMap<ObjectKey, u32>,
 }
 
 impl<'a> BudgetShare<'a> {
@@ -125,6 +136,26 @@ impl<'a> BudgetShare<'a> {
         Self {
             pending: budget.pending_bytes.iter().map(|it| PoolShare::new(it, capacity)).collect(),
             held: Some(PoolShare::new(&budget.held_bytes, HELD_BYTES_MAX)),
+            ancestor_bytes: HashMap::new(),
+        }
+    }
+
+    /// Returns what `read` counts while it is pending.
+    pub(super) fn compute_charge(&self, context: CallContext<'_>, read: &Read) -> ReadCharge {
+        let charge = ReadCharge::new(context, read);
+        let byte_count = self.ancestor_bytes.get(read.object()).copied();
+        let byte_count = byte_count.filter(|_| matches!(read, Read::Access { .. }));
+        ReadCharge { byte_count: byte_count.unwrap_or(charge.byte_count), ..charge }
+    }
+
+    /// Records the size of `record`, if it holds the grants of a document.
+    pub(super) fn record_ancestor_size(&mut self, record: &ProvenRead) {
+        if let (Some(_), Read::Access { object, .. }) = (&self.held, record.read())
+            && (self.ancestor_bytes.len() < ANCESTOR_SIZES_MAX
+                || self.ancestor_bytes.contains_key(object))
+        {
+            let byte_count = ANCESTOR_SLACK_BYTES + 2 * estimate_record_bytes(record);
+            self.ancestor_bytes.insert(*object, byte_count.min(ACCESS_READ_BYTES) as u32);
         }
     }
 
@@ -132,9 +163,9 @@ impl<'a> BudgetShare<'a> {
     pub(super) fn admits_reads(&mut self, context: CallContext<'_>, reads: &[Read]) -> bool {
         self.held.is_none()
             || reads.iter().all(|read| {
-                let share =
-                    &mut self.pending[usize::from(ReadCharge::new(context, read).cell_index)];
-                share.own_bytes < share.count_free_bytes()
+                let cell_index = usize::from(ReadCharge::new(context, read).cell_index);
+                let share = self.pending.get_mut(cell_index);
+                share.is_none_or(|share| share.own_bytes < share.count_free_bytes())
             })
     }
 

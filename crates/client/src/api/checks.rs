@@ -372,7 +372,7 @@ impl<'a> CheckCall<'a> {
         }
         running.hinted_reads = HintedReads::new(running.missing_count, &hinted_reads);
         for (read_index, read) in (0..).zip(running.check.reads().iter().chain(&hinted_reads)) {
-            let charge = ReadCharge::new(context, read);
+            let charge = self.share.compute_charge(context, read);
             self.share.add_read(charge);
             let tag = ReadTag { check_index, step_index: running.step_index, read_index, charge };
             self.reads.add_read(context.compute_shard(read), *read, tag);
@@ -428,6 +428,9 @@ impl<'a> CheckCall<'a> {
                 read = read.and_then(|read| Err(Unavailable::Timeout(read.shard()).into()));
             }
             self.share.remove_read(tag.charge);
+            if let (Ok(read), false) = (&read, (tag.step_index, tag.read_index) == (0, 0)) {
+                self.share.record_ancestor_size(read);
+            }
             let step = match &mut self.checks[tag.check_index] {
                 CheckState::Running(running) => {
                     if let (Ok(read), true) = (&read, tag.step_index == running.step_index) {
@@ -525,7 +528,9 @@ impl<'a> CheckCall<'a> {
         let context = self.reads.call.context;
         if let CheckState::Running(running) = &self.checks[tag.check_index]
             && (tag.step_index, tag.read_index) == (0, 1)
-            && let [document, account, ..] = running.check.reads()
+            // Without a read of the account, that index is a hinted read's.
+            && let [document, account @ (Read::Header { .. } | Read::Mark { .. }), ..] =
+                running.check.reads()
             && context.compute_shard(document) != context.compute_shard(account)
             && context.runtime.get_time() < context.deadline
         {

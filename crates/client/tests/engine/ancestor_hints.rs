@@ -1,6 +1,6 @@
 //! Ordinary checks of a document in the first cell, whose three ancestors are in the second.
 
-use freshledger_client::{Decision, Error};
+use freshledger_client::{CheckBudget, Client, Decision, Error};
 use freshledger_protocol::wire::Response;
 use freshledger_protocol::*;
 
@@ -164,4 +164,69 @@ fn hinted_group_is_read_with_the_ancestors_and_counts_only_while_one_has_its_gra
         harness.answer_requests();
         assert_eq!(run_check(&mut harness, &chain[0], true), expected);
     }
+}
+
+#[test]
+fn fenced_ancestor_fails_a_check_without_an_account_as_unavailable() {
+    // Only in one of the two orders does the parent's read arrive last.
+    for shards in [[0, 1, 2], [1, 0, 2]] {
+        check_below_fenced_grandparent(shards);
+    }
+}
+
+fn check_below_fenced_grandparent(shards: [u8; 3]) {
+    let mut harness = Harness::new(0);
+    // The document, its parent and its grandparent.
+    let chain = shards.map(|shard| list_documents(shard).next().unwrap());
+    for pair in chain.windows(2) {
+        write_change(&mut harness, &pair[0], DocumentChange::for_parent(Some(pair[1].clone())));
+    }
+    let document = chain[0].clone();
+    let check = async move |client: Client| client.check(&document, &Principal::Anyone).await;
+    let first_result = harness.start_call(check.clone());
+    harness.answer_requests();
+    first_result.take().unwrap().unwrap();
+
+    let result = harness.start_call(check);
+    // The refusal of the grandparent's read precedes the results that confirm its hint.
+    let mut held_requests = Vec::new();
+    for elapsed_ms in (0..=TIMEOUT_MS).step_by(10) {
+        while let Some(request) = harness.requests.pop_front() {
+            match request.list_shard_requests().first().is_some_and(|it| it.shard == ShardId(2)) {
+                true => harness.send_refusal(&request, wire::Refusal::for_fenced_shard()),
+                false if request.list_shard_requests().is_empty() => harness.send_answer(&request),
+                false => held_requests.push(request),
+            }
+        }
+        if elapsed_ms >= TIMEOUT_MS / 4 {
+            held_requests.drain(..).for_each(|request| harness.send_answer(&request));
+        }
+        held_requests.iter().for_each(|it| harness.send_response(it, Response::Pending, None));
+        harness.advance_ms(10);
+    }
+    assert!(matches!(result.take(), Some(Err(Error::Unavailable(_)))));
+}
+
+#[test]
+fn shared_ancestors_add_few_round_trips_to_a_batch_with_a_budget() {
+    let round_counts = [3, 0].map(|depth| {
+        let (mut harness, chain) = build_chain();
+        let checks = vec![(chain[depth].clone(), Principal::Anyone); 3_000];
+        let result = harness.start_call(async move |client| {
+            client.with_check_budget(Some(&CheckBudget::default())).check_many(&checks).await
+        });
+        for round_count in 0..TIMEOUT_MS {
+            if let Some(results) = result.take() {
+                assert!(results.into_iter().all(|result| result.unwrap().decision == ALLOWED));
+                return round_count;
+            }
+            for request in std::mem::take(&mut harness.requests) {
+                harness.send_answer(&request);
+            }
+            harness.advance_ms(1);
+        }
+        panic!("the batch has no result at its timeout");
+    });
+    let [without_ancestors, with_ancestors] = round_counts;
+    assert!(with_ancestors <= 2 * without_ancestors, "{round_counts:?}");
 }
