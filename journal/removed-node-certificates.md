@@ -1,5 +1,7 @@
 # Removed nodes kept their connections and got credentials
 
+[newer-learner-list.md](newer-learner-list.md) replaces the rule for a `learners` file that is newer than the manifest.
+
 Found by independent models, by reading.
 
 ## How it showed

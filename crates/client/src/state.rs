@@ -170,7 +170,9 @@ impl ClientState {
         let manifest = self.get_manifest();
         let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
         replacements.any(|replacement| replacement.retired.id == node)
-            || self.learner_list.lock().as_ref().is_some_and(|it| it.is_removed(node, &manifest))
+            || self.learner_list.lock().as_ref().is_some_and(|list| {
+                list.is_removed(node, &manifest) && !list.may_be_newer_member(node, &manifest)
+            })
     }
 
     pub(crate) fn get_manifest(&self) -> TrustedManifest {

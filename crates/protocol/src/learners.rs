@@ -115,6 +115,16 @@ impl LearnerList {
             && manifest.find_host_cell(node).is_none()
     }
 
+    /// Returns whether `node` may be a member that joined after `manifest`. That takes more assigned
+    /// ids that neither lists than this list has had removals, which add two versions each.
+    pub fn may_be_newer_member(&self, node: NodeId, manifest: &Manifest) -> bool {
+        let removal_count = self.version.saturating_sub(self.learners.len() as u64).div_ceil(2);
+        let assigned_ids = (1..=self.last_node_id.0).map(NodeId);
+        let mut unlisted_ids = assigned_ids.filter(|id| self.is_removed(*id, manifest));
+        (manifest.compute_unused_node_id()..self.last_node_id).contains(&node)
+            && unlisted_ids.nth(removal_count as usize).is_some()
+    }
+
     /// Iterates over the learners of the cell with index `cell`.
     pub fn list_cell_learners(&self, cell: usize) -> impl Iterator<Item = &NodeLocation> {
         self.learners.iter().filter(move |learner| learner.cell == cell)

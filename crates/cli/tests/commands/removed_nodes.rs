@@ -50,3 +50,22 @@ async fn client_sends_no_credential_to_a_removed_learner() {
     cluster.run_json("heads --config reader.toml --node 99").expect_error(2, "99");
     assert_eq!(tokio::time::timeout(TIMEOUT, first_byte).await.unwrap().unwrap(), None);
 }
+
+#[test]
+fn learner_list_does_not_hide_a_seed_that_is_newer_than_the_manifest() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.write_file("clients/reader/first-manifest", cluster.read_file("manifest"));
+    for node in 1..=5 {
+        cluster.run_successfully(&format!("cluster replace --dir . --node {node}"));
+    }
+    cluster.run_successfully("cluster add-learner --dir . --cell 0");
+    cluster.run_successfully("cluster remove-learner --dir . --node 11");
+    cluster.write_file("clients/reader/learners", cluster.read_file("learners"));
+    let seed = cluster.load_node_config(NodeId(10)).unwrap().listen_address;
+    let config = cluster.read_file("reader.toml");
+    let lines = config.lines().filter(|line| !line.starts_with("manifest_file"));
+    let config = Vec::from_iter(lines).join("\n");
+    let manifest = "manifest_file = 'clients/reader/first-manifest'";
+    cluster.write_file("reader.toml", format!("seeds = ['{seed}']\n{manifest}\n{config}"));
+    assert_eq!(cluster.check_access("plan user:alice --config reader.toml"), "denied");
+}
