@@ -1,5 +1,7 @@
 # Valid requests exhausted the agent's memory and threads
 
+[shared-ancestor-budget.md](shared-ancestor-budget.md) changes what a read of an ancestor counts, and [concurrent-read-memory.md](concurrent-read-memory.md) bounds the other reads.
+
 Found by an independent model. All input was within the documented limits.
 
 | How it showed | Cause | Fix |

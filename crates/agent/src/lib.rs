@@ -17,6 +17,7 @@ mod limits;
 mod listener;
 mod metrics;
 mod pause_monitor;
+mod read_memory;
 mod readiness;
 mod request_body;
 mod request_head;

@@ -25,6 +25,10 @@ pub(crate) const SMALL_BATCH_CHECKS_MAX: usize = 256;
 pub(crate) const SMALL_BATCHES_BYTES_MAX: usize = 64 << 20;
 /// The same for the other batches: about 160,000 checks.
 pub(crate) const LARGE_BATCHES_BYTES_MAX: usize = 256 << 20;
+/// Bytes for all listings, histories and proofs in progress, beyond each one's [`UNMETERED_READ_BYTES`].
+pub(crate) const READ_BYTES_MAX: usize = 1 << 30;
+/// A short listing or history fits in this, so long ones cannot cause its refusal.
+pub(crate) const UNMETERED_READ_BYTES: usize = 128 << 10;
 /// Bytes in a connection's read buffer, which must hold a request's line and headers.
 pub(crate) const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
 /// Checks, evaluations or writes in one request. They share one timeout.

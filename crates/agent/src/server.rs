@@ -26,6 +26,7 @@ use crate::limits::{CONNECTION_BUFFER_BYTES_MAX, IDLE_TIMEOUT, compute_connectio
 use crate::listener::{Listener, StartError, Stream};
 use crate::metrics::Metrics;
 use crate::pause_monitor::{PauseCount, PauseMonitor};
+use crate::read_memory::ReadMemory;
 use crate::readiness::{ForkHandler, Readiness};
 use crate::request_body::BodyBudget;
 use crate::restore::Restore;
@@ -82,6 +83,8 @@ impl Agent {
             body_budget: BodyBudget::default(),
             check_limiter: CheckLimiter::default(),
             check_budget: CheckBudget::default(),
+            single_check_budget: CheckBudget::default(),
+            read_memory: ReadMemory::default(),
             pause_monitor,
             shutdown: CancellationToken::new(),
         });

@@ -10,7 +10,7 @@ use tempfile::SpooledTempFile;
 use crate::error::{ApiError, ErrorKind};
 
 /// A spool of up to this many bytes needs no file.
-const MEMORY_BYTES_MAX: usize = 4 << 20;
+pub(crate) const MEMORY_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct Spool {
     file: SpooledTempFile,

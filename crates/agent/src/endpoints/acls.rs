@@ -53,14 +53,17 @@ impl Lister {
         Ok(listing.map_or(Either::Right(document), |listing| {
             let version = listing.version;
             let output = TargetOutput::new(listing, version, TargetStatus::UnknownDocument);
-            Either::Left(ListingOutput::Complete(output))
+            Either::Left(ListingOutput::Complete(
+                output,
+                self.state.read_memory.begin_read().permit,
+            ))
         }))
     }
 
     async fn list_long(self: Arc<Self>, document: Identifier) -> Result<ListingOutput, ApiError> {
         let object = ObjectKey::for_document(&document);
-        let listing = open_listing(&self.state.client, object, TargetStatus::UnknownDocument).await;
-        listing.map_err(|error| self.record_error(error))
+        let record_error = |error| self.record_error(error);
+        open_listing(&self.state, object, TargetStatus::UnknownDocument, record_error).await
     }
 
     fn record_error(&self, error: Error) -> ApiError {
@@ -128,7 +131,7 @@ fn encode_line(result: Result<ListingOutput, ApiError>) -> FrameStream {
         Ok(ListingOutput::Chunked(frames)) => {
             return frames.chain(stream::iter([Ok(Frame::data(Bytes::from("\n")))])).boxed();
         }
-        Ok(ListingOutput::Complete(output)) => Ok(build_line_frame(&output)),
+        Ok(ListingOutput::Complete(output, _)) => Ok(build_line_frame(&output)),
         Err(error) if error.kind == ErrorKind::Unavailable => Ok(build_line_frame(&error)),
         Err(error) => Err(error),
     };

@@ -79,14 +79,16 @@ impl CheckOutput {
 
 pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult {
     let (document, principal) = (input.document.0, input.principal.0);
-    let (result, proof) = if input.include_proof {
-        let saved = state.client.check_with_proof(&document, &principal).await?;
-        let proof = RawValue::from_string(saved.to_json()).expect("a proof is JSON");
-        (saved.result, Some(proof))
-    } else {
-        (state.check_single(document, principal, Versions::Reported).await?, None)
-    };
-    Ok(build_success(&CheckOutput { proof, ..CheckOutput::new(&result, input.role.0) }))
+    if !input.include_proof {
+        let result = state.check_single(document, principal, Versions::Reported).await?;
+        return Ok(build_success(&CheckOutput::new(&result, input.role.0)));
+    }
+    let mut reservation = state.read_memory.begin_read();
+    let admit_bytes = |byte_count| reservation.reserve_proof(byte_count);
+    let saved = state.client.check_with_metered_proof(&document, &principal, admit_bytes).await?;
+    let proof = Some(RawValue::from_string(saved.to_json()).expect("a proof is JSON"));
+    let output = CheckOutput { proof, ..CheckOutput::new(&saved.result, input.role.0) };
+    Ok(attach_permit(build_success(&output), reservation.permit))
 }
 
 pub(crate) async fn handle_checks(state: &State, input: ChecksInput) -> ApiResult {

@@ -1,20 +1,34 @@
 //! `/v1/acl` and `/v1/group/list`, in bounded memory.
 
 use bytes::Bytes;
-use freshledger_client::{Client, Error, ListedEntry, Listing, TargetStatus};
+use freshledger_client::{Error, ListedEntry, Listing, TargetStatus};
 use freshledger_protocol::{ObjectKey, Version};
 use futures_util::{StreamExt, stream};
 use hyper::body::Frame;
 use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::State;
 use crate::error::ApiError;
-use crate::response::{ApiResult, FrameStream, build_json_stream_response, build_success};
+use crate::response::{
+    ApiResult, FrameStream, attach_permit, build_json_stream_response, build_success,
+};
 
 /// A listing with one batch of entries, or the JSON of one with several.
 pub(super) enum ListingOutput {
-    Complete(TargetOutput<Listing>),
+    Complete(TargetOutput<Listing>, OwnedSemaphorePermit),
     Chunked(FrameStream),
+}
+
+enum OpenError {
+    Client(Error),
+    Refused(ApiError),
+}
+
+impl From<Error> for OpenError {
+    fn from(error: Error) -> Self {
+        Self::Client(error)
+    }
 }
 
 #[derive(Serialize)]
@@ -37,24 +51,35 @@ pub(super) async fn list_entries(
     object: ObjectKey,
     unknown_status: TargetStatus,
 ) -> ApiResult {
-    Ok(match open_listing(&state.client, object, unknown_status).await? {
-        ListingOutput::Complete(output) => build_success(&output),
+    Ok(match open_listing(state, object, unknown_status, ApiError::from).await? {
+        ListingOutput::Complete(output, permit) => attach_permit(build_success(&output), permit),
         ListingOutput::Chunked(frames) => build_json_stream_response(frames),
     })
 }
 
+/// `convert_error` gets each error of the client that precedes the output.
 pub(super) async fn open_listing(
-    client: &Client,
+    state: &State,
     object: ObjectKey,
     unknown_status: TargetStatus,
-) -> Result<ListingOutput, Error> {
-    let mut listing = client.stream_listing(object).await?;
-    let entries = listing.read_entries().await?.unwrap_or_default();
-    let (summary, second_batch) = (listing.summary().clone(), listing.read_entries().await?);
+    convert_error: impl Fn(Error) -> ApiError,
+) -> Result<ListingOutput, ApiError> {
+    let mut reservation = state.read_memory.begin_read();
+    let admit_total =
+        |byte_count| reservation.reserve_total(byte_count).map_err(OpenError::Refused);
+    let opened = state.client.stream_metered_listing(object, admit_total).await;
+    let mut listing = opened.map_err(|error| match error {
+        OpenError::Client(error) => convert_error(error),
+        OpenError::Refused(error) => error,
+    })?;
+    let entries = listing.read_entries().await.map_err(&convert_error)?.unwrap_or_default();
+    let summary = listing.summary().clone();
+    let second_batch = listing.read_entries().await.map_err(&convert_error)?;
     let version = summary.version;
     let Some(second_batch) = second_batch else {
         let listing = Listing { entries, ..summary };
-        return Ok(ListingOutput::Complete(TargetOutput::new(listing, version, unknown_status)));
+        let output = TargetOutput::new(listing, version, unknown_status);
+        return Ok(ListingOutput::Complete(output, reservation.permit));
     };
     let prefix = summary.format_json_prefix(TargetStatus::Known);
     let start = prefix
@@ -66,5 +91,5 @@ pub(super) async fn open_listing(
     });
     let texts = stream::iter([Ok(start)]).chain(rest).chain(stream::iter([Ok("]}".to_owned())]));
     let frames = texts.map(|text| text.map(|text| Frame::data(Bytes::from(text))));
-    Ok(ListingOutput::Chunked(frames.boxed()))
+    Ok(ListingOutput::Chunked(reservation.attach_to_stream(frames.boxed())))
 }

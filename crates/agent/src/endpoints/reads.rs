@@ -12,7 +12,7 @@ use super::history::send_history;
 use super::listings::{TargetOutput, list_entries};
 use crate::input::{Account, Document, Group};
 use crate::json_types::Optional;
-use crate::response::{ApiResult, build_success};
+use crate::response::{ApiResult, attach_permit, build_success};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -84,13 +84,16 @@ pub(crate) async fn handle_account_status(state: &State, input: AccountInput) ->
 pub(crate) async fn handle_history(state: &State, input: HistoryInput) -> ApiResult {
     let object = match (input.document.0, input.group.0, input.account.0) {
         (Some(document), None, None) if input.include_proof => {
-            let saved =
-                state.client.with_bulk_priority().read_history_with_proof(&document.0).await?;
-            return Ok(build_success(&ProvenHistoryOutput {
+            let (client, mut reservation) =
+                (state.client.with_bulk_priority(), state.read_memory.begin_read());
+            let admit_bytes = |byte_count| reservation.reserve_proof(byte_count);
+            let saved = client.read_history_with_metered_proof(&document.0, admit_bytes).await?;
+            let response = build_success(&ProvenHistoryOutput {
                 history: History::from_saved(&saved)?,
                 nonce: saved.header_read.nonce().0,
                 proof: RawValue::from_string(saved.to_json()).expect("a proof is JSON"),
-            }));
+            });
+            return Ok(attach_permit(response, reservation.permit));
         }
         _ if input.include_proof => {
             Err(InputError::new("include_proof", "expected a document, and no group or account"))?
@@ -100,5 +103,5 @@ pub(crate) async fn handle_history(state: &State, input: HistoryInput) -> ApiRes
         (None, None, Some(account)) => ObjectKey::for_account(&account.0),
         _ => Err(InputError::new("body", "expected exactly one of document, group and account"))?,
     };
-    send_history(&state.client, object).await
+    send_history(state, object).await
 }

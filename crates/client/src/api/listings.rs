@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::account_filter::Fingerprint;
+use freshledger_protocol::limits::IDENTIFIER_BYTES_MAX;
 use freshledger_protocol::{Identifier, ObjectKey, Read};
 use freshledger_transport::FileError;
 use freshledger_verifier::{ListedEntry, Listing, ListingScan, ListingStep, ProvenRead};
@@ -15,6 +16,8 @@ use crate::{Client, Error};
 
 /// The entries whose accounts are read under one timeout.
 const BATCH_ENTRY_COUNT: usize = 32_768;
+/// The read of an entry's account, and the entry as JSON.
+const BATCH_ENTRY_BYTES: usize = 1 << 10;
 /// A stream moves this many entries to each temporary file: about 25 MB of memory for UUIDs.
 const RUN_ENTRY_COUNT: usize = 262_144;
 
@@ -39,19 +42,30 @@ impl ListingStream {
         object: ObjectKey,
         run_entry_count: usize,
     ) -> Result<Self, Error> {
-        let stream = Self::open_within(client, object, run_entry_count, usize::MAX).await?;
+        Self::open_metered(client, object, run_entry_count, |_| Ok(())).await
+    }
+
+    async fn open_metered<E: From<Error>>(
+        client: &Client,
+        object: ObjectKey,
+        run_entry_count: usize,
+        admit_total: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let stream =
+            Self::open_within(client, object, run_entry_count, usize::MAX, admit_total).await?;
         Ok(stream.expect("the steps have no limit"))
     }
 
     /// Returns `None` if the listing needs over `step_count_max` reads of pages or leaves.
-    async fn open_within(
+    async fn open_within<E: From<Error>>(
         client: &Client,
         object: ObjectKey,
         run_entry_count: usize,
         step_count_max: usize,
-    ) -> Result<Option<Self>, Error> {
+        mut admit_total: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<Option<Self>, E> {
         let (mut scan, mut sorter) = (ListingScan::new(object), EntrySorter::new(run_entry_count));
-        let (mut last_deadline, mut step_count) = (None, 0);
+        let (mut last_deadline, mut step_count, mut entry_count) = (None, 0, 0);
         while let Some(step) = scan.step() {
             if step_count == step_count_max {
                 return Ok(None);
@@ -61,7 +75,10 @@ impl ListingStream {
             last_deadline = Some(context.deadline);
             match step {
                 ListingStep::Page(read) => {
-                    let entries = scan.handle_page(context.read_one(read).await?);
+                    let page = context.read_one(read).await?;
+                    entry_count += page.entries().len();
+                    admit_total(estimate_listing_bytes(entry_count))?;
+                    let entries = scan.handle_page(page);
                     sorter.add_entries(entries).map_err(describe_file_error)?;
                 }
                 ListingStep::History(shard, read) => {
@@ -173,6 +190,13 @@ impl CallContext<'_> {
     }
 }
 
+/// Estimates the peak memory of a stream of `entry_count` entries with the longest ids.
+fn estimate_listing_bytes(entry_count: usize) -> usize {
+    let entry_bytes = size_of::<ListedEntry>() + IDENTIFIER_BYTES_MAX;
+    entry_count.min(RUN_ENTRY_COUNT) * entry_bytes
+        + entry_count.min(BATCH_ENTRY_COUNT) * BATCH_ENTRY_BYTES
+}
+
 fn describe_file_error(error: io::Error) -> Error {
     FileError::new(&std::env::temp_dir(), error).into()
 }
@@ -191,7 +215,9 @@ impl Client {
     /// Like [`Self::list_acl`], but returns `None` if `document` has 256 grants or more.
     pub async fn list_short_acl(&self, document: &Identifier) -> Result<Option<Listing>, Error> {
         let object = ObjectKey::for_document(document);
-        match ListingStream::open_within(self, object, usize::MAX, 1).await? {
+        match ListingStream::open_within(self, object, usize::MAX, 1, |_| Ok::<_, Error>(()))
+            .await?
+        {
             Some(stream) => stream.collect_entries().await.map(Some),
             None => Ok(None),
         }
@@ -205,5 +231,15 @@ impl Client {
     /// The entries of a long listing wait in temporary files under `TMPDIR`.
     pub async fn stream_listing(&self, object: ObjectKey) -> Result<ListingStream, Error> {
         ListingStream::open(self, object, RUN_ENTRY_COUNT).await
+    }
+
+    /// Like [`Self::stream_listing`]. After each page, `admit_total` gets an estimate of the stream's
+    /// peak memory in bytes, and its error ends the call.
+    pub async fn stream_metered_listing<E: From<Error>>(
+        &self,
+        object: ObjectKey,
+        admit_total: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<ListingStream, E> {
+        ListingStream::open_metered(self, object, RUN_ENTRY_COUNT, admit_total).await
     }
 }

@@ -42,17 +42,29 @@ impl Client {
         document: &Identifier,
         principal: &Principal,
     ) -> Result<SavedCheck, Error> {
+        self.check_with_metered_proof(document, principal, |_| Ok(())).await
+    }
+
+    /// Like [`Self::check_with_proof`]. `admit_bytes` gets the encoded size of each step's responses
+    /// before they are kept, and its error ends the call.
+    pub async fn check_with_metered_proof<E: From<Error>>(
+        &self,
+        document: &Identifier,
+        principal: &Principal,
+        mut admit_bytes: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<SavedCheck, E> {
         let context = self.begin_call();
         let create_recorder =
             |manifest| CheckRecorder::new(manifest, document.clone(), principal.clone());
         loop {
             let started_at = context.runtime.get_unix_time();
-            let saved: SavedCheck = self.run_recorder(create_recorder, || context).await?;
+            let saved: SavedCheck =
+                self.run_recorder(create_recorder, || context, &mut admit_bytes).await?;
             // No signature covers the client's clock, so the file cannot decide by it. If the grant
             // has expired since `started_at`, the signers' clocks can prove that in a new recording.
             match saved.result.grant.as_ref().and_then(|grant| grant.expires_at) {
                 Some(expires_at) if expires_at <= started_at => {
-                    return Err(Unavailable::DisputedExpiry.into());
+                    return Err(Error::from(Unavailable::DisputedExpiry).into());
                 }
                 Some(expires_at) if expires_at <= context.runtime.get_unix_time() => {}
                 _ => return Ok(saved),
@@ -66,16 +78,26 @@ impl Client {
         &self,
         document: &Identifier,
     ) -> Result<SavedHistory, Error> {
+        self.read_history_with_metered_proof(document, |_| Ok(())).await
+    }
+
+    /// Like [`Self::read_history_with_proof`], with the `admit_bytes` of [`Self::check_with_metered_proof`].
+    pub async fn read_history_with_metered_proof<E: From<Error>>(
+        &self,
+        document: &Identifier,
+        admit_bytes: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<SavedHistory, E> {
         let create_recorder = |manifest| HistoryRecorder::new(manifest, document.clone());
-        self.run_recorder(create_recorder, || self.begin_call()).await
+        self.run_recorder(create_recorder, || self.begin_call(), admit_bytes).await
     }
 
     /// Performs the steps of a recorder. `get_context` supplies the deadline of each step.
-    async fn run_recorder<'a, R: Recorder>(
+    async fn run_recorder<'a, R: Recorder, E: From<Error>>(
         &self,
         create_recorder: impl Fn(TrustedManifest) -> R,
         get_context: impl Fn() -> CallContext<'a>,
-    ) -> Result<R::Saved, Error> {
+        mut admit_bytes: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<R::Saved, E> {
         loop {
             let manifest = self.manifest();
             let version = manifest.version;
@@ -88,7 +110,11 @@ impl Client {
                     // A proof holds one manifest, so the recording starts again under the new one.
                     break;
                 }
-                if let Some(saved) = recorder.handle_responses(seed, responses?)? {
+                let responses = responses?;
+                admit_bytes(borsh::object_length(&responses).expect("every length fits in a u32"))?;
+                if let Some(saved) =
+                    recorder.handle_responses(seed, responses).map_err(Error::from)?
+                {
                     return Ok(saved);
                 }
             }

@@ -1,0 +1,69 @@
+//! Bounds the memory of all listings, histories and proofs, until their responses have been sent.
+//!
+//! Their size is unknown in advance, so each page counts when it has arrived. A request that does not
+//! fit is refused. Waiting with its earlier pages could deadlock.
+
+use std::sync::Arc;
+
+use futures_util::StreamExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::error::{ApiError, ErrorKind};
+use crate::limits::{READ_BYTES_MAX, UNMETERED_READ_BYTES};
+use crate::response::FrameStream;
+
+/// The memory for each byte of a node's response in a proof: its copies, decoded and as JSON.
+const PROOF_EXPANSION_FACTOR: usize = 12;
+
+/// One permit for each byte.
+pub(crate) struct ReadMemory(Arc<Semaphore>);
+
+impl Default for ReadMemory {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(READ_BYTES_MAX)))
+    }
+}
+
+impl ReadMemory {
+    /// Returns an empty reservation.
+    pub(crate) fn begin_read(&self) -> ReadReservation {
+        let permit = Arc::clone(&self.0).try_acquire_many_owned(0);
+        ReadReservation { permit: permit.expect("the semaphore is never closed"), byte_count: 0 }
+    }
+}
+
+/// One read's part of the [`ReadMemory`], until it is dropped.
+pub(crate) struct ReadReservation {
+    pub(crate) permit: OwnedSemaphorePermit,
+    byte_count: usize,
+}
+
+impl ReadReservation {
+    /// Raises the reservation to at least `byte_count`.
+    pub(crate) fn reserve_total(&mut self, byte_count: usize) -> Result<(), ApiError> {
+        self.byte_count = self.byte_count.max(byte_count);
+        let missing_count =
+            self.byte_count.saturating_sub(UNMETERED_READ_BYTES + self.permit.num_permits());
+        let semaphore = Arc::clone(self.permit.semaphore());
+        let permit = semaphore.try_acquire_many_owned(missing_count.try_into().unwrap_or(u32::MAX));
+        self.permit.merge(permit.map_err(|_| {
+            let message = format!(
+                "listings, histories and proofs in progress exceed the limit of {READ_BYTES_MAX} \
+                 bytes; this one needs at least {byte_count}"
+            );
+            ApiError::new(ErrorKind::Overloaded, message)
+        })?);
+        Ok(())
+    }
+
+    /// Makes `frames` hold the reservation until they are dropped.
+    pub(crate) fn attach_to_stream(self, frames: FrameStream) -> FrameStream {
+        let permit = self.permit;
+        frames.inspect(move |_| _ = permit.num_permits()).boxed()
+    }
+
+    /// Adds the memory of a proof's further `response_bytes`.
+    pub(crate) fn reserve_proof(&mut self, response_bytes: usize) -> Result<(), ApiError> {
+        self.reserve_total(self.byte_count + PROOF_EXPANSION_FACTOR * response_bytes)
+    }
+}
