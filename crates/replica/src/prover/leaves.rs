@@ -11,6 +11,8 @@ const WRITE_LEAVES_BYTES_MAX: usize = 2 * REQUEST_BYTES_MAX;
 /// A history page covers at most this many log segments. Each archived one costs two sequential
 /// requests to the archive, and the page must arrive within the client's timeout.
 const HISTORY_SEGMENT_COUNT_MAX: usize = 16;
+/// A segment with several of the history's leaves counts as this many, because all of it is read ahead.
+const DENSE_SEGMENT_WEIGHT: usize = 8;
 /// The length of a log segment. A difference from the storage's value changes only the page size.
 const SEGMENT_LEAF_COUNT: u64 = 1 << 16;
 
@@ -66,7 +68,7 @@ fn read_history(
     reader: &(impl LeafReader + ?Sized),
 ) -> Result<IndexedLeaves, ReadError> {
     let (mut leaves, mut total_bytes, mut next_index) = (Vec::new(), 0, Some(start));
-    let mut finished_segment_count = 0;
+    let (mut finished_segment_count, mut segment_weight) = (0, 1);
     while let Some(index) = next_index
         && finished_segment_count < HISTORY_SEGMENT_COUNT_MAX
         && leaves.len() < count as usize
@@ -77,7 +79,9 @@ fn read_history(
             .map_err(|error| ReadError::Unavailable { reason: format!("leaf {index}: {error}") })?;
         next_index = leaf.previous_leaf_index();
         if next_index.is_some_and(|next| next / SEGMENT_LEAF_COUNT != index / SEGMENT_LEAF_COUNT) {
-            finished_segment_count += 1;
+            finished_segment_count += std::mem::replace(&mut segment_weight, 1);
+        } else {
+            segment_weight = DENSE_SEGMENT_WEIGHT;
         }
         total_bytes += bytes.len();
         leaves.push((index, bytes.into()));
@@ -129,10 +133,10 @@ mod tests {
     }
 
     #[test]
-    fn history_page_ends_after_16_segments() {
+    fn history_page_ends_after_16_sparse_or_2_dense_segments() {
         let start = 150 * SEGMENT_LEAF_COUNT - 1;
         for (stride, expected_count) in
-            [(1, 1_000), (SEGMENT_LEAF_COUNT / 2, 32), (3 * SEGMENT_LEAF_COUNT, 16)]
+            [(1, 1_000), (SEGMENT_LEAF_COUNT / 2, 4), (3 * SEGMENT_LEAF_COUNT, 16)]
         {
             let leaves = read_history(start, 1_000, &StridedLog { stride }).unwrap();
             assert_eq!(leaves.len(), expected_count, "stride {stride}");
