@@ -53,6 +53,11 @@ impl UnixTime {
                 )
             });
         };
+        // `humantime` reads it as months, which prolongs access if minutes were meant.
+        if text.contains('M') {
+            let reason = format!("the unit M in {text:?} is ambiguous; write min or months");
+            return Err(InputError::new(field, reason));
+        }
         let duration_ms = duration.as_millis().try_into().unwrap_or(u64::MAX);
         Self(now.0.saturating_add(duration_ms)).validate(field)
     }

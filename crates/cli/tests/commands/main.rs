@@ -24,6 +24,7 @@ mod deploy;
 mod disk_space;
 mod durable_changes;
 mod exit_codes;
+mod expiry_units;
 mod fencing;
 mod first_release_checks;
 mod idle_connections;
