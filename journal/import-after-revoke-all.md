@@ -1,5 +1,7 @@
 # A paused import survived `revoke-all`
 
+The race with a client of 0.2.0 is closed in [import-fence-guard.md](import-fence-guard.md).
+
 Known since [import-records](import-records.md), and reproduced by an independent model: an import that was paused with SIGSTOP added a
 whole batch, 7,123 members, after `group remove-all` had returned, and exited with 0.
 

@@ -1,6 +1,6 @@
 //! Finds the rows that are unsafe because another row is rejected.
 //!
-//! A document whose move or deletion is rejected stays where the file does not put it. It and its
+//! A document whose move or deletion is rejected or skipped stays where the file does not put it. It and its
 //! descendants are *misplaced*, and would gain access that the file does not give them.
 
 use std::collections::{HashMap, HashSet};
@@ -10,7 +10,8 @@ use freshledger_protocol::{EntryPosition, Identifier, ObjectKey, ObjectStatus, R
 
 use crate::ImportError;
 use crate::folders::{
-    Change, Effect, NodeIndex, find_ledger_parent, list_ancestors, list_chain, read_chains,
+    Change, Effect, NodeIndex, find_ledger_parent, has_valid_chain, list_ancestors, list_chain,
+    read_chains,
 };
 use crate::hierarchy::READ_BATCH_DOCUMENT_COUNT;
 use crate::move_plan::{MovePlan, combine_statuses};
@@ -55,8 +56,15 @@ impl Exposure {
         }
         let moves = plan.list_nodes().filter(|node| plan.is_moved(*node));
         let moves = moves.filter(|node| is_misplaced(*node) || ancestors.contains(node)).collect();
+        let old_parents = plan.folders.list_parents();
+        let has_repaired_chain = plan.list_nodes().any(|node| {
+            !has_valid_chain(&old_parents, node)
+                && has_valid_chain(&plan.parents, node)
+                && plan.get_final_status(node) == ObjectStatus::Active
+                && is_misplaced(node)
+        });
         Ok(Some(Self {
-            has_unsafe_move: may_widen_access(client, plan, moves).await?,
+            has_unsafe_move: has_repaired_chain || may_widen_access(client, plan, moves).await?,
             ancestors: ancestors.into_iter().map(|node| ids[node].clone()).collect(),
             misplaced_flags,
         }))

@@ -1,8 +1,9 @@
 //! Reads where the file's documents are in the ledger. A folder is any document that is a parent.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use freshledger_client::{Client, ProvenRead};
+use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Read};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
@@ -46,6 +47,8 @@ pub(crate) struct Node {
     /// See [`Hierarchy::is_kept`].
     pub(crate) is_kept: bool,
     pub(crate) change: Option<Change>,
+    /// Whether the log forbids `change`. Its row is already counted.
+    pub(crate) is_skipped: bool,
 }
 
 /// What a deferred row does in the ledger as it is.
@@ -56,6 +59,8 @@ pub(crate) enum Effect {
     DocumentDeleted,
     /// It repeats the ledger's parent.
     Unchanged,
+    /// It is already counted as skipped, and would change nothing.
+    Skipped,
 }
 
 /// Numbers distinct values in the order of their first insertion.
@@ -119,6 +124,11 @@ pub(crate) fn list_ancestors(
     list_chain(parents, Some(node)).skip(1)
 }
 
+/// Returns whether the chain of `node` has no cycle, and at most [`ANCESTORS_MAX`] ancestors.
+pub(crate) fn has_valid_chain(parents: &[Option<NodeIndex>], node: NodeIndex) -> bool {
+    list_chain(parents, Some(node)).take(1 + ANCESTORS_MAX).any(|it| parents[it].is_none())
+}
+
 pub(crate) fn find_ledger_parent(header: &ProvenRead) -> Option<&Identifier> {
     header.parent().map(|parent| &parent.document)
 }
@@ -134,6 +144,7 @@ struct ListedDocument {
 pub(crate) struct FolderReader<'a> {
     client: &'a Client,
     hierarchy: &'a Hierarchy,
+    skipped_moves: BTreeSet<RecordKey>,
     /// Whether the file's trashes count as written.
     is_dry_run: bool,
     /// The folders, and the file's documents before it is known which of them are folders.
@@ -141,10 +152,21 @@ pub(crate) struct FolderReader<'a> {
 }
 
 impl<'a> FolderReader<'a> {
-    pub(crate) fn new(client: &'a Client, hierarchy: &'a Hierarchy, is_dry_run: bool) -> Self {
+    pub(crate) fn new(
+        client: &'a Client,
+        hierarchy: &'a Hierarchy,
+        skipped_moves: BTreeSet<RecordKey>,
+        is_dry_run: bool,
+    ) -> Self {
         let mut ids = Interner::default();
         hierarchy.list_parents().for_each(|id| _ = ids.intern(id));
-        Self { client, hierarchy, is_dry_run, interners: Mutex::new((ids, Interner::default())) }
+        Self {
+            client,
+            hierarchy,
+            skipped_moves,
+            is_dry_run,
+            interners: Mutex::new((ids, Interner::default())),
+        }
     }
 
     /// Reads the header of each document in `header_rows`, and finds the effect of each of
@@ -177,10 +199,11 @@ impl<'a> FolderReader<'a> {
             let mut effects = effects.iter_mut();
             run.map_records(|row| {
                 let Some(Effect::Change(index)) = effects.next() else { return };
-                let Node { is_kept, change, .. } = documents.values[*index];
+                let Node { is_kept, change, is_skipped, .. } = documents.values[*index];
                 let folder = row.key.find_document().and_then(|it| folders.ids.indexes.get(&it));
                 *index = if let Some(&folder) = folder {
-                    folders.nodes[folder] = Node { is_kept, change, ..folders.nodes[folder] };
+                    folders.nodes[folder] =
+                        Node { is_kept, change, is_skipped, ..folders.nodes[folder] };
                     folders.line_numbers.insert(folder, row.position);
                     folder
                 } else {
@@ -214,19 +237,24 @@ impl<'a> FolderReader<'a> {
                     parent: find_ledger_parent(&header).map(|id| ids.intern(id)),
                     status: if is_trashed { ObjectStatus::Trashed } else { header.status() },
                     is_kept: document.is_kept,
-                    change: None,
+                    ..Node::default()
                 };
                 while let Some(row) = next_deferred.take_if(|row| row.key <= document.last_key) {
                     let change = match row.is_deletion() {
                         true => Change::Deletion,
                         false => Change::Move(row.find_parent().map(|id| ids.intern(id))),
                     };
-                    effects.push(if header.status() == ObjectStatus::Deleted {
+                    let is_deleted = header.status() == ObjectStatus::Deleted;
+                    let is_unchanged = change == Change::Move(node.parent);
+                    let is_skipped = self.skipped_moves.contains(&row.key);
+                    effects.push(if is_skipped && (is_deleted || is_unchanged) {
+                        Effect::Skipped
+                    } else if is_deleted {
                         Effect::DocumentDeleted
-                    } else if change == Change::Move(node.parent) {
+                    } else if is_unchanged {
                         Effect::Unchanged
                     } else {
-                        node.change = Some(change);
+                        (node.change, node.is_skipped) = (Some(change), is_skipped);
                         Effect::Change(nodes.intern(&node))
                     });
                     next_deferred = deferred_rows.read_record()?;

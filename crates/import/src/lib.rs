@@ -9,6 +9,7 @@
 mod account_throttle;
 mod error;
 mod exposure;
+mod fence_guard;
 mod folders;
 mod hierarchy;
 mod history;
@@ -85,6 +86,7 @@ pub async fn prepare_import(
             progress: Arc::clone(progress),
             hierarchy: Arc::default(),
             account_throttle: Arc::default(),
+            skipped_moves: Arc::default(),
             actor: None,
             is_dry_run: false,
         },

@@ -5,13 +5,15 @@
 //! those below its document, so that every chain goes from the old one to the new one in one write.
 //! If changes wait for each other, the lower ones are first *detached*: moved to the top level, or
 //! directly below their trashed or deleted ancestor. That only shortens their chains.
+//! A shorter chain can be valid where the old one denied everything, so a document with an invalid
+//! chain limits these temporary states.
 
 use std::collections::{HashMap, HashSet};
 
 use freshledger_protocol::ObjectStatus;
 use freshledger_protocol::limits::ANCESTORS_MAX;
 
-use crate::folders::{Change, NodeIndex, list_ancestors, list_chain};
+use crate::folders::{Change, NodeIndex, has_valid_chain, list_ancestors, list_chain};
 use crate::move_plan::{MovePlan, combine_statuses};
 
 /// Each round reads the log again, so longer sequences of dependent changes are cut by detachments.
@@ -24,7 +26,8 @@ pub(crate) enum Round {
     Detachments(HashMap<NodeIndex, Option<NodeIndex>>),
 }
 
-pub(crate) fn order_changes(plan: &MovePlan) -> Vec<Round> {
+/// Returns `None` if every order could give access to a document whose chain is invalid.
+pub(crate) fn order_changes(plan: &MovePlan) -> Option<Vec<Round>> {
     let mut simulation = Simulation {
         plan,
         parents: plan.folders.list_parents(),
@@ -41,11 +44,15 @@ pub(crate) fn order_changes(plan: &MovePlan) -> Vec<Round> {
     last_moves.iter().for_each(|node| simulation.changes[*node] = None);
     let mut rounds = Vec::new();
     while simulation.list_pending().next().is_some() {
+        let pinned = simulation.find_pinned_nodes();
         let ready = simulation.find_ready_changes();
         if ready.is_empty() || rounds.len() == ROUNDS_BEFORE_DETACHMENT_MAX {
-            let detachments = simulation.find_detachments();
+            let detachments = simulation.find_detachments(&pinned);
             // Without blockers, the topmost surviving move is ready, and without those every deletion.
-            assert!(!ready.is_empty() || !detachments.is_empty(), "a change can proceed");
+            if ready.is_empty() && detachments.is_empty() {
+                assert!(!pinned.is_empty(), "a change can proceed");
+                return None;
+            }
             detachments.iter().for_each(|(node, parent)| simulation.parents[*node] = *parent);
             rounds.push(Round::Detachments(detachments));
         } else {
@@ -54,7 +61,7 @@ pub(crate) fn order_changes(plan: &MovePlan) -> Vec<Round> {
         }
     }
     rounds.extend((!last_moves.is_empty()).then_some(Round::Changes(last_moves)));
-    rounds
+    Some(rounds)
 }
 
 /// The ledger after the rounds so far.
@@ -82,10 +89,22 @@ impl Simulation<'_> {
         combine_statuses(list_chain(&self.parents, Some(node)).map(|it| self.statuses[it]))
     }
 
-    /// Returns whether the chain of `node` has no cycle, and at most [`ANCESTORS_MAX`] ancestors.
-    fn has_valid_chain(&self, node: NodeIndex) -> bool {
-        let mut chain = list_chain(&self.parents, Some(node)).take(1 + ANCESTORS_MAX);
-        chain.any(|it| self.parents[it].is_none())
+    /// Returns the pending nodes that must not get a temporary chain, because that could give access
+    /// to a node that only its invalid chain denies. The lowest pending node of such a chain is exempt
+    /// if that node ends with access, since the chain up to there is a part of its final one.
+    fn find_pinned_nodes(&self) -> HashSet<NodeIndex> {
+        let mut pinned = HashSet::new();
+        for node in self.plan.list_nodes().filter(|it| !has_valid_chain(&self.parents, *it)) {
+            let ends_with_access = self.plan.get_final_status(node) == ObjectStatus::Active
+                && has_valid_chain(&self.plan.parents, node);
+            let mut visited = HashSet::new();
+            let pending = list_chain(&self.parents, Some(node))
+                .take(ANCESTORS_MAX + 1)
+                .take_while(|it| visited.insert(*it) && self.statuses[*it] == ObjectStatus::Active)
+                .filter(|it| self.changes[*it].is_some());
+            pinned.extend(pending.skip(usize::from(ends_with_access)));
+        }
+        pinned
     }
 
     fn is_surviving(&self, node: NodeIndex) -> bool {
@@ -121,6 +140,7 @@ impl Simulation<'_> {
 
     /// Returns whether `node` may move before `folder`, its nearest new ancestor with a change.
     /// If that is an old ancestor too, `node` then has only old and new ancestors, and so their grants.
+    /// Its chain must not become shorter, which would pass the old grants to an overlong descendant.
     fn may_move_within(&self, node: NodeIndex, folder: NodeIndex) -> bool {
         let count_ancestors = |parents, node| list_ancestors(parents, node).count();
         let [old_count, new_count] =
@@ -132,20 +152,23 @@ impl Simulation<'_> {
             false => ANCESTORS_MAX,
         };
         [self.get_status(node), self.plan.get_final_status(node)] == [ObjectStatus::Active; 2]
-            && self.has_valid_chain(node)
             && list_ancestors(&self.parents, node).any(|it| it == folder)
-            && ancestor_count <= ancestor_count_max
+            && has_valid_chain(&self.parents, node)
+            && (old_count..=ancestor_count_max).contains(&ancestor_count)
     }
 
     /// Returns a temporary parent for each node whose change blocks the move of an ancestor.
-    fn find_detachments(&self) -> HashMap<NodeIndex, Option<NodeIndex>> {
+    fn find_detachments(
+        &self,
+        pinned: &HashSet<NodeIndex>,
+    ) -> HashMap<NodeIndex, Option<NodeIndex>> {
         let is_blocker = |node: &NodeIndex| {
             self.list_blocked_ancestors(*node)
                 .any(|it| self.changes[it].is_some() && self.is_surviving(it))
         };
         let find_parent = |node| {
             // No move into an invalid chain applies, and the top level is safe for a document that ends active.
-            if !self.has_valid_chain(node)
+            if !has_valid_chain(&self.parents, node)
                 && self.plan.get_final_status(node) == ObjectStatus::Active
             {
                 return None;
@@ -154,6 +177,9 @@ impl Simulation<'_> {
             list_ancestors(&self.parents, node)
                 .find(|it| status != ObjectStatus::Active && self.statuses[*it] == status)
         };
-        self.list_pending().filter(is_blocker).map(|node| (node, find_parent(node))).collect()
+        self.list_pending()
+            .filter(|it| !pinned.contains(it) && is_blocker(it))
+            .map(|node| (node, find_parent(node)))
+            .collect()
     }
 }

@@ -22,8 +22,11 @@ pub(crate) struct MovePlan {
 impl MovePlan {
     pub(crate) fn new(folders: Folders) -> Self {
         let nodes = folders.nodes.iter();
-        let changes = nodes.clone().map(|node| node.change).collect();
-        let parents = nodes.map(|it| it.change.map_or(it.parent, Change::get_parent)).collect();
+        let changes = Vec::from_iter(nodes.clone().map(|it| it.change.filter(|_| !it.is_skipped)));
+        let parents = nodes
+            .zip(&changes)
+            .map(|(node, it)| it.map_or(node.parent, Change::get_parent))
+            .collect();
         let mut plan = Self { folders, changes, parents };
         let rules = [
             Self::find_cyclic_moves,
@@ -48,6 +51,7 @@ impl MovePlan {
         matches!(self.changes[node], Some(Change::Move(_)))
     }
 
+    /// Returns whether the change of `node` is invalid or skipped.
     pub(crate) fn is_rejected(&self, node: NodeIndex) -> bool {
         self.changes[node] != self.folders.nodes[node].change
     }

@@ -53,7 +53,7 @@ enum RoundsEnd {
     Finished,
     /// The ledger must be read again.
     Outdated,
-    /// Another writer has made a planned write fail, and so invalidated the later ones.
+    /// No order of the remaining writes is safe, as after another writer has made one fail.
     Conflict,
 }
 
@@ -125,7 +125,9 @@ impl<'a, C: ShardClient> Passes<'a, C> {
     ) -> Result<SafeWidenings, ImportError> {
         let reader = self.client.get_reader();
         while has_rows(&rows) {
-            let folder_reader = FolderReader::new(&reader, hierarchy, self.context.is_dry_run);
+            let skipped_moves = self.context.skipped_moves.lock().clone();
+            let folder_reader =
+                FolderReader::new(&reader, hierarchy, skipped_moves, self.context.is_dry_run);
             let mut plan = MovePlan::new(folder_reader.read_folders(header_rows, &rows).await?);
             let exposure = Exposure::from_plan(&reader, &plan, &rows).await?;
             let parents = plan.collect_parents(hierarchy);
@@ -139,9 +141,10 @@ impl<'a, C: ShardClient> Passes<'a, C> {
                 continue;
             }
             let select = |predicate: &dyn Fn(Effect) -> bool| select_rows(&plan, &rows, predicate);
+            let is_invalid = |node| plan.is_rejected(node) && !plan.folders.nodes[node].is_skipped;
             for (runs, outcome) in [
                 (select(&|it| it == Effect::DocumentDeleted), RowOutcome::DocumentDeleted),
-                (select(&|it| has_node(it, |node| plan.is_rejected(node))), RowOutcome::Rejected),
+                (select(&|it| has_node(it, is_invalid)), RowOutcome::Rejected),
                 (select(&|it| has_node(it, |node| !plan.is_rejected(node))), RowOutcome::Withheld),
             ] {
                 self.count_rows(&runs, outcome)?;
@@ -165,7 +168,8 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         rows: &mut Vec<Run>,
     ) -> Result<RoundsEnd, ImportError> {
         let mut has_moved = false;
-        for round in order_changes(plan) {
+        let Some(rounds) = order_changes(plan) else { return Ok(RoundsEnd::Conflict) };
+        for round in rounds {
             let (rejected_count, skipped_count) =
                 (self.summary.rejected_count, self.summary.count_skipped_rows());
             let nodes = match round {
@@ -191,13 +195,21 @@ impl<'a, C: ShardClient> Passes<'a, C> {
             has_moved |= nodes.iter().any(|node| plan.is_moved(*node));
             let is_due = |effect| has_node(effect, |node| nodes.contains(&node));
             self.run_pass(Pass::Deferred, select_rows(plan, rows, is_due)).await?;
+            let has_rejection = self.summary.rejected_count > rejected_count;
+            let has_skip = self.summary.count_skipped_rows() > skipped_count;
+            if has_skip && !has_rejection && !self.context.is_dry_run {
+                let skipped_moves = self.context.skipped_moves.lock();
+                let mut effects = plan.folders.effects.iter().flatten();
+                *rows = filter_runs(rows, |row| {
+                    effects.next().is_some_and(|it| !is_due(*it))
+                        || skipped_moves.contains(&row.key)
+                })?;
+                return Ok(RoundsEnd::Outdated);
+            }
             *rows = select_rows(plan, rows, |effect| !is_due(effect));
             plan.folders.effects.iter_mut().for_each(|effects| effects.retain(|it| !is_due(*it)));
-            if self.summary.rejected_count > rejected_count {
+            if has_rejection {
                 return Ok(RoundsEnd::Conflict);
-            }
-            if self.summary.count_skipped_rows() > skipped_count && !self.context.is_dry_run {
-                return Ok(RoundsEnd::Outdated);
             }
         }
         Ok(RoundsEnd::Finished)

@@ -10,9 +10,10 @@
 //! `revoke-all` cannot revoke a row that is not written yet. So its fence below `checked_size` skips
 //! every new entry and parent of its object, and a later fence rejects the write like any narrowing.
 //! To succeed on an object that others keep narrowing, a rejected write is repeated with an expiry,
-//! which exempts it from that rule. The expiry counts from the last checked leaf, which precedes any
-//! unseen fence. So the write applies before the second pass of that `revoke-all`, or never.
+//! which exempts it from that rule. It then has a [guard](crate::fence_guard), so that an unseen fence
+//! still rejects it. The expiry counts from the last checked leaf, which precedes any such fence.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -26,11 +27,13 @@ use freshledger_protocol::limits::{
 };
 use freshledger_protocol::{
     Access, EntryPosition, LeafContent, LeafRead, ObjectKind, ObjectStatus, Outcome, Principal,
-    Read, Rejection, RequestId, ShardId, Version, Write, compute_expiry, encode,
+    Read, Rejection, RequestId, ShardId, Version, Write, WriteBody, compute_expiry, encode,
 };
+use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
 use crate::account_throttle::AccountThrottle;
+use crate::fence_guard::{add_guard, build_guard_removal};
 use crate::folders::find_ledger_parent;
 use crate::hierarchy::Hierarchy;
 use crate::history::visit_histories;
@@ -127,6 +130,9 @@ pub(crate) struct ImportContext {
     /// The source of the moves' hints.
     pub(crate) hierarchy: Arc<Hierarchy>,
     pub(crate) account_throttle: Arc<AccountThrottle>,
+    /// The keys of the skipped parent rows for which no other writer has set a parent. They are
+    /// counted, and stay among the deferred rows only so that the plan protects their documents.
+    pub(crate) skipped_moves: Arc<Mutex<BTreeSet<RecordKey>>>,
     pub(crate) actor: Option<Box<Principal>>,
     pub(crate) is_dry_run: bool,
 }
@@ -420,6 +426,16 @@ impl<C: ShardClient> ShardImport<C> {
                     RowOutcome::AlreadyImported
                 });
             }
+            if matches!(pending.outcome, Some(RowOutcome::Superseded | RowOutcome::ObjectEmptied))
+                && matches!(value, Some(Value::Parent(_)))
+                && !pending.is_superseded
+                && !pending.is_temporary
+            {
+                self.context.skipped_moves.lock().insert(pending.row.key.clone());
+                if self.pass.is_deferring() {
+                    self.deferred_flags[pending.flag_index] = true;
+                }
+            }
         }
         Ok(())
     }
@@ -530,8 +546,12 @@ impl<C: ShardClient> ShardImport<C> {
             if_version: rows[0].row.is_deletion().then(|| versions.next()).flatten(),
             ..build_write(rows, self.checked_size, expiry_ms, &self.context)
         });
-        let results = self.client.submit_writes(writes.collect()).await;
-        if results.iter().any(|it| matches!(it, Ok(_) | Err(ClientError::OutcomeUnknown(_)))) {
+        let writes = Vec::from_iter(writes);
+        let removals = Vec::from_iter(writes.iter().map(|it| build_guard_removal(&it.body)));
+        let results = self.client.submit_writes(writes).await;
+        let may_have_applied =
+            |result: &_| matches!(result, Ok(_) | Err(ClientError::OutcomeUnknown(_)));
+        if results.iter().any(may_have_applied) {
             self.context.progress.may_have_written.store(true, Ordering::Relaxed);
         }
 
@@ -542,7 +562,9 @@ impl<C: ShardClient> ShardImport<C> {
         if self.is_log_checked {
             self.checked_size = expected_size;
         }
-        let mut batch_result = Ok(());
+        let removals = removals.into_iter().zip(&results).filter(|(_, it)| may_have_applied(it));
+        let removals = Vec::from_iter(removals.filter_map(|(body, _)| body));
+        let mut batch_result = self.remove_guards(removals).await;
         for (rows, result) in split_writes(&mut self.batch[..row_count]).zip(results) {
             let outcome = match result {
                 Ok(_) => Some(RowOutcome::Imported),
@@ -583,6 +605,26 @@ impl<C: ShardClient> ShardImport<C> {
         batch_result
     }
 
+    /// Writes `bodies` with ids that imports ignore, so that none takes them for a fence.
+    async fn remove_guards(&mut self, bodies: Vec<WriteBody>) -> Result<(), ImportError> {
+        if bodies.is_empty() {
+            return Ok(());
+        }
+        self.is_log_checked = false;
+        let writes = bodies.into_iter().map(|body| Write {
+            request_id: generate_request_id(TEMPORARY_ID_PREFIX),
+            base_size: self.checked_size,
+            if_version: None,
+            body,
+            actor: self.context.actor.clone(),
+        });
+        let mut results = self.client.submit_writes(writes.collect()).await.into_iter();
+        results.try_for_each(|result| match result {
+            Ok(_) | Err(ClientError::Rejected(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        })
+    }
+
     fn remove_finished_rows(&mut self) {
         let mut finished_count = 0;
         for pending in self.batch.extract_if(.., |pending| pending.outcome.is_some()) {
@@ -602,7 +644,10 @@ fn split_writes(batch: &mut [PendingRow]) -> impl Iterator<Item = &mut [PendingR
         .chunk_by_mut(|left, right| {
             left.row.key.has_same_object(&right.row.key) && !left.is_isolated && !right.is_isolated
         })
-        .flat_map(|rows| rows.chunks_mut(WRITE_CHANGES_MAX))
+        .flat_map(|rows| {
+            let guard_count = usize::from(rows.iter().any(|pending| pending.is_contended));
+            rows.chunks_mut(WRITE_CHANGES_MAX - guard_count)
+        })
 }
 
 fn disables_account(PendingRow { row, .. }: &PendingRow) -> bool {
@@ -624,7 +669,7 @@ fn estimate_bytes(row: &Record, hierarchy: &Hierarchy) -> usize {
     row.key.as_bytes().len() + value_bytes
 }
 
-/// The write has `expiry_ms` only if one of `rows` is contended.
+/// The write has `expiry_ms` and a guard only if one of `rows` is contended.
 fn build_write(
     rows: &[PendingRow],
     base_size: u64,
@@ -633,14 +678,20 @@ fn build_write(
 ) -> Write {
     let body = build_body(rows.iter().map(|pending| &pending.row), &context.hierarchy);
     let id_prefix = if rows[0].is_temporary { TEMPORARY_ID_PREFIX } else { REQUEST_ID_PREFIX };
-    let mut request_id = RequestId(rand::random());
-    request_id.0[..id_prefix.len()].copy_from_slice(id_prefix);
+    let request_id = generate_request_id(id_prefix);
     let mut write =
         Write { request_id, base_size, if_version: None, body, actor: context.actor.clone() };
     if let Some(expiry_ms) = expiry_ms.filter(|_| rows.iter().any(|pending| pending.is_contended)) {
+        add_guard(&mut write.body);
         write.request_id = compute_reissue_id(&write, id_prefix).with_expiry(expiry_ms);
     }
     write
+}
+
+fn generate_request_id(id_prefix: &[u8]) -> RequestId {
+    let mut request_id = RequestId(rand::random());
+    request_id.0[..id_prefix.len()].copy_from_slice(id_prefix);
+    request_id
 }
 
 /// Returns whether [`build_write`] has built `write` with `id_prefix`.

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use freshledger_client::{Client, Error};
-use freshledger_import::ImportError;
+use freshledger_client::{Client, Error, Receipt};
+use freshledger_import::{ImportError, ShardClient};
 use freshledger_protocol::limits::CANCELED_WRITE_VALIDITY_MAX;
-use freshledger_protocol::{Identifier, Write};
+use freshledger_protocol::{GroupChange, Identifier, Write, WriteBody};
 use serde_json::json;
 
 use crate::import_hierarchy::{InterceptingClient, import_with_client};
@@ -62,4 +62,50 @@ async fn import_whose_every_attempt_is_late_fails_at_its_timeout() {
     let is_unavailable = |error| matches!(error, Error::Unavailable(_) | Error::OutcomeUnknown(_));
     assert!(matches!(error, ImportError::Client(error) if is_unavailable(error.clone())));
     assert_eq!(cluster.run_successfully("import tree")["imported_count"], 2);
+}
+
+/// Revokes the next principal of its list before each batch, and renews the expiry of the second
+/// batch. So a reissue is unexpired, as on a fast host, however slow this one is.
+#[derive(Clone)]
+struct ContendedClient(Client, [&'static str; 2], Arc<AtomicUsize>);
+
+impl ShardClient for ContendedClient {
+    fn get_reader(&self) -> Client {
+        self.0.clone()
+    }
+
+    async fn submit_writes(&self, mut writes: Vec<Write>) -> Vec<Result<Receipt, Error>> {
+        let attempt = self.2.fetch_add(1, Ordering::Relaxed);
+        if let Some(principal) = self.1.get(attempt) {
+            let changes = vec![GroupChange::Remove(principal.parse().unwrap())];
+            let body = WriteBody::Group { group: build_group_id(), changes };
+            self.0.write_many(vec![body.into()]).await.remove(0).unwrap();
+        }
+        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        for write in writes.iter_mut().filter(|_| attempt == 1) {
+            write.request_id = write.request_id.with_expiry(now_ms + 8_000);
+        }
+        self.0.submit_writes(writes).await
+    }
+}
+
+/// If its first fence is slow, `remove-all` of 0.2.0 returns without waiting for a reissue to expire.
+#[tokio::test]
+async fn fence_rejects_an_unexpired_reissue_and_other_removals_do_not() {
+    for (removed, expected) in
+        [("service:revoke-all-fence-1", &[][..]), ("user:third", &["user:ann", "user:bob"])]
+    {
+        let cluster = TestCluster::start_one_shard();
+        cluster.write_file("tree", MEMBERS);
+        let client = cluster.open_client().await;
+        let client = ContendedClient(client, ["user:other", removed], Arc::default());
+        import_with_client(&cluster, &client).await.unwrap();
+        let entries = cluster.run_successfully("group list group:staff")["entries"].take();
+        let entries = entries.as_array().unwrap().iter();
+        let mut members = Vec::from_iter(entries.map(|it| it["principal"].as_str().unwrap()));
+        members.sort_unstable();
+        assert_eq!(members, expected);
+        let summary = cluster.run_successfully("import tree");
+        assert_eq!(summary["already_imported_count"], expected.len());
+    }
 }

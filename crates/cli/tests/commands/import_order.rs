@@ -11,11 +11,11 @@ use crate::import_hierarchy::{
 use crate::proxy::Proxy;
 use crate::support::{TestCluster, run_command};
 
-fn write_rows(cluster: &TestCluster, rows: &[Value]) {
+pub(crate) fn write_rows(cluster: &TestCluster, rows: &[Value]) {
     cluster.write_file("tree", String::from_iter(rows.iter().map(|row| format!("{row}\n"))));
 }
 
-fn build_grant(document: &str, principal: &str) -> Value {
+pub(crate) fn build_grant(document: &str, principal: &str) -> Value {
     json!({ "document": document, "principal": principal, "role": "viewer" })
 }
 

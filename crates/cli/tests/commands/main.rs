@@ -37,6 +37,7 @@ mod import_ids;
 mod import_model;
 mod import_order;
 mod import_records;
+mod import_unmoved;
 mod init;
 mod known_issues;
 mod late_writes;
