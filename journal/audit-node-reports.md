@@ -1,5 +1,7 @@
 # `audit --archive` passed a lost shard directory, and accused an interrupted backfill
 
+What the audit cannot tell now gives exit code 3: see [audit-unconfirmed-segments.md](audit-unconfirmed-segments.md).
+
 Found by an independent model, on real processes, after the fix in [audit-incomplete-archives.md](audit-incomplete-archives.md).
 
 | Symptom | Cause | Fix |

@@ -62,11 +62,14 @@ impl ShardReplay<'_> {
         let archive =
             root.join_cluster(&self.target.manifest().cluster_id.0).join_shard(self.target.shard.0);
         let location = archive.location().to_string_lossy().into_owned();
-        if self.archive_position.location != location {
+        let segments = list_archived_segments(&archive).map_err(AuditError::Archive)?;
+        // A node deletes a moved shard from its default archive.
+        let is_moved =
+            segments.is_empty() && self.context.node_reports.is_foreign(self.target.shard);
+        if self.archive_position.location != location || is_moved {
             self.archive_position.location = location;
             self.archive_position.frontier = Frontier::default();
         }
-        let segments = list_archived_segments(&archive).map_err(AuditError::Archive)?;
         let sealed_count = self.target.size / SEGMENT_LEAF_COUNT;
         let start_size = self.archive_position.frontier.size();
         let verified_count = start_size / SEGMENT_LEAF_COUNT;
@@ -125,7 +128,10 @@ impl ShardReplay<'_> {
         let build_finding = |description: &str| {
             Err(self.build_segment_finding(segment, FindingKind::Dropped, description))
         };
-        if let Some(node) = self.context.node_reports.find_archiver(self.target.shard, segment) {
+        let Context { client, runtime, node_reports, .. } = self.context;
+        if let Some(node) =
+            runtime.block_on(node_reports.find_archiver(client, self.target.shard, segment))
+        {
             return build_finding(&format!(
                 "is missing, although node {node} has archived it; it is lost, or this is an outdated \
                  copy of that node's archive"

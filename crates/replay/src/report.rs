@@ -34,6 +34,10 @@ pub struct VerifiedShard {
     /// upload is unfinished.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub missing_segment: Option<u64>,
+    /// Whether `unverified_leaf_count` is not 0, and the members do not confirm that they have yet to
+    /// archive those leaves.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_absence_unconfirmed: bool,
 }
 
 /// A defect in a shard's log or archive.
@@ -63,6 +67,8 @@ pub enum FindingKind {
     InvalidLeaf,
     /// The certified head does not follow from the certified leaves.
     InvalidHead,
+    /// A complete account filter lacks the mark of the account that this leaf has changed.
+    UnmarkedAccount,
 }
 
 /// Why an audit has no result.

@@ -74,6 +74,8 @@ fn resume_shard(context: &Context, target: &CertifiedHead) -> Result<VerifiedSha
                 archived_leaf_count,
                 unverified_leaf_count,
                 missing_segment,
+                is_absence_unconfirmed: unverified_leaf_count > 0
+                    && !context.node_reports.is_complete(target.shard),
             }
         };
     if head == *target.head() && context.options.archive.is_none() {

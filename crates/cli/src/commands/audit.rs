@@ -139,19 +139,31 @@ async fn draw_progress(progress: &AuditProgress) -> Infallible {
     }
 }
 
+/// Returns why the audit cannot tell whether the archive of `shard` has lost a segment.
+fn describe_gap(shard: &VerifiedShard) -> Option<String> {
+    let description = match shard.missing_segment {
+        Some(segment) => format!(
+            "segment {segment}, which is lost unless a node is still backfilling or uploading it; \
+             repeat the audit later"
+        ),
+        None if shard.is_absence_unconfirmed => format!(
+            "the newest {} leaves of complete segments, which may be lost; to rule that out, the archive \
+             needs its `identity`, a member must use it, and every member of the shard's cell must \
+             answer with a release after 0.2.0",
+            shard.unverified_leaf_count
+        ),
+        None => return None,
+    };
+    Some(format!("unverified: shard {}: the archive lacks {description}", shard.head.shard))
+}
+
 fn build_report(report: &AuditReport, has_archive: bool) -> Report {
     let sum_counts = |get: fn(&VerifiedShard) -> u64| report.shards.iter().map(get).sum::<u64>();
     let leaf_count = sum_counts(|shard| shard.head.size);
     let replayed_count = sum_counts(|shard| shard.replayed_leaf_count);
     let archived_count = sum_counts(|shard| shard.archived_leaf_count);
     let unverified_count = sum_counts(|shard| shard.unverified_leaf_count);
-    let gaps = Vec::from_iter(report.shards.iter().filter_map(|shard| {
-        Some(format!(
-            "unverified: shard {}: the archive lacks segment {}, which is lost unless a node is still \
-             backfilling or uploading it; repeat the audit later",
-            shard.head.shard, shard.missing_segment?
-        ))
-    }));
+    let gaps = Vec::from_iter(report.shards.iter().filter_map(describe_gap));
     let json = json!({
         "valid": report.findings.is_empty() && gaps.is_empty(),
         "findings": report.findings,
@@ -182,7 +194,7 @@ fn build_report(report: &AuditReport, has_archive: bool) -> Report {
     if unverified_count > 0 {
         text += &format!(
             "\nunverified: the archive lacks the newest {unverified_count} leaves of complete segments; \
-             nodes have not archived them yet, or they are lost"
+             no member reports that it has archived them there"
         );
     }
     Report::new(text, json)

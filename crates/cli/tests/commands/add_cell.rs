@@ -321,3 +321,15 @@ async fn shared_archive_keeps_the_segments_of_a_moved_shard() {
         cluster.run_successfully(&format!("audit --archive {}", directory.path().display()));
     assert_eq!(report["archived_leaf_count"], 65_536);
 }
+
+#[test]
+fn state_from_before_a_move_does_not_report_the_moved_shard() {
+    let cluster = start_with_archived_segment("");
+    let archive = get_data_directory(&cluster, NodeId(1)).join("archive");
+    let command = format!("audit --archive {} --state audit-state", archive.display());
+    assert_eq!(cluster.run_successfully(&command)["archived_leaf_count"], 65_536);
+    cluster.run_successfully(ADD_CELL);
+    let name = format!("{}/01", hex::encode(cluster.root_key().to_cluster_id().0));
+    wait_until(|| !archive.join(&name).exists());
+    assert_eq!(cluster.run_successfully(&command)["unverified_leaf_count"], 65_536);
+}

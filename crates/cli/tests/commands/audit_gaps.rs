@@ -94,3 +94,25 @@ fn upload_that_stops_during_a_backfill_is_no_finding() {
     assert_eq!(summarize_report(code, &report), json!([3, null, null]));
     assert_eq!(report["shards"][0]["missing_segment"], 0);
 }
+
+#[test]
+fn absent_segment_passes_only_if_the_members_confirm_that_it_is_not_archived() {
+    let cluster = start_cluster("");
+    import_documents(&cluster, 65_536);
+    let first_path = get_archived_path(&cluster, NODE);
+    let archive = get_data_directory(&cluster, NODE).join("archive");
+    let cluster_directory = first_path.ancestors().nth(2).unwrap().strip_prefix(&archive).unwrap();
+    let copy = cluster.path().join("copy");
+    let summarize_audit = || {
+        let output = cluster.run_json("audit --archive copy --state state");
+        let report: Value = serde_json::from_str(&output.stdout).unwrap();
+        json!([output.code, report["valid"], report["unverified_leaf_count"]])
+    };
+    copy_directory(&archive, &copy);
+    assert_eq!(summarize_audit(), json!([0, true, 65_536]));
+    fs::remove_file(copy.join(cluster_directory).join("identity")).unwrap();
+    assert_eq!(summarize_audit(), json!([3, false, 65_536]));
+    copy_directory(&archive, &copy);
+    cluster.stop_node(NODE).unwrap();
+    assert_eq!(summarize_audit(), json!([3, false, 65_536]));
+}
