@@ -53,9 +53,10 @@ fn audit_tells_a_damaged_archive_from_an_incomplete_one() {
     for (removed_names, expected) in [
         // Archives of earlier releases have no indexes.
         (&INDEXES[..], json!([0, null, null, 0])),
-        // A node keeps its newest segments, and a backfill archives the oldest last.
-        (&[LEAVES[1], INDEXES[1]], json!([0, null, null, 65_536])),
-        (&[LEAVES, INDEXES].concat(), json!([0, null, null, 131_072])),
+        // A node keeps its newest segments, but this one is stopped and cannot confirm that.
+        (&[LEAVES[1], INDEXES[1]], json!([3, null, null, 65_536])),
+        (&[LEAVES, INDEXES].concat(), json!([3, null, null, 131_072])),
+        // A backfill archives the oldest segments last.
         (&[LEAVES[0], INDEXES[0]], json!([3, null, null, 131_072])),
         // An upload begins with the index, and a node may have stopped during its last one.
         (&[LEAVES[1]], json!([3, null, null, 65_536])),
