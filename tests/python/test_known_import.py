@@ -1,38 +1,46 @@
-"""Known issues of `import`, and of split lists for `/v1/reconcile`."""
+"""Known issues of split lists for `/v1/reconcile` whose parts reach different agents."""
 
-import json
+from collections.abc import Iterator
+
+import pytest
 
 from known_issue import expect_result, known_issue
-from local_agent import Agent
+from local_agent import Agent, start_agent
 from local_cluster import start_cluster
 
 
+@pytest.fixture(scope="module")
+def agents() -> Iterator[tuple[Agent, Agent]]:
+    with (
+        start_cluster(shard_count=1) as cluster,
+        start_agent(cluster.config_path) as first_agent,
+        start_agent(cluster.config_path, "--socket", cluster.directory / "b.sock") as second_agent,
+    ):
+        yield first_agent, second_agent
+
+
 @known_issue
-def test_first_cursor_of_a_split_list_hides_no_change(agent: Agent, document: str) -> None:
+def test_first_cursor_hides_no_change_after_an_incomplete_part(agents: tuple[Agent, Agent]) -> None:
     """The caller follows the manual of 0.2.0, and ignores `cursor_not_advanced` in later parts."""
-    first, changed = f"{document}-first", f"{document}-007"
-    for name in (first, changed):
+    agent, other_agent = agents
+    for name in ("first", "007"):
         agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
     since = agent.post("/v1/heads")["cursor"]
-    agent.post("/v1/revoke", document=changed, principal="user:ann")
-    cursor = agent.post("/v1/reconcile", documents=[first], since=since)["cursor"]
-    agent.post("/v1/reconcile", documents=[f"{document}-7"], since=since, documents_only=True)
-    result = agent.post("/v1/reconcile", documents=[changed], since=cursor)
-    expect_result(result["changed"], right=[changed], known=[])
+    agent.post("/v1/revoke", document="007", principal="user:ann")
+    cursor = agent.post("/v1/reconcile", documents=["first"], since=since)["cursor"]
+    other_agent.post("/v1/reconcile", documents=["7"], since=since, documents_only=True)
+    result = agent.post("/v1/reconcile", documents=["007"], since=cursor)
+    expect_result(result["changed"], right=["007"], known=[])
 
 
 @known_issue
-def test_grant_does_not_reach_a_document_whose_move_is_skipped_after_revoke_all() -> None:
-    with start_cluster(shard_count=1) as cluster:
-        cluster.run_client("set-parent", "secret", "project")
-        cursor_path, rows_path = cluster.directory / "cursor", cluster.directory / "rows.jsonl"
-        cluster.run_client("heads", "--save", cursor_path)
-        cluster.run_client("revoke-all", "secret", "--keep-inherited")
-        rows = [
-            {"document": "secret", "parent": "private"},
-            {"document": "project", "principal": "anyone", "role": "viewer"},
-        ]
-        rows_path.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
-        cluster.run_client("import", rows_path, "--since", cursor_path, exit_codes=(0, 1))
-        result = cluster.run_client("check", "secret", "anyone", exit_codes=(0, 1))
-        expect_result(result["decision"], right="denied", known="allowed")
+def test_first_part_that_follows_a_later_one_skips_no_change(agents: tuple[Agent, Agent]) -> None:
+    agent, other_agent = agents
+    for name in ("plan", "salaries"):
+        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
+    since = agent.post("/v1/heads")["cursor"]
+    other_agent.post("/v1/reconcile", documents=["salaries"], since=since, documents_only=True)
+    agent.post("/v1/revoke", document="salaries", principal="user:ann")
+    cursor = agent.post("/v1/reconcile", documents=["plan"], since=since)["cursor"]
+    result = agent.post("/v1/reconcile", documents=["salaries"], since=cursor)
+    expect_result(result["changed"], right=["salaries"], known=[])
