@@ -57,8 +57,8 @@ pub(crate) enum Effect {
     /// It is the [`Change`] of this node.
     Change(NodeIndex),
     DocumentDeleted,
-    /// It repeats the ledger's parent.
-    Unchanged,
+    /// It repeats the ledger's parent, which is this node.
+    Unchanged(Option<NodeIndex>),
     /// It is already counted as skipped, and would change nothing.
     Skipped,
 }
@@ -252,7 +252,7 @@ impl<'a> FolderReader<'a> {
                     } else if is_deleted {
                         Effect::DocumentDeleted
                     } else if is_unchanged {
-                        Effect::Unchanged
+                        Effect::Unchanged(node.parent)
                     } else {
                         (node.change, node.is_skipped) = (Some(change), is_skipped);
                         Effect::Change(nodes.intern(&node))

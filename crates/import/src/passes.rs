@@ -12,11 +12,12 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{ObjectKey, ObjectStatus, Read, ShardId};
 use tokio::task::JoinSet;
 
 use crate::exposure::Exposure;
-use crate::folders::{Change, Effect, FolderReader, NodeIndex, list_ancestors};
+use crate::folders::{Change, Effect, FolderReader, NodeIndex, list_ancestors, list_chain};
 use crate::hierarchy::READ_BATCH_DOCUMENT_COUNT;
 use crate::leaf_ranges::LeafRange;
 use crate::move_order::{Round, order_changes};
@@ -149,8 +150,23 @@ impl<'a, C: ShardClient> Passes<'a, C> {
             ] {
                 self.count_rows(&runs, outcome)?;
             }
-            // These rows renew the hints.
-            let unchanged_rows = select(&|it| it == Effect::Unchanged);
+            // These rows renew the hints. The client refuses one whose chain is invalid.
+            let old_parents = plan.folders.list_parents();
+            let parents = if end == RoundsEnd::Finished { &plan.parents } else { &old_parents };
+            let is_dry_run = self.context.is_dry_run;
+            let is_refused = |parent| {
+                is_dry_run
+                    && list_chain(parents, parent)
+                        .take(ANCESTORS_MAX)
+                        .all(|it| parents[it].is_some())
+            };
+            let refused_rows = select(
+                &|it| matches!(it, Effect::Unchanged(parent @ Some(_)) if is_refused(parent)),
+            );
+            self.count_rows(&refused_rows, RowOutcome::Rejected)?;
+            let unchanged_rows = select(
+                &|it| matches!(it, Effect::Unchanged(parent) if parent.is_none() || !is_refused(parent)),
+            );
             self.run_pass(Pass::Deferred, unchanged_rows).await?;
             return Ok(match (end, exposure) {
                 (RoundsEnd::Conflict, _) => SafeWidenings::None,

@@ -100,6 +100,17 @@ fn overlong_document_whose_move_is_rejected_stays_denied() {
     assert_eq!(cluster.check_access("page anyone"), "denied");
 }
 
+#[test]
+fn dry_run_predicts_the_rejection_of_an_unchanged_parent_in_an_overlong_chain() {
+    let cluster = start_with_overlong_chain();
+    cluster.run_successfully("heads --save cursor");
+    write_tree(&cluster, "page,level14, level14,level13,");
+    let preview = cluster.run_json("import tree --since cursor --dry-run");
+    let summary = cluster.run_json("import tree --since cursor").expect_json(1);
+    assert_eq!(summary["rejected_lines"], json!([2]));
+    assert_eq!(preview.expect_json(1), summary);
+}
+
 /// An import cannot list descendants, so it does not know that the chain of `page` is overlong.
 #[tokio::test]
 #[should_panic(expected = "known issue")]
