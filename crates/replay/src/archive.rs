@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use freshledger_client::{Error, Unavailable};
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::Frontier;
 use freshledger_protocol::{Leaf, decode};
@@ -168,7 +169,9 @@ impl ShardReplay<'_> {
                 frontier = None;
                 continue;
             }
-            frontier = frontier.or_else(|| self.fetch_frontier(segment * SEGMENT_LEAF_COUNT));
+            if frontier.is_none() {
+                frontier = self.fetch_frontier(segment * SEGMENT_LEAF_COUNT)?;
+            }
             let append_leaf = |_: &[u8], hash| frontier.iter_mut().for_each(|it| it.append(hash));
             let mut defect = match scan_archived_segment(archive, segment, append_leaf) {
                 Err(error @ StorageError::Corrupt { .. }) => Some(format!("is corrupt: {error}")),
@@ -187,13 +190,23 @@ impl ShardReplay<'_> {
     }
 
     /// Returns the certified log's frontier at `size`, unless no member of the shard's cell proves it.
-    fn fetch_frontier(&self, size: u64) -> Option<Frontier> {
+    /// Fails if none of them answers.
+    fn fetch_frontier(&self, size: u64) -> Result<Option<Frontier>, AuditError> {
         let (Context { client, runtime, .. }, manifest) =
             (self.context, self.context.client.manifest());
-        let cell = manifest.get_cell(manifest.find_shard_cell(self.target.shard)?).ok()?;
-        cell.members.iter().find_map(|member| {
-            runtime.block_on(client.fetch_log_frontier(member.id, self.target, size)).ok()
-        })
+        let cell =
+            manifest.find_shard_cell(self.target.shard).and_then(|it| manifest.get_cell(it).ok());
+        let (mut has_answer, mut last_error) = (false, None);
+        for member in cell.iter().flat_map(|cell| &cell.members) {
+            match runtime.block_on(client.fetch_log_frontier(member.id, self.target, size)) {
+                Ok(frontier) => return Ok(Some(frontier)),
+                Err(Error::Unavailable(cause)) if !matches!(cause, Unavailable::Refused(..)) => {
+                    last_error = Some(Error::Unavailable(cause));
+                }
+                Err(_) => has_answer = true,
+            }
+        }
+        last_error.filter(|_| !has_answer).map_or(Ok(None), |error| Err(error.into()))
     }
 
     fn build_segment_finding(
