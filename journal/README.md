@@ -169,62 +169,107 @@ The earlier designs:
 One bug in each file: how it showed, its cause, the fix, its test and its cost.
 
 - [abandoned-manifest-holders](abandoned-manifest-holders.md): learners and clients keep an abandoned manifest.
+- [acls-outage](acls-outage.md): one document of a stopped cell ended `/v1/acls`.
 - [agent-statuses](agent-statuses.md): responses of the agent that contradicted its manual.
+- [alternating-backup-disks](alternating-backup-disks.md): two backup disks could not alternate at one mount point.
 - [archive-in-topology](archive-in-topology.md): an old topology file gave a new cell an abandoned archive.
 - [archive-of-new-nodes](archive-of-new-nodes.md): a new cell used the archive of the lost history.
+- [archived-history-pages](archived-history-pages.md): `history` timed out on a healthy object store.
 - [audit-forgotten-fork](audit-forgotten-fork.md): a client kept answering after `verify_saved_heads` had proven a rollback.
 - [audit-incomplete-archives](audit-incomplete-archives.md): `audit --archive` was wrong both ways.
+- [audit-node-reports](audit-node-reports.md): `audit --archive` passed a lost shard directory, and accused an interrupted backfill.
+- [authzen-incomplete-items](authzen-incomplete-items.md): one incomplete AuthZEN item failed its batch.
 - [backup-cut](backup-cut.md): a restore allowed what the ledger never allowed.
+- [backup-proves-rollback](backup-proves-rollback.md): a backup that proved a rollback did not fence it.
 - [backup-replacement](backup-replacement.md): a backup went back, went elsewhere, or was readable by everyone.
 - [batch-move-cycle](batch-move-cycle.md): one batch formed a cycle, and the example hid its effect.
 - [batch-outage-coupling](batch-outage-coupling.md): one stopped cell failed items that did not need it.
 - [blocked-replacement](blocked-replacement.md): a signed replacement that no node accepted blocked all others.
 - [certificate-reload](certificate-reload.md): a renewed certificate was not loaded after one error.
 - [check-batch-deadline](check-batch-deadline.md): a batch of checks that never returned.
+- [check-memory-and-time](check-memory-and-time.md): valid requests exhausted the agent's memory and threads.
 - [client-clock-faults](client-clock-faults.md): late grants through a client's stopped or jumping clock.
+- [clocks-set-back](clocks-set-back.md): a restart hid that the clocks were set back.
+- [concurrent-read-memory](concurrent-read-memory.md): concurrent reads had no common bound on the agent's memory.
+- [contradictions](contradictions.md): thirteen contradictions in the manual of 0.2.0.
+- [discarded-history](discarded-history.md): a discarded history fenced the current disks.
 - [diverged-member](diverged-member.md): a diverged member that led, and was copied.
 - [duration-overflow](duration-overflow.md): a duration that aborted the agent.
+- [expiry-units](expiry-units.md): `--expires 30M` granted for 30 months.
+- [fence-scope](fence-scope.md): a proven rollback fenced only one shard.
+- [fenced-ancestor-abort](fenced-ancestor-abort.md): a check without an account aborted the agent.
 - [first-release-checks](first-release-checks.md): a client of the first release that allowed a deleted account.
+- [fleet-test-seeds](fleet-test-seeds.md): fleet tests that pass only on some seeds.
+- [formatted-data-copied-again](formatted-data-copied-again.md): a new cell's formatted `data/` could be copied again.
 - [head-file-links](head-file-links.md): head files that lost heads or hid a fork.
 - [head-file-outage](head-file-outage.md): a shared head file during one cell's outage.
 - [help-exit-code](help-exit-code.md): an id that starts with `-h` exited with 0.
+- [http-1-0-streams](http-1-0-streams.md): over HTTP/1.0, an aborted stream looked complete.
 - [idle-connections](idle-connections.md): idle connections kept a node out of its cell, or stopped it.
+- [ids-of-stopped-cells](ids-of-stopped-cells.md): an old directory reused an id that only a stopped cell knew.
 - [import-account-batches](import-account-batches.md): an import of many suspensions never completed.
 - [import-after-revoke-all](import-after-revoke-all.md): a paused import survived `revoke-all`.
 - [import-intermediate-access](import-intermediate-access.md): an import allowed what neither the earlier state nor the file allowed.
 - [import-moves-and-deletions](import-moves-and-deletions.md): an import deleted live documents, dropped rows and wrote cycles.
 - [import-other-ids](import-other-ids.md): an import wrote to other ids than its file named.
 - [import-stopped-cell](import-stopped-cell.md): one stopped cell failed every import.
+- [import-write-order](import-write-order.md): an unfinished or partly rejected import gave access that no state gave.
 - [inherited-archive](inherited-archive.md): new nodes inherited an archive that the members did not use.
 - [isolated-members](isolated-members.md): `cluster restart` stopped a cell whose members could not serve.
 - [late-failures](late-failures.md): a saved write was reported as failed.
 - [learner-credential](learner-credential.md): a connection to a learner kept a rotated credential.
 - [learner-lost-history](learner-lost-history.md): a learner that kept a lost history.
 - [lossy-recoveries](lossy-recoveries.md): recoveries that lose more than their stated price.
+- [lost-filter-marks](lost-filter-marks.md): a recovered cell allowed a deleted account.
+- [newer-learner-list](newer-learner-list.md): a current `learners` file locked out a client with an old manifest.
 - [older-client-refusals](older-client-refusals.md): an older client's checks that fail together.
+- [older-manifest-in-status](older-manifest-in-status.md): status hid a node's older manifest.
 - [outdated-cluster-directory](outdated-cluster-directory.md): commands trusted their directory.
 - [own-archive-during-upgrade](own-archive-during-upgrade.md): a member with its own archive could not be replaced during an upgrade.
+- [page-file-space-test](page-file-space-test.md): a test of the page file's space failed by chance.
+- [partial-backup-review](partial-backup-review.md): four bugs in the first partial backups.
+- [partial-backups](partial-backups.md): one lost cell cost the other cells' writes, and every credential revocation.
+- [pending-voucher](pending-voucher.md): a pending voucher accepted a later loss.
 - [proof-after-expiry](proof-after-expiry.md): a check with a proof allowed an expired grant.
 - [read-errors](read-errors.md): a read error is neither corruption nor absence.
+- [reconcile-idle-shard](reconcile-idle-shard.md): a checker's `reconcile` was refused after a change of members.
 - [reconcile-omissions](reconcile-omissions.md): `reconcile` omitted changes, and advanced its cursor.
+- [reconcile-part-order](reconcile-part-order.md): a split `/v1/reconcile` skipped a change if its first part ran last.
+- [reconcile-shared-head-file](reconcile-shared-head-file.md): `reconcile` did not outlast an outage beside an agent.
+- [reconcile-stray-principals](reconcile-stray-principals.md): `reconcile --principals` skipped an account whose line had stray characters.
+- [recovered-source](recovered-source.md): a recovered source cell served a moved shard.
 - [refused-write-kinds](refused-write-kinds.md): a refused write failed the revocations in its request.
 - [relative-expiry-clock](relative-expiry-clock.md): a fast clock prolonged a relative expiry.
+- [removed-node-certificates](removed-node-certificates.md): removed nodes kept their connections and got credentials.
+- [repeated-client-tests](repeated-client-tests.md): client tests that repeated until they passed, or proved too little.
+- [repeated-fork-reports](repeated-fork-reports.md): a client's reports fenced the recovered cell, and ended too early.
+- [replacement-without-segment](replacement-without-segment.md): a replacement never ended if a log segment had no intact copy.
 - [replayed-read-index](replayed-read-index.md): a replayed ReadIndex that confirmed a newer one.
+- [restore-after-archive-move](restore-after-archive-move.md): a restore used an archive that the members had left.
 - [restore-after-commit](restore-after-commit.md): a restore that was killed after its commit could not be repeated.
+- [restore-beside-silent-nodes](restore-beside-silent-nodes.md): a restore took a silent node for a stopped one, and two restores shared an archive.
+- [restore-leftovers](restore-leftovers.md): what a killed restore left behind blocked other commands.
+- [resumed-backup](resumed-backup.md): an interrupted first backup started again from nothing.
 - [resumed-restore](resumed-restore.md): a resumed restore reused keys, or had no data.
 - [retried-writes](retried-writes.md): a retried `Write` applied twice, or reported no effect.
 - [s3-statuses](s3-statuses.md): S3 statuses that were misread.
 - [seeds-beside-retired-member](seeds-beside-retired-member.md): a returned retired member trapped clients that had seeds.
 - [segments-by-hash](segments-by-hash.md): a segment counts as held only by its hash.
+- [shared-ancestor-budget](shared-ancestor-budget.md): a batch of nested documents timed out on a healthy cluster.
 - [silent-archive](silent-archive.md): a node whose object store does not answer.
 - [slow-archive](slow-archive.md): a slow object store failed every read.
+- [slow-node-scenarios](slow-node-scenarios.md): the slow-node scenarios failed on a saturated host.
 - [snapshot-checkpoint-races](snapshot-checkpoint-races.md): checkpoints beside a snapshot.
 - [stale-learner](stale-learner.md): a learner that missed five replacements never caught up.
+- [stalled-account-reads](stalled-account-reads.md): a cell without a majority failed checks that did not need it.
 - [stopped-clocks](stopped-clocks.md): a paused leader that accepted an expired grant.
 - [stopped-lease](stopped-lease.md): a lease that outlasted a pause.
 - [stray-grants-and-folders](stray-grants-and-folders.md): narrowings that stray characters still made miss.
 - [undurable-manifests](undurable-manifests.md): manifests and lists of learners were acknowledged before they were durable.
 - [unrepaired-damage](unrepaired-damage.md): damage that went unrepaired, or stopped the node.
+- [unreproduced-leads](unreproduced-leads.md): leads that nobody had reproduced.
 - [unsent-answers](unsent-answers.md): answers that wait for a slow reader.
+- [untrash-in-cut](untrash-in-cut.md): a restore reported a document as trashed that never was.
+- [wal-mount-point](wal-mount-point.md): a node could not replace a WAL on a volume of its own.
 - [wal-volume](wal-volume.md): a WAL on a volume of its own stopped revocations and grants.
 - [write-after-caller-left](write-after-caller-left.md): writes that were sent after their caller had left.
