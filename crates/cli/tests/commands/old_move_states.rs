@@ -1,10 +1,12 @@
 //! An earlier state of a move never certifies again.
 
+use std::time::Duration;
+
 use freshledger_protocol::{NodeId, ShardId};
 
-use crate::lost_disks::power_off_hosts;
-use crate::raw_connection::find_document;
-use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
+use crate::lost_disks::{build_vouch_command, power_off_hosts};
+use crate::raw_connection::{fetch_node_metric, find_document};
+use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
 const NEW_NODES: [NodeId; 5] = [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
 
@@ -45,5 +47,56 @@ fn formatted_data_that_is_copied_again_undoes_no_revocation() {
     copy_disks("current", "data");
     start_nodes();
     cluster.wait_until_active(TIMEOUT).unwrap();
+    cluster.run_command(&format!("check {document} anyone --config reader.toml")).expect_code(1);
+}
+
+#[test]
+fn new_cell_that_copied_writes_which_its_source_lost_does_not_take_over() {
+    let (cluster, document) = (TestCluster::start(), find_document(ShardId(3)));
+    let (survivors, lost_nodes) = ([1, 2].map(NodeId), [3, 4, 5].map(NodeId));
+    let restart_empty = |nodes: &[NodeId]| {
+        cluster.kill_nodes(nodes).unwrap();
+        for node in nodes {
+            std::fs::remove_dir_all(cluster.load_node_config(*node).unwrap().data_directory)
+                .unwrap();
+        }
+        nodes.iter().for_each(|node| cluster.start_node(*node).unwrap());
+    };
+    let get_new_states = || {
+        list_field(&cluster.read_status()["nodes"], "state")[5..]
+            .iter()
+            .map(|it| it.as_str().unwrap().to_owned())
+            .collect::<Vec<_>>()
+    };
+    cluster.run_successfully(&format!("grant {document} anyone editor --node 1"));
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    cluster.run_command("credential issue lost --role writer --dir .").expect_code(0);
+    wait_until(|| get_new_states() == ["catching_up"; 5]);
+
+    cluster.kill_nodes(&survivors).unwrap();
+    let grant_lost = |index| {
+        let command =
+            format!("grant {document} user:{index} viewer --config clients/lost/client.toml");
+        cluster.run_successfully(&command)["size"].as_u64()
+    };
+    let lost_size = (0..8).map(grant_lost).max().unwrap();
+    let size_metric = r#"replica_size{shard="3"}"#;
+    wait_until(|| {
+        NEW_NODES.iter().all(|it| fetch_node_metric(&cluster, *it, size_metric) == lost_size)
+    });
+    restart_empty(&lost_nodes);
+    survivors.iter().for_each(|node| cluster.start_node(*node).unwrap());
+    wait_until(|| cluster.read_status()["nodes"][0]["manifest_version"] == 2);
+    wait_until(|| cluster.read_status()["nodes"][1]["manifest_version"] == 2);
+    for node in survivors {
+        cluster.run_command(&build_vouch_command(&cluster, node, "disk-is-current")).expect_code(0);
+    }
+    cluster.run_successfully(&format!("revoke {document} anyone"));
+
+    wait_until(|| get_new_states() == ["recovering"; 5]);
+    cluster.hand_over_shards(Duration::from_secs(2)).unwrap_err();
+    restart_empty(&NEW_NODES);
+    cluster.hand_over_shards(TIMEOUT).unwrap();
     cluster.run_command(&format!("check {document} anyone --config reader.toml")).expect_code(1);
 }

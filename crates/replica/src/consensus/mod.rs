@@ -458,12 +458,13 @@ impl Consensus {
         // The status omits departing shards, but the disk counts as bad until they have recovered.
         let mut departing = (self.replicas.shards() - cell.shards).iter();
         let is_arriving = self.replicas.get(shard).is_arriving(cell);
+        let lacks_copy = moves.is_copying(shard, *now) || self.replicas.get(shard).has_diverged();
         match self.is_active(shard) {
             true if departing.all(|it| self.replicas.get(it).has_recovered_log()) => {
                 ReplicaState::Active
             }
             true => ReplicaState::Backfilling,
-            false if is_arriving && moves.is_copying(shard, *now) => ReplicaState::Recovering,
+            false if is_arriving && lacks_copy => ReplicaState::Recovering,
             false => ReplicaState::CatchingUp,
         }
     }

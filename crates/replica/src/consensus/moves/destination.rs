@@ -115,6 +115,19 @@ impl Consensus {
             LearnerMessage::Compacted { shard, base_index, .. } if shards.contains(shard) => {
                 self.replicas.get_mut(shard).handle_compacted_source(base_index);
             }
+            LearnerMessage::LogRoots(roots) => {
+                for (shard, (index, root)) in roots {
+                    if shards.contains(shard) && self.replicas.get(shard).is_arriving(&context.cell)
+                    {
+                        self.replicas.get_mut(shard).compare_log_root(
+                            &incoming.source,
+                            from,
+                            index,
+                            root,
+                        );
+                    }
+                }
+            }
             LearnerMessage::SealStatement(shard, signature) if shards.contains(shard) => {
                 let statement = context.build_epoch_statement(shard, context.cell.first_epoch());
                 let statements = context.moves.statements.entry(shard).or_default();
@@ -139,7 +152,9 @@ impl Consensus {
     ) -> Result<(), MembershipError> {
         let (context, moves) = (&self.context, &self.context.moves);
         let is_behind = |replica: &Replica| {
-            !replica.has_recovered_log() || moves.is_copying(replica.shard(), context.now)
+            !replica.has_recovered_log()
+                || replica.has_diverged()
+                || moves.is_copying(replica.shard(), context.now)
         };
         let is_handover = moves.is_destination_in(manifest);
         let reason = if moves.incoming.is_empty() || BrokenVariant::UncheckedMovePhase.is_enabled()

@@ -22,6 +22,11 @@ impl Consensus {
             }
             LearnerMessage::MovePing { requested_at, unactivated_shards } => {
                 self.send_source_report(from, shards, requested_at);
+                // After a loss of writes, the destination may hold other entries at the same indexes.
+                if shards.iter().any(|it| !self.replicas.get(it).get_resets().ids.is_empty()) {
+                    let roots = self.build_log_roots();
+                    self.context.learners.outbox.send(from, roots);
+                }
                 for shard in (shards & unactivated_shards).iter() {
                     self.send_statement(shard, &[from]);
                 }

@@ -48,7 +48,8 @@ impl Replica {
 
     /// Appends and commits the source's `entries`. Returns `false` if earlier ones are missing.
     ///
-    /// Up to the seal, no log of the destination ever holds another entry than the source's.
+    /// Up to the seal, no log of the destination holds another entry than the source's, unless that
+    /// has lost writes. It then sends its log roots, which stop this replica.
     pub(crate) fn append_committed(&mut self, previous_index: u64, entries: Vec<LogEntry>) -> bool {
         if previous_index > self.raft.raft_log.last_index() {
             return false;
