@@ -92,7 +92,7 @@ impl<'a> WritePipeline<'a> {
         let stage = self.read_highest_stage(accounts).await?;
         let obtain_permits = async {
             match stage >= FilterStage::Required {
-                true => self.obtain_permits(accounts).await,
+                true => self.obtain_permits(accounts, stage).await,
                 false => Ok(()),
             }
         };
@@ -128,10 +128,11 @@ impl<'a> WritePipeline<'a> {
         let request = (!accounts.is_empty()).then(build_request)?;
         Some(Box::pin(async move {
             let retry = async {
-                if self.read_highest_stage(&accounts).await? < FilterStage::Required {
+                let stage = self.read_highest_stage(&accounts).await?;
+                if stage < FilterStage::Required {
                     return Ok(None);
                 }
-                self.obtain_permits(&accounts).await?;
+                self.obtain_permits(&accounts, stage).await?;
                 let results = self.context.certify_writes([request], self.build_send_check(None));
                 unwrap_single(results.await).map(Some)
             };
@@ -148,7 +149,7 @@ impl<'a> WritePipeline<'a> {
     }
 
     /// Obtains the permits to delete or suspend `accounts`, once one of their shards requires them.
-    async fn obtain_permits(self, accounts: &[ObjectKey]) -> Result<(), Error> {
+    async fn obtain_permits(self, accounts: &[ObjectKey], stage: FilterStage) -> Result<(), Error> {
         let (state, mut permits) = (self.context.state, BTreeMap::<_, Vec<_>>::new());
         for account in accounts {
             let shard = account.compute_shard(state.shard_count);
@@ -159,6 +160,11 @@ impl<'a> WritePipeline<'a> {
         }
         try_join_all(permits.iter().map(|(shard, changes)| self.change_filter(*shard, changes)))
             .await?;
+        // After a reset, a shard may have ignored the marks. If it ignores these too, the permits
+        // precede the activation, which voids them.
+        if stage < FilterStage::Complete && !BrokenVariant::PermitWithoutMarks.is_enabled() {
+            self.mark_accounts(accounts).await?;
+        }
         Ok(())
     }
 

@@ -46,6 +46,12 @@ impl Batch {
         for change in FilterChange::list_changes(body) {
             let stage_key = FilterStage::compute_key();
             let stage: FilterStage = read_record(&self.editor, &stage_key)?.unwrap_or_default();
+            // A reset may have set `Required` while another shard still ignored marks. The activation
+            // sends this raise once none does, so the earlier permits prove nothing.
+            if change == FilterChange::Raise(FilterStage::Required) && !self.resets.ids.is_empty() {
+                let [first_key, last_key] = [0, u8::MAX].map(|byte| compute_permit_key([byte; 32]));
+                self.editor.remove_range(&first_key, &last_key)?;
+            }
             match change {
                 FilterChange::Raise(next)
                     if next > stage && self.format_version >= FormatVersion::V3 =>

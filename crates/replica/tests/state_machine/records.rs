@@ -7,8 +7,8 @@ use freshledger_protocol::Role::{Editor, Owner, Viewer};
 use freshledger_protocol::WriteBody::{self, DeleteAccount, ResumeAccount, SuspendAccount};
 use freshledger_protocol::account_filter::{FilterChange, FilterStage};
 use freshledger_protocol::{
-    Command, EntryPosition, FormatVersion, GroupChange, NewParent, ObjectKey, Principal, Read,
-    ShardId, UnixTime, Write,
+    Command, CredentialId, EntryPosition, FormatVersion, GroupChange, NewParent, ObjectKey,
+    Principal, Read, RecoveryReset, ShardId, UnixTime, Write,
 };
 use freshledger_replica::prover::{RestoreHints, append_hints};
 use freshledger_replica::state_machine::StateMachine;
@@ -147,6 +147,28 @@ fn first_suspension_needs_a_permit() {
     )));
     assert_eq!(shard.apply_write(&suspension), Some(Changed));
     assert_eq!(shard.apply_body(DeleteAccount(build_user("u"))), Changed);
+}
+
+#[test]
+fn activation_voids_the_earlier_permits_only_of_a_shard_that_had_a_reset() {
+    for (credential, expected) in [(CredentialId(1), Some(Changed)), (CredentialId::RECOVERY, None)]
+    {
+        let mut shard = TestShard::new(100);
+        let build_filter_write = |change| FilterChange::build_write(ShardId(0), 1, &[change]);
+        let raise = build_filter_write(FilterChange::Raise(FilterStage::Required));
+        let digest = ObjectKey::for_account(&build_user("u")).digest;
+        let permit = build_filter_write(FilterChange::Permit(digest));
+        let reset = RecoveryReset { id: [1; 16], discarded: Default::default() };
+        let reset = shard.build_write(RecoveryReset::build_write(ShardId(0), 1, &[reset]));
+        shard.apply_commands(&[Command::Write(credential, reset)]);
+        shard.apply_body(raise.clone());
+        shard.apply_body(permit.clone());
+        shard.apply_body(raise);
+        let deletion = shard.build_write(DeleteAccount(build_user("u")));
+        assert_eq!(shard.apply_write(&deletion), expected);
+        shard.apply_body(permit);
+        assert_eq!(shard.apply_write(&deletion), Some(Changed));
+    }
 }
 
 #[test]
