@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::path::Path;
 
 use freshledger_cluster::SuccessorOptions;
 use freshledger_protocol::NodeId;
 use freshledger_server::ArchiveSettings;
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
-use crate::support::{TIMEOUT, TestCluster, copy_directory};
+use crate::support::{TIMEOUT, TestCluster, build_command, copy_directory};
 
 const RESTORE: &str = "cluster restore --dir . --from backup --yes";
 
@@ -21,6 +22,16 @@ fn set_archive(cluster: &TestCluster, nodes: impl IntoIterator<Item = u32>, dire
     }
 }
 
+fn set_data_directories(cluster: &TestCluster, volume: &Path) {
+    for node in 1..=5 {
+        let (path, directory) = (format!("nodes/{node}/node.toml"), volume.join(node.to_string()));
+        cluster.write_file(
+            &path,
+            cluster.read_file(&path).replace("\"data\"", &format!("{directory:?}")),
+        );
+    }
+}
+
 fn read_archive(cluster: &TestCluster, node: NodeId) -> String {
     match cluster.load_node_config(node).unwrap().storage.archive {
         Some(ArchiveSettings::Directory(path)) => path.to_str().unwrap().to_owned(),
@@ -30,9 +41,16 @@ fn read_archive(cluster: &TestCluster, node: NodeId) -> String {
 
 /// Runs a restore that fails after it has built the members, and before its commit.
 fn fail_restore_before_commit(cluster: &TestCluster) {
+    run_with_blocked_commit(cluster, || {
+        cluster.run_command(RESTORE).expect_error(2, "1/signing.key");
+    });
+}
+
+/// Calls `task` while no restore can commit.
+fn run_with_blocked_commit(cluster: &TestCluster, task: impl FnOnce()) {
     let path = cluster.path().join("nodes/1/signing.key");
     fs::rename(&path, path.with_extension("saved")).and_then(|()| fs::create_dir(&path)).unwrap();
-    cluster.run_command(RESTORE).expect_error(2, "1/signing.key");
+    task();
     fs::remove_dir(&path).and_then(|()| fs::rename(path.with_extension("saved"), &path)).unwrap();
 }
 
@@ -123,14 +141,7 @@ fn interrupted_restore_into_custom_data_directories_can_be_repeated() {
     let (cluster, volume) = (TestCluster::start_one_shard(), tempfile::tempdir().unwrap());
     cluster.run_script(&format!("grant plan user:bob editor; {BACKUP}"));
     lose_all_disks(&cluster);
-    for node in 1..=5 {
-        let (path, directory) =
-            (format!("nodes/{node}/node.toml"), volume.path().join(node.to_string()));
-        cluster.write_file(
-            &path,
-            cluster.read_file(&path).replace("\"data\"", &format!("{directory:?}")),
-        );
-    }
+    set_data_directories(&cluster, volume.path());
     fail_restore_before_commit(&cluster);
     assert!(volume.path().join("1/shards").exists());
     cluster.run_command(RESTORE).expect_code(0);
@@ -154,5 +165,25 @@ fn restore_ends_an_unfinished_promotion() {
     });
     restore_and_start(&cluster);
     assert_eq!(cluster.list_node_ids().unwrap(), [8, 9, 10, 11, 12].map(NodeId));
+    assert_eq!(cluster.check_access("plan user:bob"), "editor");
+}
+
+#[test]
+fn restore_that_is_killed_at_its_first_file_in_a_custom_data_directory_can_be_repeated() {
+    let (cluster, volume) = (TestCluster::start_one_shard(), tempfile::tempdir().unwrap());
+    cluster.run_script(&format!("grant plan user:bob editor; {BACKUP}"));
+    lose_all_disks(&cluster);
+    set_data_directories(&cluster, volume.path());
+    let directory = volume.path().join("1");
+    let has_file = || fs::read_dir(&directory).is_ok_and(|mut entries| entries.next().is_some());
+    run_with_blocked_commit(&cluster, || {
+        let mut process = build_command(cluster.path(), RESTORE).spawn().unwrap();
+        // A sleep would skip the marker's write. The result must be right after any later kill too.
+        while !has_file() && process.try_wait().unwrap().is_none() {}
+        process.kill().and_then(|()| process.wait()).unwrap();
+    });
+    assert!(has_file());
+    cluster.run_command(RESTORE).expect_code(0);
+    cluster.start_stopped_nodes().unwrap();
     assert_eq!(cluster.check_access("plan user:bob"), "editor");
 }

@@ -3,14 +3,17 @@
 //! A loopback member with its own `data_directory` hands that on to its successor, so a repeated
 //! restore finds it filled.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::Path;
 
 use freshledger_protocol::{Manifest, NodeId};
-use freshledger_transport::{FileAccess, read_text_file, write_file_atomically};
+use freshledger_transport::read_text_file;
 
 use crate::error::WithPath;
-use crate::files::{create_private_directory, is_present, remove_file_durably, rename_durably};
+use crate::files::{
+    create_private_directory, is_present, remove_file_durably, rename_durably, sync_directory,
+};
 use crate::{ClusterDirectory, ClusterError};
 
 /// Lies in a data directory until its restore is complete, and lists the new members' ids.
@@ -19,11 +22,11 @@ const BUILD_MARKER_FILE: &str = "restore.building";
 pub(super) fn mark_build(directory: &Path, manifest: &Manifest) -> Result<(), ClusterError> {
     create_private_directory(directory)?;
     let ids = String::from_iter(manifest.members().map(|member| format!("{}\n", member.id)));
-    Ok(write_file_atomically(
-        &directory.join(BUILD_MARKER_FILE),
-        ids.as_bytes(),
-        FileAccess::Private,
-    )?)
+    // A temporary file that a kill leaves behind would count as data. An empty marker is valid.
+    let path = directory.join(BUILD_MARKER_FILE);
+    let mut file = File::create(&path).with_path(&path)?;
+    file.write_all(ids.as_bytes()).and_then(|()| file.sync_all()).with_path(&path)?;
+    sync_directory(directory)
 }
 
 pub(super) fn unmark_build(directory: &Path) -> Result<(), ClusterError> {
