@@ -24,3 +24,4 @@ The earlier expected-failure test made exactly that edit, as two passing tests d
 ## Cost and limits
 
 A backup sends each node one status request, which takes up to 2 s if one is silent. A move after the last backup goes unnoticed if no node answers the preview, and so does one on nodes of 0.2.0.
+The first case is an expected failure in `tests/python/test_known_storage.py`. No fix was built: the restore then has the same files as if the archive had not moved.
