@@ -17,4 +17,4 @@ The last four in `crates/cli/tests/commands/partial_backup.rs` failed before the
 
 ## Limits
 
-After `--last-complete`, the old location holds a discarded history. A backup there notices that only if the formerly newer cell answers.
+After `--last-complete`, the old location holds a discarded history. A backup there noticed that only if the formerly newer cell answered, until [a later fix](discarded-history-in-partial-backup.md).

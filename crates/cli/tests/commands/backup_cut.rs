@@ -25,7 +25,7 @@ pub(crate) fn start_two_cells() -> TestCluster {
     TestCluster::start_with_options(options)
 }
 
-fn find_cut_path(cluster: &TestCluster) -> PathBuf {
+pub(crate) fn find_cut_path(cluster: &TestCluster) -> PathBuf {
     let entries = fs::read_dir(cluster.path().join("backup")).unwrap();
     let mut paths = entries.map(|entry| entry.unwrap().path());
     paths.find(|path| path.extension().is_some_and(|extension| extension == "cut")).unwrap()

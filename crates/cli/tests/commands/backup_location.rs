@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use freshledger_protocol::NodeId;
 
-use crate::backup::BACKUP;
+use crate::backup::{BACKUP, lose_all_disks};
+use crate::backup_cut::PREVIEW;
 use crate::mock_s3::MockS3;
 use crate::support::{PROGRAM, TestCluster, collect_output, copy_directory, wait_until};
 
@@ -122,4 +123,21 @@ fn disks_alternate_at_one_mount_point_and_an_unmounted_one_is_refused() {
     fs::remove_file(&link).unwrap();
     copy_directory(&spare, &link);
     cluster.run_json(BACKUP).expect_error(2, "mount its volume");
+}
+
+#[test]
+fn restore_from_an_older_disk_warns_of_the_last_backup_at_that_path() {
+    let cluster = TestCluster::start_one_shard();
+    let [path, older_path] = ["backup", "older"].map(|name| cluster.path().join(name));
+    cluster.run_successfully(BACKUP);
+    copy_directory(&path, &older_path);
+    cluster.run_script(&format!("revoke plan user:bob; {BACKUP}"));
+    lose_all_disks(&cluster);
+    assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["is_older_than_last_backup"], false);
+    copy_directory(&older_path, &path);
+    for (option, code) in [("", 2), (" --yes", 0)] {
+        let output = cluster.run_command(&format!("{PREVIEW}{option}"));
+        let report = output.expect_error(code, "Another disk may hold").expect_json(code);
+        assert_eq!(report["is_older_than_last_backup"], true);
+    }
 }

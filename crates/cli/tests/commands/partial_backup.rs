@@ -2,11 +2,12 @@
 
 use std::fs;
 
+use freshledger_client::load_cursor;
 use freshledger_protocol::{Identifier, NodeId};
 use serde_json::{Value, json};
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
-use crate::backup_cut::{PREVIEW, extend_cut, start_two_cells};
+use crate::backup_cut::{PREVIEW, extend_cut, find_cut_path, start_two_cells};
 use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
 const RESTORE: &str = "cluster restore --dir . --from backup --yes --json";
@@ -265,4 +266,111 @@ fn damage_in_a_partial_backup_spares_the_last_complete_one() {
     assert_eq!(read_credential_status(&cluster), "revoked");
     cluster.write_file("backup/heads.json", cluster.read_file("backup/complete-heads.json"));
     assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["leaf_count"], 1);
+}
+
+#[test]
+fn partial_backup_keeps_no_head_that_a_restore_has_discarded() {
+    let cluster = start_two_cells();
+    let [_, document] = find_documents(&cluster);
+    cluster.run_script(&format!(
+        "cluster backup --dir . --to older; grant {document} user:eve editor; {BACKUP}"
+    ));
+    lose_all_disks(&cluster);
+    cluster.run_script("cluster restore --dir . --from older --yes; cluster up --dir .");
+    kill_restored_second_cell(&cluster);
+    expect_refused_backup(&cluster);
+    // An old copy of the cluster directory has no record of the restore.
+    fs::remove_file(cluster.path().join("restored-heads.toml")).unwrap();
+    expect_refused_backup(&cluster);
+}
+
+#[test]
+fn partial_backup_keeps_no_head_that_last_complete_has_discarded() {
+    let cluster = start_two_cells();
+    let [_, document] = find_documents(&cluster);
+    cluster.run_script(&format!("{BACKUP}; grant {document} user:eve editor"));
+    cluster.kill_nodes(&[1, 2, 3, 4, 5].map(NodeId)).unwrap();
+    wait_until(|| {
+        let report = cluster.run_command(&format!("{BACKUP} --json --timeout 3s")).expect_json(3);
+        report["leaf_count"] == 1
+    });
+    restore_with_option(&cluster, "--last-complete");
+    kill_restored_second_cell(&cluster);
+    expect_refused_backup(&cluster);
+}
+
+fn kill_restored_second_cell(cluster: &TestCluster) {
+    let manifest = cluster.load_manifest().unwrap();
+    cluster.kill_nodes(&Vec::from_iter(manifest.cells[1].members.iter().map(|it| it.id))).unwrap();
+}
+
+/// Requires that a backup without the second cell changes nothing, because of a restore.
+fn expect_refused_backup(cluster: &TestCluster) {
+    let heads = cluster.read_file("backup/heads.json");
+    // A saturated host may also delay the first cell.
+    wait_until(|| {
+        let report = cluster.run_command(&format!("{BACKUP} --json --timeout 3s")).expect_json(3);
+        assert!(cluster.read_file("backup/heads.json") == heads, "heads.json changed: {report}");
+        report["message"].as_str().unwrap().contains("a restore may have discarded")
+    });
+}
+
+#[test]
+fn partial_backup_keeps_the_heads_at_which_the_last_restore_began() {
+    let cluster = start_two_cells();
+    let [healthy, lost] = find_documents(&cluster);
+    cluster.run_script(&format!("grant {lost} user:bob editor; {BACKUP}"));
+    lose_all_disks(&cluster);
+    restore_and_start(&cluster);
+    kill_restored_second_cell(&cluster);
+    for role in ["editor", "viewer"] {
+        cluster.run_successfully(&format!("grant {healthy} user:eve {role}"));
+        back_up_first_cell(&cluster);
+    }
+    restore_with_option(&cluster, "--keep-newer-shards");
+    assert_eq!(cluster.check_access(&format!("{healthy} user:eve")), "viewer");
+    assert_eq!(cluster.check_access(&format!("{lost} user:bob")), "editor");
+}
+
+#[test]
+fn partial_backup_over_one_without_a_cut_reports_no_cut() {
+    let cluster = start_two_cells();
+    let [healthy, _] = find_documents(&cluster);
+    cluster.run_successfully(BACKUP);
+    let cut_path = find_cut_path(&cluster);
+    cluster.kill_nodes(&SECOND_CELL).unwrap();
+    cluster.run_successfully(&format!("grant {healthy} anyone viewer"));
+    back_up_first_cell(&cluster);
+    assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["has_cut"], true);
+    // A backup of release 0.2.0 has no such object.
+    fs::remove_file(cut_path).unwrap();
+    let report = cluster.run_command(PREVIEW).expect_json(2);
+    assert!(
+        report["has_cut"] == false && report["newer_shards_write_time"].is_string(),
+        "{report}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_keeps_the_cursor_heads_of_a_fenced_cell_and_updates_the_others() {
+    let cluster = start_two_cells();
+    let [healthy, rolled_back] = find_documents(&cluster);
+    copy_disks(&cluster, &SECOND_CELL, "data", "old");
+    cluster.run_script(&format!("revoke {rolled_back} user:eve; {BACKUP}"));
+    let cursor =
+        load_cursor(&cluster.path().join("backup/heads.json"), &cluster.root_key()).unwrap();
+    copy_disks(&cluster, &SECOND_CELL, "old", "data");
+    cluster.run_json(BACKUP).expect_error(4, "The nodes verified the evidence and fenced");
+    cluster.run_successfully(&format!("grant {healthy} anyone viewer --config admin.toml"));
+    let expected_shards = list_shards(&cluster, 1);
+    wait_until(|| {
+        list_field(&cluster.read_status()["nodes"], "fenced_shards")[5..] == [&expected_shards; 5]
+    });
+    remove_head_files(&cluster);
+
+    let client = cluster.open_client().await;
+    let (heads, fenced) = client.fetch_unfenced_heads_since(&cursor).await.unwrap();
+    assert_eq!(json!(Vec::from_iter(fenced.iter())), expected_shards);
+    assert!(fenced.iter().all(|shard| heads.get_head(shard) == cursor.get_head(shard)));
+    assert_eq!(heads.heads().iter().map(|head| head.size).sum::<u64>(), 2);
 }

@@ -184,6 +184,11 @@ impl BackupStore {
         Ok(self.archive.replace_object(&get_cut_name(&cut.heads), &bytes)?)
     }
 
+    /// Returns whether the backup of `heads` has a cut that can be read.
+    pub(super) fn has_cut(&self, heads: &SavedHeads) -> bool {
+        matches!(self.archive.read_object(&get_cut_name(heads), OBJECT_BYTES_MAX), Ok(Some(_)))
+    }
+
     /// Returns the cut of `heads`. [`Self::verify_cut_leaves`] verifies its leaves.
     pub(super) fn load_cut(
         &self,

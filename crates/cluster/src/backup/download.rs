@@ -50,6 +50,7 @@ impl ClusterDirectory {
             if get_cut_name(heads) == get_cut_name(&cut.heads) {
                 return Ok(BackupSummary { heads: cut.heads, added_leaf_count: 0, stale_shards });
             }
+            self.require_current_history(&cut.heads, stale_shards.to_mask())?;
             cut.inherit_stale_shards(store.load_cut(heads.clone(), &self.root_key)?);
         }
         let leaf_counts = map_in_parallel(cut.heads.heads(), |head| {

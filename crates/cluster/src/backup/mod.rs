@@ -11,6 +11,7 @@ mod interrupted_build;
 mod narrowings;
 mod rehearsal;
 mod restore;
+mod restored_heads;
 mod stopped_nodes;
 mod store;
 mod untrashes;

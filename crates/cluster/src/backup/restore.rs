@@ -114,6 +114,7 @@ impl ClusterDirectory {
         for replacement in manifest.cells.iter().flat_map(|cell| &cell.replacements) {
             self.decommission_node(replacement.retired.id)?;
         }
+        self.save_restored_heads(&manifest, &backup.heads)?;
         let marker = build_marker(&trusted, backup);
         write_file_atomically(&self.path.join(MARKER_FILE), &marker, FileAccess::Private)?;
         // This also ends an unfinished replacement, whose manifest the new one extends.

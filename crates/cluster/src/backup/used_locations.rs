@@ -24,7 +24,24 @@ fn count_leaves(heads: &SavedHeads) -> u64 {
     heads.heads().iter().map(|head| head.size).sum()
 }
 
+/// Returns the number of leaves and the mount point, or `None` if `path` is absent.
+fn read_marker(path: &Path) -> Result<Option<(u64, String)>, ClusterError> {
+    if !is_present(path)? {
+        return Ok(None);
+    }
+    let marker = read_text_file(path)?;
+    let (leaf_count, mount_point) = marker.split_once('\n').unwrap_or((&marker, ""));
+    Ok(Some((leaf_count.parse().with_path(path)?, mount_point.to_owned())))
+}
+
 impl ClusterDirectory {
+    /// Returns whether `store` has fewer leaves than the last backup that was made to its path.
+    pub fn is_older_than_last_backup(&self, store: &BackupStore) -> Result<bool, ClusterError> {
+        let Some(marker_path) = self.find_marker_path(store)? else { return Ok(false) };
+        let Some((leaf_count, _)) = read_marker(&marker_path)? else { return Ok(false) };
+        Ok(store.load_heads(&self.root_key)?.is_none_or(|it| count_leaves(&it.heads) < leaf_count))
+    }
+
     /// Fails if `store`, whose heads are `stored`, lacks the last backup that was made to its path.
     pub(super) fn require_same_location(
         &self,
@@ -32,12 +49,7 @@ impl ClusterDirectory {
         stored: Option<&SavedHeads>,
     ) -> Result<(), ClusterError> {
         let Some(marker_path) = self.find_marker_path(store)? else { return Ok(()) };
-        if !is_present(&marker_path)? {
-            return Ok(());
-        }
-        let marker = read_text_file(&marker_path)?;
-        let (leaf_count, mount_point) = marker.split_once('\n').unwrap_or((&marker, ""));
-        let leaf_count: u64 = leaf_count.parse().with_path(&marker_path)?;
+        let Some((leaf_count, mount_point)) = read_marker(&marker_path)? else { return Ok(()) };
         let is_same = match stored {
             Some(heads) => {
                 count_leaves(heads) >= leaf_count

@@ -30,6 +30,7 @@ pub struct VerifiedBackup<'a> {
     stale_shards: StaleShards,
     complete_heads: Option<SavedHeads>,
     start_ms: Option<u64>,
+    has_cut: bool,
 }
 
 #[derive(Debug, Default)]
@@ -55,7 +56,7 @@ impl VerifiedBackup<'_> {
     /// or a backup without a cut. The latest leaf bounds a start time from a fast clock.
     pub fn find_last_timestamp_ms(&self) -> Option<u64> {
         let timestamps = self.shards.iter().map(|shard| shard.last_timestamp_ms);
-        if !self.has_cut() {
+        if self.start_ms.is_none() {
             return timestamps.min()?;
         }
         let stale_shards = self.list_shard_times(self.stale_shards.to_mask());
@@ -68,8 +69,9 @@ impl VerifiedBackup<'_> {
     }
 
     /// Returns whether the backup has a cut, without which its shards may not agree with each other.
+    /// A partial backup also needs that of the last complete one, for its stale shards.
     pub fn has_cut(&self) -> bool {
-        self.start_ms.is_some()
+        self.has_cut
     }
 
     /// Returns the last move of each document that moved or left the trash while the backup fetched
@@ -176,6 +178,7 @@ impl BackupStore {
         shards.iter().flat_map(|it| &it.cut.leaves).for_each(|leaf| cross_shard.record_leaf(leaf));
         let concurrent_moves = list_concurrent_moves(&shards);
         let Cut { heads, stale_shards, complete_heads, start_ms, .. } = cut;
+        let has_cut = start_ms.is_some() && complete_heads.iter().all(|it| self.has_cut(it));
         Ok(VerifiedBackup {
             store: self,
             heads,
@@ -185,6 +188,7 @@ impl BackupStore {
             stale_shards,
             complete_heads,
             start_ms,
+            has_cut,
         })
     }
 

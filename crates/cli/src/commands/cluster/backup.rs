@@ -177,6 +177,7 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     }
     backup.add_revocations(cluster.list_revocations()?);
     let (mut lines, mut json) = describe_backup(&backup);
+    json["is_older_than_last_backup"] = json!(warn_of_newer_backup(&cluster, &store));
     json["restored"] = json!(arguments.yes);
     if let Some(path) = &arguments.rehearse {
         ClusterDirectory::rehearse_restore(path, arguments.base_port, &backup)?;
@@ -220,6 +221,19 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     json["newer_head_files"] = json!(summary.newer_head_files);
     lines.extend(list_next_steps(&cluster, &summary)?);
     Ok(Report::new(lines.join("\n"), json))
+}
+
+/// Returns whether the last backup to the path of `store` had more leaves, or `None` if that is unknown.
+fn warn_of_newer_backup(cluster: &ClusterDirectory, store: &BackupStore) -> Option<bool> {
+    let result = cluster.is_older_than_last_backup(store);
+    match &result {
+        Ok(false) => {}
+        Ok(true) => print_diagnostic(
+            "warning: the last backup to this path had more leaves. Another disk may hold it; restore that one if you can.",
+        ),
+        Err(error) => print_diagnostic(&format!("warning: a newer backup may exist: {error}")),
+    }
+    result.ok()
 }
 
 /// A backup and a preview need no write access to the directory, so a failure ends neither.
