@@ -349,6 +349,8 @@ fn partial_backup_over_one_without_a_cut_reports_no_cut() {
         report["has_cut"] == false && report["newer_shards_write_time"].is_string(),
         "{report}"
     );
+    let preview = cluster.run_command(&format!("{PREVIEW} --last-complete"));
+    assert_eq!(preview.expect_json(2)["leaf_count"], 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -373,4 +375,29 @@ async fn client_keeps_the_cursor_heads_of_a_fenced_cell_and_updates_the_others()
     assert_eq!(json!(Vec::from_iter(fenced.iter())), expected_shards);
     assert!(fenced.iter().all(|shard| heads.get_head(shard) == cursor.get_head(shard)));
     assert_eq!(heads.heads().iter().map(|head| head.size).sum::<u64>(), 2);
+}
+
+#[test]
+fn partial_backup_whose_cut_is_missing_does_not_count_as_complete() {
+    let cluster = start_two_cells();
+    let [healthy, _] = find_documents(&cluster);
+    cluster.run_successfully(BACKUP);
+    let (cut_path, saved_path) = (find_cut_path(&cluster), cluster.path().join("saved"));
+    cluster.kill_nodes(&SECOND_CELL).unwrap();
+    cluster.run_successfully(&format!("grant {healthy} anyone viewer"));
+    back_up_first_cell(&cluster);
+    fs::rename(&cut_path, &saved_path).unwrap();
+    fs::remove_file(find_cut_path(&cluster)).unwrap();
+    fs::rename(&saved_path, &cut_path).unwrap();
+
+    cluster.run_command(&format!("{PREVIEW} --last-complete")).expect_error(4, "cut is missing");
+    // Another partial backup would take the previous one for the last complete one.
+    cluster.run_successfully(&format!("revoke {healthy} anyone"));
+    let command = format!("{BACKUP} --timeout 3s");
+    wait_until(|| cluster.run_command(&command).stderr.contains("cut is missing"));
+    lose_all_disks(&cluster);
+    cluster.run_command(RESTORE).expect_error(4, "cut is missing");
+    cluster.write_file("backup/heads.json", cluster.read_file("backup/complete-heads.json"));
+    let report = cluster.run_command(RESTORE).expect_json(0);
+    assert_eq!([&report["leaf_count"], &report["has_cut"]], [&json!(0), &json!(true)]);
 }

@@ -25,7 +25,7 @@ use freshledger_protocol::{Leaf, ObjectStatus, PublicKey, ShardId, ShardMask, de
 use super::BackupStore;
 use super::head_fetcher::{HeadFetcher, StaleShards};
 use super::narrowings::{find_move, is_inherited};
-use super::store::{LogPrefix, OBJECT_BYTES_MAX};
+use super::store::{COMPLETE_HEADS_OBJECT, LogPrefix, OBJECT_BYTES_MAX};
 use super::untrashes::find_status;
 use crate::ClusterError;
 
@@ -196,6 +196,7 @@ impl BackupStore {
         root_key: &PublicKey,
     ) -> Result<Cut, ClusterError> {
         let Some(bytes) = self.archive.read_object(&get_cut_name(&heads), OBJECT_BYTES_MAX)? else {
+            self.require_not_partial(&heads, root_key)?;
             let mask = self.archive.read_object(FENCED_SHARDS_OBJECT, OBJECT_BYTES_MAX)?;
             // A damaged mask stands for every shard.
             let fenced = mask
@@ -237,6 +238,27 @@ impl BackupStore {
             leaves,
             heads,
         })
+    }
+
+    /// Fails if `heads`, which have no cut, may be those of a partial backup. Only its cut says so.
+    fn require_not_partial(
+        &self,
+        heads: &SavedHeads,
+        root_key: &PublicKey,
+    ) -> Result<(), ClusterError> {
+        let Some(bytes) = self.archive.read_object(COMPLETE_HEADS_OBJECT, OBJECT_BYTES_MAX)? else {
+            return Ok(());
+        };
+        let complete_heads = SavedHeads::from_json(&String::from_utf8_lossy(&bytes), root_key);
+        if complete_heads.is_ok_and(|it| get_cut_name(&it) == get_cut_name(heads)) {
+            return Ok(());
+        }
+        let reason = format!(
+            "the cut is missing, so this backup may be partial; copy {COMPLETE_HEADS_OBJECT} over \
+             heads.json to return to an earlier, complete one, or move {COMPLETE_HEADS_OBJECT} \
+             away to accept shards from different times"
+        );
+        Err(self.build_cut_error(heads, reason))
     }
 
     /// Returns the leaves of `shard` in `cut`, given the `frontier` of its head.

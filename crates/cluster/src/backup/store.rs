@@ -17,8 +17,8 @@ use crate::ClusterError;
 use crate::error::WithPath;
 
 const HEADS_OBJECT: &str = "heads.json";
-/// No command reads it. An operator can put it in place of the heads of a damaged partial backup.
-const COMPLETE_HEADS_OBJECT: &str = "complete-heads.json";
+/// An operator can put it in place of the heads of a damaged partial backup.
+pub(super) const COMPLETE_HEADS_OBJECT: &str = "complete-heads.json";
 /// The last byte is the version of the format.
 const CHUNK_MAGIC: [u8; 8] = *b"FLDGBAK1";
 /// A chunk ends with the leaf that reaches this length.
