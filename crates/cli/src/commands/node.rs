@@ -84,8 +84,9 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
 fn describe_survey(id: NodeId, survey: Option<&DiskSurvey>) -> String {
     let Some(DiskSurvey { voucher, silent_peers, .. }) = survey else {
         return format!(
-            "Node {id} reports no disks on its metrics_listen_address, so the voucher accepts \
-             the loss of none."
+            "Node {id} reports no disks on its metrics_listen_address, so the voucher names none. \
+             If it runs release 0.2.0, upgrade it first: with three or more damaged disks, that \
+             release discards every write that only those held, even if they are damaged later."
         );
     };
     let format_ids = |ids: Vec<&NodeId>| match ids.is_empty() {

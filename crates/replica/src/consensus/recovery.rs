@@ -103,6 +103,10 @@ impl RecoveryRound {
         });
         let voters = voter_sets.concat();
         let reports = || self.list_reports(shard, &voters).map(|(_, report)| report);
+        // A log that holds the applied seal of a move lacks nothing that this cell has committed.
+        let is_sealed =
+            !cell.shards.contains(shard) && reports().any(|it| it.configuration.epoch > cell.epoch);
+        let is_lossy = is_lossy && !is_sealed;
         Some(RecoveryTarget {
             term: reports().map(|report| report.term).max()?,
             position: reports().map(|report| report.last).max()?,

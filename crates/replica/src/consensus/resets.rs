@@ -127,9 +127,17 @@ impl Consensus {
         {
             return;
         }
+        // A fence of release 0.2.0 has no head, so these may be the old disks, and all evidence counts.
+        let is_verified = !self.resets.found_heads.is_empty()
+            || self.replicas.iter().any(|it| it.get_resets().discarded != Default::default());
+        let select_bound = |reset: RecoveryReset| match is_verified {
+            true => reset,
+            false => RecoveryReset { discarded: DiscardedHistory::default(), ..reset },
+        };
         for shard in shards {
             let pending = self.resets.pending.iter().filter(|it| it.shard == shard);
-            let resets = Vec::from_iter(BTreeSet::from_iter(pending.map(|it| it.reset)));
+            let resets =
+                Vec::from_iter(BTreeSet::from_iter(pending.map(|it| select_bound(it.reset))));
             let body = RecoveryReset::build_write(shard, self.context.shard_count, &resets);
             // Repetitions, and the proposals of members with the same resets, add one leaf.
             let digest = hash_leaf(&encode(&body));

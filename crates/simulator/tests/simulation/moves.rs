@@ -462,3 +462,17 @@ fn a_learner_and_a_member_that_missed_two_moves_serve_the_remaining_shards() -> 
     }
     Ok(())
 }
+
+#[test]
+fn a_sealed_source_finishes_the_move_after_vouchers_for_three_lost_disks() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    for node in NEW_NODES {
+        world.inject_fault(Fault::Crash(node, CrashKind::Kill))?;
+    }
+    hand_over_through(&mut world, 1)?;
+    world.lose_disks(&[3, 4, 5])?;
+    [1, 2].into_iter().try_for_each(|node| world.vouch_for_node(node))?;
+    NEW_NODES.into_iter().try_for_each(|node| world.inject_fault(Fault::Start(node)))?;
+    world.complete_move()?;
+    check_result(&mut world, ALLOWED, Property::Progress)
+}

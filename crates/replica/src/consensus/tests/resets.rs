@@ -1,10 +1,13 @@
 //! The reset that follows a recovery from three damaged disks.
 
-use freshledger_protocol::{FormatVersion, NodeId, ReplicaState, ShardMask};
+use freshledger_protocol::{
+    DiscardedHistory, FormatVersion, NodeId, RecoveryReset, ReplicaState, ShardMask,
+};
 
 use super::cluster::{Cluster, NODES, SHARD};
 use crate::consensus::frame::PeerMessage;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
+use crate::consensus::resets::RequiredReset;
 use crate::consensus::{Consensus, Tuning};
 
 const LOST_NODES: [u32; 3] = [1, 2, 3];
@@ -79,6 +82,18 @@ fn fence_of_one_shard_in_a_wal_or_in_two_frames_covers_the_cell() {
         cluster.driver_mut(1).handle_peer_fences(NodeId(peer), Some(SHARD.into()));
     }
     assert_eq!(cluster.driver(1).get_fenced_shards(), all_shards);
+}
+
+#[test]
+fn record_without_a_head_stores_no_bound() {
+    let mut cluster = Cluster::start();
+    cluster.commit_command(1, "grant");
+    let head = cluster.host(1).machines[0].to_version(SHARD).head;
+    let reset =
+        RecoveryReset { id: [1; 16], discarded: DiscardedHistory::default().with_head(&head) };
+    cluster.driver_mut(1).require_resets([RequiredReset { shard: SHARD, reset, head: None }]);
+    cluster.wait_until(|cluster| count_resets(cluster, 1) == 1);
+    assert!(!cluster.host(1).machines[0].resets.discarded.may_contain(&head));
 }
 
 #[test]
