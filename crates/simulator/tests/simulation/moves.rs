@@ -476,3 +476,26 @@ fn a_sealed_source_finishes_the_move_after_vouchers_for_three_lost_disks() -> Sc
     world.complete_move()?;
     check_result(&mut world, ALLOWED, Property::Progress)
 }
+
+#[test]
+fn a_new_cell_refuses_the_handover_while_its_source_waits_for_vouchers() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    world.lose_disks(&[3, 4, 5])?;
+    world.run_for(SECOND)?;
+    hand_over_through(&mut world, 6)?;
+    [1, 2].into_iter().try_for_each(|node| world.vouch_for_node(node))?;
+    world.run_for(3 * SECOND)?;
+    world.complete_move()?;
+    check_result(&mut world, ALLOWED, Property::Progress)
+}
+
+/// The source holds the handover's manifest and no seal, so it can append no reset.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_unsealed_source_finishes_the_handover_after_vouchers_for_three_lost_disks() {
+    let mut world = start_with_copy().unwrap();
+    world.lose_disks(&[3, 4, 5]).unwrap();
+    hand_over_through(&mut world, 1).unwrap();
+    [1, 2].into_iter().try_for_each(|node| world.vouch_for_node(node)).unwrap();
+    world.complete_move().expect("known issue: the move never ends");
+}

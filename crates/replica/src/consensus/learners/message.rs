@@ -91,7 +91,8 @@ pub(in crate::consensus) struct Ping {
 pub(in crate::consensus) struct SourceReport {
     pub(in crate::consensus) requested_at: ClockReading,
     pub(in crate::consensus) unix_ms: u64,
-    /// The last index that it can send of each moving shard that has completed log recovery.
+    /// The last index that it can send of each moving shard that has completed log recovery,
+    /// and any reset.
     pub(in crate::consensus) commit_indexes: BTreeMap<ShardId, u64>,
 }
 

@@ -48,11 +48,12 @@ impl Consensus {
         for (shard, progress) in &mut incoming.shards {
             let reports = incoming.reports.values();
             let indexes = reports.filter_map(|(report, _)| report.commit_indexes.get(shard));
+            let report_count = indexes.clone().count();
             let commit_index = indexes.copied().max().unwrap_or(0);
             let replica = self.replicas.get_mut(*shard);
             replica.commit_copied_entries(commit_index);
             let cursor = replica.get_cursor();
-            if incoming.reports.len() >= QUORUM {
+            if report_count >= QUORUM {
                 progress.recency.record_size(commit_index, expiry, cursor.applied_index);
             }
             let starved_index = cursor.find_starved_index(commit_index);

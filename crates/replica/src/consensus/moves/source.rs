@@ -37,6 +37,8 @@ impl Consensus {
     }
 
     fn send_source_report(&mut self, to: NodeId, shards: ShardMask, requested_at: ClockReading) {
+        // A shard cannot append a reset once it is handed over, so the destination must wait.
+        let shards: ShardMask = shards.iter().filter(|it| !self.awaits_reset(*it)).collect();
         let context = &mut self.context;
         let get_index = |shard| self.replicas.get(shard).get_committed_log(&context.cell).1;
         // Before log recovery, the node may have lost the manifest of the handover.
