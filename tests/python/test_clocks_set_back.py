@@ -30,8 +30,15 @@ def test_no_member_accepts_expiries_after_a_restart_with_earlier_clocks(tmp_path
         write_through_every_member()
         restart_with_earlier_clocks()
         write_through_every_member()
+
+        def is_refused_by_all():
+            # A node whose status query times out is `None`.
+            acceptances = list_acceptances()
+            assert True not in acceptances
+            return acceptances == [False] * 5
+
         for _ in range(10):
-            assert list_acceptances() == [False] * 5
+            wait_until(is_refused_by_all)
 
         # The runbook's way to end the suspension.
         restart_with_earlier_clocks()
