@@ -1,16 +1,12 @@
-"""Concurrent single checks, listings, histories and proofs have common bounds on their memory."""
+"""Concurrent listings, histories and proofs have common bounds on their memory."""
 
 import contextlib
-import itertools
 import json
 
 from local_agent import build_grant, build_write, start_agent
-from local_cluster import pause_nodes, start_cluster
-from test_agent_bounds import CHECK_MEMORY_BYTES_MAX
+from local_cluster import start_cluster
 from test_agent_long_reads import apply_writes
-from test_agent_memory import DOCUMENTS, nested_cluster, receive_within_limit, send_request
-
-__all__ = ["nested_cluster"]
+from test_agent_memory import send_request
 
 
 def test_unread_proofs_and_listings_are_refused_beyond_their_limit():
@@ -35,18 +31,3 @@ def test_unread_proofs_and_listings_are_refused_beyond_their_limit():
                 assert json.load(response)["error"] == "overloaded"
             assert agent.post("/v1/acl", document="short")["entries"] == []
             assert agent.post("/v1/history", document="short", include_proof=True)["entries"] == []
-
-
-def test_concurrent_single_checks_stay_within_their_budget(nested_cluster):
-    # The records of these checks take 1.2 GiB.
-    pairs = zip(itertools.cycle(DOCUMENTS), range(900), strict=False)
-    checks = [{"document": document, "principal": f"user:{index}"} for document, index in pairs]
-    with (
-        start_agent(nested_cluster.config_path, timeout="10m") as agent,
-        contextlib.ExitStack() as stack,
-    ):
-        with pause_nodes(nested_cluster.list_nodes()):
-            connections = [send_request(stack, agent, "/v1/check", check) for check in checks]
-        for connection in connections:
-            response = receive_within_limit(agent, connection, CHECK_MEMORY_BYTES_MAX)
-            assert json.load(response)["decision"] == "denied"

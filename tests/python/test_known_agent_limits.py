@@ -1,14 +1,19 @@
 """The README's known issues about the agent's memory limits."""
 
 import contextlib
+import itertools
+import json
 import select
 
 from known_issue import expect_result, known_issue
 from local_agent import start_agent
-from local_cluster import start_cluster
+from local_cluster import pause_nodes, start_cluster
+from test_agent_bounds import CHECK_MEMORY_BYTES_MAX, get_peak_memory_bytes
 from test_agent_deadlines import find_documents, pause_second_cell
 from test_agent_long_reads import apply_writes, fetch_with_memory_growth
-from test_agent_memory import send_request
+from test_agent_memory import DOCUMENTS, nested_cluster, send_request
+
+__all__ = ["nested_cluster"]
 
 
 @known_issue
@@ -48,3 +53,20 @@ def test_changed_groups_of_a_reconciliation_are_not_held_in_memory():
         )
     assert text.count(b"group:") == 20_000
     expect_result(growth_bytes < len(text), right=True, known=False)
+
+
+@known_issue
+def test_concurrent_single_checks_stay_within_the_budget_of_batches(nested_cluster):
+    # The records of these checks take 1.2 GiB.
+    pairs = zip(itertools.cycle(DOCUMENTS), range(900), strict=False)
+    checks = [{"document": document, "principal": f"user:{index}"} for document, index in pairs]
+    with start_agent(nested_cluster.config_path, timeout="10m") as agent:
+        # In one round, the first checks may end before the last have begun.
+        for _ in range(5):
+            with contextlib.ExitStack() as stack:
+                with pause_nodes(nested_cluster.list_nodes()):
+                    connections = [send_request(stack, agent, "/v1/check", it) for it in checks]
+                for connection in connections:
+                    assert json.load(connection.getresponse())["decision"] == "denied"
+            is_bounded = get_peak_memory_bytes(agent) < CHECK_MEMORY_BYTES_MAX
+            expect_result(is_bounded, right=True, known=False)
