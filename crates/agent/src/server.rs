@@ -83,7 +83,6 @@ impl Agent {
             body_budget: BodyBudget::default(),
             check_limiter: CheckLimiter::default(),
             check_budget: CheckBudget::default(),
-            single_check_budget: CheckBudget::default(),
             read_memory: ReadMemory::default(),
             pause_monitor,
             shutdown: CancellationToken::new(),

@@ -32,8 +32,6 @@ pub(crate) struct State {
     pub(crate) body_budget: BodyBudget,
     pub(crate) check_limiter: CheckLimiter,
     pub(crate) check_budget: CheckBudget,
-    /// Separate, so that a single check never waits for batches.
-    pub(crate) single_check_budget: CheckBudget,
     pub(crate) read_memory: ReadMemory,
     pub(crate) pause_monitor: Arc<PauseMonitor>,
     pub(crate) shutdown: CancellationToken,
@@ -41,7 +39,7 @@ pub(crate) struct State {
 
 impl State {
     /// Returns a result for each of `checks`, in order, and a permit to attach to their response. The
-    /// wait for earlier batches is a part of the timeout.
+    /// wait for earlier batches is a part of the timeout. A single check never waits.
     pub(crate) async fn check_batch(
         &self,
         checks: &[(Identifier, Principal)],
@@ -62,8 +60,8 @@ impl State {
         principal: Principal,
         versions: Versions,
     ) -> Result<CheckResult, Error> {
-        let (budget, checks) = (Some(&self.single_check_budget), [(document, principal)]);
-        let mut results = self.restore.check_many(&self.client, budget, &checks, versions).await;
+        let mut results =
+            self.restore.check_many(&self.client, None, &[(document, principal)], versions).await;
         self.readiness.record_checks(&results);
         results.pop().expect("one check has one result")
     }
