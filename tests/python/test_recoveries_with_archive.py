@@ -1,0 +1,124 @@
+"""The runbook's recoveries with two cells, the account filter, a learner and a shared archive.
+
+The lost history has archived a segment, whose name the recovered history uses again.
+"""
+
+import itertools
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from cluster_operator import Operator
+from independent_verifier import keys
+from local_agent import build_write
+from local_cluster import PORTS_PER_NODE, Cluster, reserve_ports, run_program, wait_until
+from test_agent_long_reads import apply_writes
+from test_recoveries import (
+    SECOND_CELL,
+    assert_deleted_and_denied,
+    assert_filter_can_be_completed,
+    reboot_on_disks,
+    roll_back_revocations,
+    stop_current_nodes,
+    wait_until_fenced,
+)
+
+LEARNER_ID = 11
+SEGMENT_LEAF_COUNT = 65_536
+# A segment is archived only when it has left the duplicate window.
+ARCHIVING_LEAF_COUNT = 3 * SEGMENT_LEAF_COUNT
+BATCH_WRITE_COUNT = 8_192
+
+
+@pytest.fixture
+def operator(tmp_path):
+    """The nodes share the archive `tmp_path`, and the second cell has a learner."""
+    settings = (
+        "\n[storage]\ncheckpoint_interval_seconds = 1\nlocal_leaves_mib = 0\n"
+        f'[storage.archive]\ndirectory = "{tmp_path}"\n'
+    )
+    with (
+        reserve_ports(LEARNER_ID * PORTS_PER_NODE) as base_port,
+        tempfile.TemporaryDirectory(prefix="freshledger-") as parent,
+    ):
+        directory = Path(parent) / "cluster"
+        options = ("--nodes", 10, "--shards", 2, "--base-port", base_port)
+        run_program("cluster", "init", "--dir", directory, *options)
+        # A node keeps the identity of the archive that it first starts with.
+        for path in directory.glob("nodes/*/node.toml"):
+            path.write_text(path.read_text() + settings)
+        operator = Operator(Cluster(directory), shard_count=2)
+        try:
+            operator.run_command("cluster", "up")
+            operator.run_command("cluster", "add-learner", "--cell", 1)
+            yield operator
+        finally:
+            operator.run_command("cluster", "down")
+
+
+def append_leaves(client, leaf_count, principal):
+    """Append `leaf_count` revocations of `principal` to the log of shard 1."""
+    ids = (f"filler-{index}" for index in itertools.count())
+    documents = (it for it in ids if keys.get_shard(keys.get_document_object(it), 2) == 1)
+    change = {"action": "revoke", "principal": principal}
+    writes = [build_write(it, change) for it in itertools.islice(documents, BATCH_WRITE_COUNT)]
+    for _ in range(leaf_count // BATCH_WRITE_COUNT):
+        apply_writes(client.config_path, writes)
+
+
+def write_lost_history(operator, archive_directory, account):
+    """Delete `account`, and archive the first segment of shard 1."""
+    client = operator.create_client()
+    client.run_client("delete-account", account)
+    append_leaves(client, ARCHIVING_LEAF_COUNT, "user:lost")
+    wait_until(lambda: any(archive_directory.rglob("*.leaves")), timeout_seconds=120)
+
+
+def empty_learner(operator):
+    """Leave the learner stopped, with an empty data directory."""
+    operator.power_off_hosts([LEARNER_ID])
+    shutil.rmtree(operator.get_node_path(LEARNER_ID, "data"))
+
+
+def assert_recovered(operator, document, account):
+    assert_deleted_and_denied(operator, document, account)
+    client = operator.create_client()
+    client.run_client("grant", document, "user:recovered", "viewer")
+    expected_entries = client.run_client("history", document)["entries"]
+    append_leaves(client, SEGMENT_LEAF_COUNT, "user:recovered")
+    # The learner copies a first segment that differs from the archived one.
+    empty_learner(operator)
+    operator.run_command("cluster", "up")
+    wait_until(lambda: operator.get_node(LEARNER_ID)["missing_segment_count"] == 0)
+    history = client.run_client("history", document, "--node", LEARNER_ID)
+    assert history["entries"] == expected_entries
+    client.run_client("check", document, account, "--node", LEARNER_ID, exit_codes=(1,))
+    assert_filter_can_be_completed(operator, document, account)
+    assert operator.list_fenced_shards() == []
+
+
+def test_vouchers_recover_from_three_lost_disks(operator, tmp_path):
+    document, account = operator.find_document(1), operator.find_account(0)
+    operator.cluster.run_client("grant", document, account, "editor")
+    stop_current_nodes(operator, [6, 7], document)
+    write_lost_history(operator, tmp_path, account)
+    # The learner has applied lost writes.
+    empty_learner(operator)
+    operator.recover_from_lost_disks([6, 7], [8, 9, 10])
+    assert_recovered(operator, document, account)
+
+
+def test_current_disks_return_to_a_fenced_cell(operator, tmp_path):
+    document, account = operator.find_document(1), operator.find_account(0)
+    operator.cluster.run_client("grant", document, account, "editor")
+    roll_back_revocations(operator, [document], SECOND_CELL)
+    write_lost_history(operator, tmp_path, account)
+    operator.cluster.run_client("check", document, "anyone", exit_codes=(4,))
+    wait_until_fenced(operator, [1], SECOND_CELL)
+    empty_learner(operator)
+    reboot_on_disks(operator, "current", SECOND_CELL)
+    operator.run_command("cluster", "up")
+    assert operator.get_decision(document, "anyone") == "denied"
+    assert_recovered(operator, document, account)
