@@ -45,3 +45,4 @@ Both are worse than the memory, which takes the largest possible hierarchy. Untr
 - 17 batches of 10,000 checks that wait for a stopped cell fill the limiter, and delay other batches of over 256. A limiter for each cell would
   need to know a batch's cells, which include those of its unread ancestors.
 - A page counts only after its arrival, and the listings of one page in `/v1/acls` do not count.
+  `test_known_listing_memory.py` is expected to fail for the latter.

@@ -21,3 +21,4 @@ A source whose moving shard has had a [reset](lost-filter-marks.md) sends its lo
 ## Limits
 
 A new member that is over 512 entries ahead of its source finds no root to compare until the source catches up. So the runbook also says to empty the new cell's disks.
+With 700 lost entries the handover was signed, the new cell never got the seal, and the shard stayed unavailable. `tests/python/test_known_moves.py` is expected to fail for that.

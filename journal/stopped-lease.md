@@ -31,3 +31,4 @@ changes the order of a restore's frames. It was not built.
 
 `a_lease_that_outlasted_stopped_clocks_ends_at_the_first_ping_of_any_peer` covers pings that waited in the socket, and pings that were lost.
 `a_lease_that_outlasted_stopped_clocks_ends_without_any_peer` shows the rest, and is expected to fail.
+`tests/python/test_known_clocks.py` has an expected failure for a real learner. Its first version also failed with running clocks, because a node without a lease sends an empty list of hints.

@@ -40,6 +40,7 @@ mod import_records;
 mod import_unmoved;
 mod init;
 mod known_issues;
+mod known_move_issues;
 mod late_writes;
 mod learner_history;
 mod learners;

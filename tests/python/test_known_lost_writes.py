@@ -1,0 +1,136 @@
+"""Known issues of a cell that resumes without some of its acknowledged writes."""
+
+import shutil
+
+from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, Operator, start_operator
+from known_issue import expect_result, known_issue
+from local_agent import start_agent
+from local_cluster import PORTS_PER_NODE, Cluster, reserve_ports, run_program
+from test_recoveries import (
+    SECOND_CELL,
+    reboot_on_disks,
+    roll_back_revocations,
+    stop_current_nodes,
+    wait_until_fenced,
+)
+
+
+@known_issue
+def test_deleted_account_stays_denied_on_current_disks_without_a_fence_record():
+    with start_operator(node_count=10) as operator:
+        document, account = operator.find_document(1), operator.find_account(0)
+        operator.cluster.run_client("grant", document, account, "editor")
+        roll_back_revocations(operator, [document], SECOND_CELL)
+        operator.create_client().run_client("delete-account", account)
+        operator.cluster.run_client("check", document, "anyone", exit_codes=(4,))
+        wait_until_fenced(operator, [1], SECOND_CELL)
+        operator.stop_nodes(SECOND_CELL)
+        for path in operator.directory.glob("nodes/*/*.fences"):
+            path.unlink()
+        reboot_on_disks(operator, "current", SECOND_CELL)
+        operator.run_command("cluster", "up")
+        with start_agent(operator.create_client().config_path) as agent:
+            assert agent.post("/v1/account-status", principal=account)["status"] == "deleted"
+            # A client relies on the filter only after some answers.
+            for _ in range(20):
+                decision = agent.get_decision(document, account)
+                expect_result(decision, right="denied", known="allowed")
+
+
+@known_issue
+def test_second_rollback_is_fenced_before_the_log_outgrows_the_discarded_one():
+    with start_operator(shard_count=1) as operator:
+        operator.cluster.run_client("grant", "notes", "user:bob", "editor")
+        roll_back_revocations(operator, ["plan"])
+        discarded_client = operator.create_client()
+        for index in range(8):
+            discarded_client.run_client("grant", "draft", f"user:{index}", "viewer")
+        operator.cluster.run_client("check", "plan", "anyone", exit_codes=(4,))
+        wait_until_fenced(operator, [0])
+        reboot_on_disks(operator, "current")
+        operator.run_command("cluster", "up")
+        operator.save_disks("recovered")
+        operator.cluster.run_client("revoke", "notes", "user:bob")
+        reboot_on_disks(operator, "recovered")
+        operator.run_command("cluster", "up")
+        operator.cluster.run_client("check", "notes", "user:bob", exit_codes=(4,))
+        decision = operator.get_decision("notes", "user:bob")
+        expect_result(decision, right="unavailable", known="allowed")
+
+
+@known_issue
+def test_intermediate_snapshot_with_the_reported_head_does_not_pass_as_current():
+    with start_operator(shard_count=1) as operator:
+        witness = operator.create_client()
+        for document in ("plan", "notes"):
+            operator.cluster.run_client("grant", document, "user:bob", "editor")
+        operator.save_disks("old")
+        witness.run_client("revoke", "plan", "user:bob")
+        operator.save_disks("intermediate")
+        operator.cluster.run_client("revoke", "notes", "user:bob")
+        reboot_on_disks(operator, "old")
+        witness.run_client("check", "plan", "user:bob", exit_codes=(4,))
+        wait_until_fenced(operator, [0])
+        reboot_on_disks(operator, "intermediate")
+        decision = operator.get_decision("notes", "user:bob")
+        expect_result(decision, right="unavailable", known="allowed")
+
+
+@known_issue
+def test_recovered_cell_refuses_a_credential_that_another_cell_holds_as_revoked():
+    with start_operator(node_count=10) as operator:
+        documents = [operator.find_document(shard) for shard in (0, 1)]
+        operator.run_command("credential", "issue", "leaked", "--role", "writer")
+        source = operator.directory / "clients/leaked"
+        client = Cluster(shutil.copytree(source, operator.directory.with_name("leaked")))
+        stop_current_nodes(operator, [6, 7], documents[1])
+        operator.run_command("credential", "revoke", "leaked")
+        operator.recover_from_lost_disks([6, 7], [8, 9, 10])
+        results = [
+            client.run_client("grant", it, "anyone", "owner", exit_codes=ANY_EXIT_CODE)
+            for it in documents
+        ]
+        assert "revoked" in results[0]["message"], results
+        expect_result(results[1].get("changed", False), right=False, known=True)
+
+
+def copy_disks(operator, name, node_ids=FIRST_CELL):
+    for node_id in node_ids:
+        shutil.copytree(
+            operator.get_node_path(node_id, "data"), operator.get_node_path(node_id, name)
+        )
+
+
+@known_issue
+def test_data_of_init_that_is_copied_again_is_noticed(tmp_path):
+    directory = tmp_path / "cluster"
+    with reserve_ports(5 * PORTS_PER_NODE) as base_port:
+        run_program("cluster", "init", "--dir", directory, "--shards", 1, "--base-port", base_port)
+        operator = Operator(Cluster(directory), shard_count=1)
+        try:
+            copy_disks(operator, "formatted")
+            operator.run_command("cluster", "up")
+            operator.cluster.run_client("grant", "plan", "user:bob", "editor")
+            reboot_on_disks(operator, "formatted")
+            decision = operator.get_decision("plan", "user:bob")
+        finally:
+            operator.run_command("cluster", "down")
+        expect_result(decision, right="unavailable", known="denied")
+
+
+@known_issue
+def test_data_of_a_restore_that_is_copied_again_is_noticed():
+    with start_operator(shard_count=1) as operator:
+        operator.cluster.run_client("grant", "plan", "user:bob", "editor")
+        operator.make_backup()
+        operator.run_command("cluster", "down")
+        for path in operator.directory.glob("nodes/*/data"):
+            shutil.rmtree(path)
+        operator.run_command("cluster", "restore", "--from", operator.backup_directory, "--yes")
+        node_ids = [node["id"] for node in operator.cluster.list_nodes()]
+        copy_disks(operator, "restored", node_ids)
+        operator.run_command("cluster", "up")
+        operator.create_client().run_client("revoke", "plan", "user:bob")
+        reboot_on_disks(operator, "restored", node_ids)
+        decision = operator.get_decision("plan", "user:bob")
+        expect_result(decision, right="unavailable", known="allowed")
