@@ -10,6 +10,7 @@ use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
 
 use crate::backup_cut::start_two_cells;
 use crate::partial_backup::copy_disks;
+use crate::raw_connection::fetch_node_metric;
 use crate::support::{TIMEOUT, TestCluster, build_command, collect_output, list_field, wait_until};
 
 fn kill_nodes(cluster: &TestCluster, ids: RangeInclusive<u32>) {
@@ -76,7 +77,23 @@ fn handover_is_not_signed_while_too_few_members_answer_to_reveal_a_fence() {
             pipe.is_some()
         });
         fs::rename(&saved_path, &path).unwrap();
+        // These members still serve their peers, so the new cell's copy stays current.
         kill_nodes(&cluster, 1..=3);
+        for node in (1..=3).map(NodeId) {
+            let address = cluster.load_node_config(node).unwrap().listen_address.to_string();
+            let name = format!("nodes/{node}/node.toml");
+            let config =
+                cluster.read_file(&name).replace(&format!("\"{address}\""), "\"127.0.0.1:0\"");
+            cluster.write_file(&name, config);
+            cluster.start_node(node).unwrap();
+        }
+        for node in (1..=3).map(NodeId) {
+            wait_until(|| fetch_node_metric(&cluster, node, "format_version").is_some());
+        }
+        wait_until(|| {
+            let status = cluster.read_status();
+            (5..10).all(|index| status["nodes"][index]["state"] == "catching_up")
+        });
         File::from(pipe.unwrap()).write_all(&key).unwrap();
         step.join().unwrap()
     });
