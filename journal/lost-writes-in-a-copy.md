@@ -22,3 +22,6 @@ A source whose moving shard has had a [reset](lost-filter-marks.md) sends its lo
 
 A new member that is over 512 entries ahead of its source finds no root to compare until the source catches up. So the runbook also says to empty the new cell's disks.
 With 700 lost entries the handover was signed, the new cell never got the seal, and the shard stayed unavailable. `tests/python/test_known_moves.py` is expected to fail for that.
+
+A new tester, also an independent model, showed the same for new members that have restarted from a checkpoint, because they keep no earlier roots. It saw no wrong answer.
+Emptying all five new nodes and vouching for them let the move finish, and the runbook now says so. Untried: count a new member as behind while three source roots lie below its oldest own root.
