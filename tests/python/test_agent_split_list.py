@@ -47,39 +47,3 @@ def test_first_part_that_follows_a_later_one_skips_no_change(agent: Agent, docum
         result = agent.post("/v1/reconcile", documents=documents, since=cursor)
         assert result["changed"] == expected
         cursor = result["cursor"]
-
-
-def test_first_cursor_hides_no_change_after_an_incomplete_part(agent: Agent, document: str) -> None:
-    """The caller follows the manual of 0.2.0, and ignores `cursor_not_advanced` in later parts."""
-    first, changed = f"{document}-first", f"{document}-007"
-    for name in (first, changed):
-        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
-    cursor = agent.post("/v1/heads")["cursor"]
-    agent.post("/v1/revoke", document=changed, principal="user:ann")
-    damaged = f"{document}-7"
-    for index, (name, expected) in enumerate(
-        [(damaged, []), (damaged, []), (changed, [changed]), (changed, [])]
-    ):
-        agent.post("/v1/grant", document=first, principal=f"user:{index}", role="viewer")
-        since, cursor = (
-            cursor,
-            agent.post("/v1/reconcile", documents=[first], since=cursor)["cursor"],
-        )
-        later = agent.post("/v1/reconcile", documents=[name], since=since, documents_only=True)
-        assert later["changed"] == expected
-
-
-def test_first_part_that_is_sent_twice_skips_no_change(agent: Agent, document: str) -> None:
-    plan, salaries = documents = [f"{document}-plan", f"{document}-salaries"]
-    for name in documents:
-        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
-    since = agent.post("/v1/heads")["cursor"]
-    agent.post("/v1/reconcile", documents=[salaries], since=since, documents_only=True)
-    agent.post("/v1/revoke", document=salaries, principal="user:ann")
-    agent.post("/v1/reconcile", documents=[plan], since=since)
-    cursor = agent.post("/v1/reconcile", documents=[plan], since=since)["cursor"]
-    agent.post("/v1/revoke", document=plan, principal="user:ann")
-    for expected in (documents, []):
-        result = agent.post("/v1/reconcile", documents=documents, since=cursor)
-        assert result["changed"] == expected
-        cursor = result["cursor"]

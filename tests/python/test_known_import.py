@@ -1,4 +1,4 @@
-"""Known issues of split lists for `/v1/reconcile` whose parts reach different agents."""
+"""Known issues of split lists for `/v1/reconcile`."""
 
 from collections.abc import Iterator
 
@@ -20,9 +20,12 @@ def agents() -> Iterator[tuple[Agent, Agent]]:
 
 
 @known_issue
-def test_first_cursor_hides_no_change_after_an_incomplete_part(agents: tuple[Agent, Agent]) -> None:
+@pytest.mark.parametrize("other_index", [0, 1], ids=["one_agent", "two_agents"])
+def test_first_cursor_hides_no_change_after_an_incomplete_part(
+    agents: tuple[Agent, Agent], other_index: int
+) -> None:
     """The caller follows the manual of 0.2.0, and ignores `cursor_not_advanced` in later parts."""
-    agent, other_agent = agents
+    agent, other_agent = agents[0], agents[other_index]
     for name in ("first", "007"):
         agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
     since = agent.post("/v1/heads")["cursor"]
@@ -44,3 +47,22 @@ def test_first_part_that_follows_a_later_one_skips_no_change(agents: tuple[Agent
     cursor = agent.post("/v1/reconcile", documents=["plan"], since=since)["cursor"]
     result = agent.post("/v1/reconcile", documents=["salaries"], since=cursor)
     expect_result(result["changed"], right=["salaries"], known=[])
+
+
+@known_issue
+@pytest.mark.parametrize(
+    "earlier_document", ["agenda", "notes"], ids=["repetition", "other_caller"]
+)
+def test_first_part_that_follows_another_with_its_since_skips_no_change(
+    agents: tuple[Agent, Agent], earlier_document: str
+) -> None:
+    agent, _ = agents
+    for name in ("agenda", "notes", "budget"):
+        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
+    since = agent.post("/v1/heads")["cursor"]
+    agent.post("/v1/reconcile", documents=["budget"], since=since, documents_only=True)
+    agent.post("/v1/revoke", document="budget", principal="user:ann")
+    agent.post("/v1/reconcile", documents=[earlier_document], since=since)
+    cursor = agent.post("/v1/reconcile", documents=["agenda"], since=since)["cursor"]
+    result = agent.post("/v1/reconcile", documents=["budget"], since=cursor)
+    expect_result(result["changed"], right=["budget"], known=[])
