@@ -1,7 +1,5 @@
 # `reconcile` omitted changes, and advanced its cursor
 
-An ignored `cursor_not_advanced` is now handled within one agent: see [reconcile-returned-cursors.md](reconcile-returned-cursors.md).
-
 Found by an independent model, on real processes without a fault.
 
 | Symptom | Cause | Fix |

@@ -47,3 +47,19 @@ def test_first_part_that_follows_a_later_one_skips_no_change(agent: Agent, docum
         result = agent.post("/v1/reconcile", documents=documents, since=cursor)
         assert result["changed"] == expected
         cursor = result["cursor"]
+
+
+def test_repeated_split_list_stops_listing_a_change(agent: Agent, document: str) -> None:
+    first, second = f"{document}-first", f"{document}-second"
+    for name in (first, second):
+        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
+    cursor = agent.post("/v1/heads")["cursor"]
+    for index in range(12):
+        if index % 4 == 0:
+            agent.post("/v1/grant", document=first, principal=f"user:{index}", role="viewer")
+        result = agent.post("/v1/reconcile", documents=[first], since=cursor)
+        agent.post("/v1/reconcile", documents=[second], since=cursor, documents_only=True)
+        cursor = result["cursor"]
+        # The previous reconciliation's later part can delay the cursor by one reconciliation.
+        if index % 4 != 1:
+            assert result["changed"] == ([first] if index % 4 == 0 else [])

@@ -61,12 +61,7 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
     let since = input.since.map(|since| since.verify(&state.root_key)).transpose()?;
     let identifiers = Vec::from_iter(input.documents.into_iter().map(|document| document.0));
     let (client, head_fetch) = state.restore.begin_head_fetch();
-    let start = since.as_ref().map(|since| state.split_lists.find_start(since));
-    if let Some(since) = since.as_ref().filter(|since| Some(*since) != start.as_ref()) {
-        // Equal sizes do not prove that `since` is a prefix of the ledger.
-        client.fetch_heads_since(since).await?;
-    }
-    let mut reconciliation = Reconciliation::begin(client, start.as_ref()).await?;
+    let mut reconciliation = Reconciliation::begin(client, since.as_ref()).await?;
     drop(head_fetch);
     if let Some(since) = since.as_ref().filter(|_| input.documents_only) {
         state.split_lists.record_later_part(since, reconciliation.get_initial_heads());
@@ -86,25 +81,19 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
         cursor_not_advanced: None,
     };
     // A later request gets no cursor, because it would skip changes to the earlier ones' documents.
-    if let Some((since, start)) =
-        since.as_ref().zip(start.as_ref()).filter(|_| !input.documents_only)
-    {
+    if let Some(since) = since.as_ref().filter(|_| !input.documents_only) {
         let principals = output.principals.insert(PrincipalChanges::default());
         while let Some(page) = reconciliation.read_principal_changes().await? {
             principals.append_page(page);
         }
-        let completeness = reconciliation.check_completeness();
-        let target = if completeness.is_ok() { reconciliation.cursor() } else { since };
-        let cursor = state.split_lists.issue_cursor(&identifiers, [since, start, target]);
-        output.cursor = Some((&cursor).into());
-        output.cursor_not_advanced = completeness.err().map(|cause| cause.to_string());
-    } else if let Some(start) = &start {
+        output.cursor =
+            Some((&state.split_lists.limit_cursor(since, reconciliation.cursor())).into());
+        output.cursor_not_advanced =
+            reconciliation.check_completeness().err().map(|cause| cause.to_string());
+    } else if since.is_some() {
         // The unlisted document may be in another request, so this list is not invalid input.
         output.cursor_not_advanced =
             reconciliation.check_unknown_ids().await?.err().map(|cause| cause.to_string());
-        if output.cursor_not_advanced.is_some() {
-            state.split_lists.record_incomplete_part(start);
-        }
     }
     Ok(build_success(&output))
 }
