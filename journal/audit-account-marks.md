@@ -12,4 +12,4 @@ The first version also ran after other findings. An existing test showed that a 
 
 ## Cost
 
-No format or protocol changes. Every audit, also with `--state`, reads one mark for each such account and shard. That was not measured with many accounts.
+No format or protocol changes. Every audit, also with `--state`, lists the accounts and reads each shard's filter: see [audit-mark-reads.md](audit-mark-reads.md).

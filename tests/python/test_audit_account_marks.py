@@ -2,14 +2,40 @@
 
 import itertools
 
-from cluster_operator import start_operator
+import pytest
+
+from cluster_operator import Operator, start_operator
 from independent_verifier import keys, records
+from test_agent_restore import RequestCounter
 from test_known_limits import open_wire_client, send_write
 
 
-def test_audit_reports_a_deletion_without_marks_until_the_filter_is_activated_again():
+def import_deleted_accounts(operator: Operator, account_count: int) -> None:
+    rows_path = operator.cluster.directory / "accounts.csv"
+    rows = (f"user:deleted-{index},deleted\n" for index in range(account_count))
+    rows_path.write_text("account,status\n" + "".join(rows))
+    operator.cluster.run_client("import", rows_path)
+
+
+def test_audit_does_not_read_a_mark_for_each_account_and_shard():
+    """Those reads would take 320 requests of 512 marks."""
+    with start_operator(shard_count=8) as operator:
+        import_deleted_accounts(operator, 20_000)
+        operator.run_command("cluster", "activate-filter", "--timeout", "60s")
+        arguments = ("audit", "--state", operator.cluster.directory / "audit-state")
+        assert operator.cluster.run_client(*arguments)["valid"]
+        counter = RequestCounter(operator.cluster)
+        assert operator.cluster.run_client(*arguments)["valid"]
+        assert counter.take_counts()["bulk"] < 200
+
+
+@pytest.mark.parametrize("other_account_count", [1, 3000])
+def test_audit_reports_a_deletion_without_marks_until_the_filter_is_activated_again(
+    other_account_count: int,
+):
     with start_operator() as operator:
         run_client, account = operator.cluster.run_client, operator.find_account(0)
+        import_deleted_accounts(operator, other_account_count)
         run_client("delete-account", "user:before-activation")
         assert run_client("audit")["valid"]
         operator.run_command("cluster", "activate-filter", "--timeout", "60s")

@@ -1,15 +1,19 @@
 //! Checks the one rule that no single shard's log shows: a complete account filter has a mark for each
 //! account of any shard that was ever deleted or suspended.
 
-use freshledger_client::{Client, Error};
+use std::collections::BTreeMap;
+
+use freshledger_client::{Client, Error, ProvenRead};
 use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
 use freshledger_protocol::limits::SHARD_LIST_ENTRIES_MAX;
 use freshledger_protocol::{ObjectKey, Read, ShardId};
 
 use crate::{Finding, FindingKind};
 
-/// The number of accounts whose marks are read from one shard within one timeout.
-const BATCH_ACCOUNT_COUNT: usize = 512;
+/// The number of buckets that are read from one shard within one timeout.
+const BATCH_READ_COUNT: usize = 512;
+/// About the number of marks in the smallest buckets of a large filter.
+const ACCOUNTS_PER_READ: usize = 64;
 
 /// Returns a finding for each shard with an account that a complete filter does not mark.
 ///
@@ -22,37 +26,64 @@ pub(super) async fn find_unmarked_accounts(client: &Client) -> Result<Vec<Findin
         complete_shards
             .extend((read.filter_stage() == Some(FilterStage::Complete)).then_some(shard));
     }
-    let mut findings = Vec::new();
+    let mut accounts = Vec::new();
     for shard in shards.iter().filter(|_| !complete_shards.is_empty()) {
-        findings.extend(find_first_unmarked(client, shard, &complete_shards).await?);
+        let mut start = Some(ObjectKey::for_first_account(shard));
+        while let Some(object) = start {
+            let limit = SHARD_LIST_ENTRIES_MAX as u32;
+            let page = client.read(Read::Accounts { object, limit }).await?;
+            start = page.find_next_account();
+            accounts.extend(page.list_changed_accounts());
+        }
+    }
+    accounts.sort_unstable_by_key(Fingerprint::for_account);
+    let (shard_count, mut unmarked) = (client.manifest().shard_count, BTreeMap::new());
+    for filter_shard in complete_shards {
+        for batch in accounts.chunks(BATCH_READ_COUNT * ACCOUNTS_PER_READ) {
+            for account in list_unmarked_accounts(client, filter_shard, batch.to_vec()).await? {
+                unmarked
+                    .entry(account.compute_shard(shard_count))
+                    .or_insert((account, filter_shard));
+            }
+        }
+    }
+    let mut findings = Vec::new();
+    for (account, filter_shard) in unmarked.into_values() {
+        findings.push(build_finding(client, account, filter_shard).await?);
     }
     Ok(findings)
 }
 
-async fn find_first_unmarked(
+/// Lists those `accounts` that the filter of `shard` lacks. They must be sorted by fingerprint, because
+/// one read proves a whole bucket, and so decides the neighbors of its account too.
+async fn list_unmarked_accounts(
     client: &Client,
     shard: ShardId,
-    filter_shards: &[ShardId],
-) -> Result<Option<Finding>, Error> {
-    let mut start = Some(ObjectKey::for_first_account(shard));
-    while let Some(object) = start {
-        let page =
-            client.read(Read::Accounts { object, limit: SHARD_LIST_ENTRIES_MAX as u32 }).await?;
-        start = page.find_next_account();
-        for accounts in Vec::from_iter(page.list_changed_accounts()).chunks(BATCH_ACCOUNT_COUNT) {
-            for &filter_shard in filter_shards {
-                let reads =
-                    Vec::from_iter(accounts.iter().map(|it| build_mark_read(filter_shard, it)));
-                for (account, read) in accounts.iter().zip(client.read_many(&reads).await) {
-                    // A filter that was reset in the meantime is inconclusive too.
-                    if !read?.is_inconclusive_mark() {
-                        return build_finding(client, *account, filter_shard).await.map(Some);
-                    }
+    mut accounts: Vec<ObjectKey>,
+) -> Result<Vec<ObjectKey>, Error> {
+    let mut unmarked = Vec::new();
+    while !accounts.is_empty() {
+        let chunks = accounts.chunks(ACCOUNTS_PER_READ);
+        let reads = Vec::from_iter(chunks.clone().map(|chunk| build_mark_read(shard, &chunk[0])));
+        let results = client.read_many(&reads).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut remaining = Vec::new();
+        for (index, chunk) in chunks.enumerate() {
+            // A filter that was reset in the meantime is inconclusive too.
+            unmarked.extend((!results[index].is_inconclusive_mark()).then_some(chunk[0]));
+            for &account in &chunk[1..] {
+                let fingerprint = Fingerprint::for_account(&account);
+                let mut buckets =
+                    results[index..].iter().take(2).filter_map(ProvenRead::get_complete_bucket);
+                match buckets.find(|bucket| bucket.to_range().contains(&fingerprint)) {
+                    Some(bucket) if bucket.contains_mark(fingerprint) => {}
+                    Some(_) => unmarked.push(account),
+                    None => remaining.push(account),
                 }
             }
         }
+        accounts = remaining;
     }
-    Ok(None)
+    Ok(unmarked)
 }
 
 fn build_mark_read(shard: ShardId, account: &ObjectKey) -> Read {

@@ -159,7 +159,7 @@ impl ProvenRead {
     }
 
     /// For a [`Read::Mark`] of a complete filter, returns the fingerprint's bucket.
-    pub(crate) fn get_complete_bucket(&self) -> Option<&Bucket> {
+    pub fn get_complete_bucket(&self) -> Option<&Bucket> {
         self.records.bucket.as_deref().filter(|_| self.is_filter_complete() == Some(true))
     }
 
