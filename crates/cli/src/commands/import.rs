@@ -150,8 +150,8 @@ fn build_report(imported_label: &str, summary: &Summary) -> Report {
             &summary.rejected_lines,
         ),
         (
-            "withheld, unsafe after a rejected row or a concurrent move; correct any rejected \
-             lines, and repeat the command",
+            "withheld, unsafe after a rejected row, a skipped move or a concurrent move; correct any \
+             rejected lines, remove skipped moves or apply them with --since, and repeat the command",
             summary.withheld_count,
             &[],
         ),

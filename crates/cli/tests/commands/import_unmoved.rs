@@ -42,6 +42,22 @@ fn grant_does_not_reach_a_document_whose_move_is_skipped() {
     }
 }
 
+#[test]
+fn summary_of_withheld_rows_says_how_to_apply_a_skipped_move() {
+    let cluster = TestCluster::start_one_shard();
+    write_tree(&cluster, "secret,project,");
+    cluster.run_script("import tree; heads --save cursor");
+    write_move_and_grants(&cluster);
+    let output = cluster.run_command("import tree");
+    assert_eq!(output.code, Some(1));
+    assert!(
+        output.stdout.contains("skipped moves or apply them with --since"),
+        "{}",
+        output.stdout
+    );
+    assert_eq!(cluster.run_successfully("import tree --since cursor")["rejected_count"], 0);
+}
+
 #[tokio::test]
 async fn grant_does_not_reach_a_document_that_is_emptied_during_its_move() {
     let cluster = TestCluster::start_one_shard();
