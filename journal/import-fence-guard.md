@@ -14,9 +14,20 @@ every fence revokes. After a fence that entry is absent, so the grant widens it,
 ## Test
 
 `fence_rejects_an_unexpired_reissue_and_other_removals_do_not` in `crates/cli/tests/commands/import_fences.rs` failed before the fix. It writes the fence itself, and renews the
-reissue's expiry, so that it does not depend on the host's speed. The program of 0.2.0 was not run against it.
+reissue's expiry, so that it does not depend on the host's speed.
+An independent model raced imports against the real `remove-all` of 0.2.0. Rows survived in 4 of 138 attempts before the fix, and in 0 of 309 after it.
 
 ## Cost
 
 No format or protocol changes. A reissue takes one more leaf, and both show the principal in histories and in `changes`. Listings show the expired entry in between, and for good if the
 import fails there. An import of 0.2.0 takes the removal for a fence, and then skips new rows of that object. A 0.2.0 `revoke-all` that excepts this principal is not covered.
+
+## Regressions that remain
+
+The same model showed two, and neither needs another writer: a file that shortens some memberships of a group and adds others contends with itself.
+
+- An import of 0.2.0 then skips that object's new rows, counts them in `emptied_object_count`, and exits with 0.
+- After a kill, a repetition leaves the entry. The guide permitted revoking it afterwards, but every later import without `--since` takes that for a fence too.
+  `repetition_removes_the_guard_of_an_interrupted_import` is the expected failure. No fix was tried, for lack of time.
+
+Both scripts passed with the guard removed. It was kept, because they give less access, whereas the old bug kept access that `remove-all` had revoked. The guide now names both cases.
