@@ -175,9 +175,13 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [archive-in-topology](archive-in-topology.md): an old topology file gave a new cell an abandoned archive.
 - [archive-of-new-nodes](archive-of-new-nodes.md): a new cell used the archive of the lost history.
 - [archived-history-pages](archived-history-pages.md): `history` timed out on a healthy object store.
+- [audit-account-marks](audit-account-marks.md): `audit` passed a deletion without its filter marks.
 - [audit-forgotten-fork](audit-forgotten-fork.md): a client kept answering after `verify_saved_heads` had proven a rollback.
 - [audit-incomplete-archives](audit-incomplete-archives.md): `audit --archive` was wrong both ways.
+- [audit-mark-reads](audit-mark-reads.md): every audit read one mark for each deleted account and shard.
+- [audit-moved-shard](audit-moved-shard.md): `audit --archive` reported the segments of a moved shard as `dropped`.
 - [audit-node-reports](audit-node-reports.md): `audit --archive` passed a lost shard directory, and accused an interrupted backfill.
+- [audit-unconfirmed-segments](audit-unconfirmed-segments.md): `audit --archive` passed an archive whose loss it could not rule out.
 - [authzen-incomplete-items](authzen-incomplete-items.md): one incomplete AuthZEN item failed its batch.
 - [backup-cut](backup-cut.md): a restore allowed what the ledger never allowed.
 - [backup-proves-rollback](backup-proves-rollback.md): a backup that proved a rollback did not fence it.
@@ -192,6 +196,7 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [clocks-set-back](clocks-set-back.md): a restart hid that the clocks were set back.
 - [concurrent-read-memory](concurrent-read-memory.md): concurrent reads had no common bound on the agent's memory.
 - [contradictions](contradictions.md): thirteen contradictions in the manual of 0.2.0.
+- [discarded-history-in-partial-backup](discarded-history-in-partial-backup.md): a partial backup kept a history that a restore had discarded.
 - [discarded-history](discarded-history.md): a discarded history fenced the current disks.
 - [diverged-member](diverged-member.md): a diverged member that led, and was copied.
 - [duration-overflow](duration-overflow.md): a duration that aborted the agent.
@@ -209,10 +214,15 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [ids-of-stopped-cells](ids-of-stopped-cells.md): an old directory reused an id that only a stopped cell knew.
 - [import-account-batches](import-account-batches.md): an import of many suspensions never completed.
 - [import-after-revoke-all](import-after-revoke-all.md): a paused import survived `revoke-all`.
+- [import-dry-run-invalid-chain](import-dry-run-invalid-chain.md): `import --dry-run` counted a row of an invalid chain as imported.
+- [import-fence-guard](import-fence-guard.md): an imported row could survive the `revoke-all` of a 0.2.0 client.
 - [import-intermediate-access](import-intermediate-access.md): an import allowed what neither the earlier state nor the file allowed.
+- [import-invalid-chains](import-invalid-chains.md): an import briefly allowed a document whose chain was a cycle or too long.
 - [import-moves-and-deletions](import-moves-and-deletions.md): an import deleted live documents, dropped rows and wrote cycles.
 - [import-other-ids](import-other-ids.md): an import wrote to other ids than its file named.
+- [import-skipped-moves](import-skipped-moves.md): a new grant reached a document whose move an import had skipped.
 - [import-stopped-cell](import-stopped-cell.md): one stopped cell failed every import.
+- [import-withheld-advice](import-withheld-advice.md): an import that withheld rows for a skipped move gave the wrong advice.
 - [import-write-order](import-write-order.md): an unfinished or partly rejected import gave access that no state gave.
 - [inherited-archive](inherited-archive.md): new nodes inherited an archive that the members did not use.
 - [isolated-members](isolated-members.md): `cluster restart` stopped a cell whose members could not serve.
@@ -221,6 +231,8 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [learner-lost-history](learner-lost-history.md): a learner that kept a lost history.
 - [lossy-recoveries](lossy-recoveries.md): recoveries that lose more than their stated price.
 - [lost-filter-marks](lost-filter-marks.md): a recovered cell allowed a deleted account.
+- [lost-writes-in-a-copy](lost-writes-in-a-copy.md): a new cell kept writes that its source had lost.
+- [missing-cut-of-partial-backup](missing-cut-of-partial-backup.md): a partial backup without its cut counted as complete.
 - [newer-learner-list](newer-learner-list.md): a current `learners` file locked out a client with an old manifest.
 - [older-client-refusals](older-client-refusals.md): an older client's checks that fail together.
 - [older-manifest-in-status](older-manifest-in-status.md): status hid a node's older manifest.
@@ -235,6 +247,7 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [reconcile-idle-shard](reconcile-idle-shard.md): a checker's `reconcile` was refused after a change of members.
 - [reconcile-omissions](reconcile-omissions.md): `reconcile` omitted changes, and advanced its cursor.
 - [reconcile-part-order](reconcile-part-order.md): a split `/v1/reconcile` skipped a change if its first part ran last.
+- [reconcile-returned-cursors](reconcile-returned-cursors.md): the first cursor of a split `/v1/reconcile` still skipped changes.
 - [reconcile-shared-head-file](reconcile-shared-head-file.md): `reconcile` did not outlast an outage beside an agent.
 - [reconcile-stray-principals](reconcile-stray-principals.md): `reconcile --principals` skipped an account whose line had stray characters.
 - [recovered-source](recovered-source.md): a recovered source cell served a moved shard.
@@ -249,6 +262,8 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [restore-after-commit](restore-after-commit.md): a restore that was killed after its commit could not be repeated.
 - [restore-beside-silent-nodes](restore-beside-silent-nodes.md): a restore took a silent node for a stopped one, and two restores shared an archive.
 - [restore-leftovers](restore-leftovers.md): what a killed restore left behind blocked other commands.
+- [restore-marker-kill](restore-marker-kill.md): a restore that was killed while it wrote its marker could not be repeated.
+- [restore-report-omissions](restore-report-omissions.md): two omissions in a restore's report.
 - [resumed-backup](resumed-backup.md): an interrupted first backup started again from nothing.
 - [resumed-restore](resumed-restore.md): a resumed restore reused keys, or had no data.
 - [retried-writes](retried-writes.md): a retried `Write` applied twice, or reported no effect.

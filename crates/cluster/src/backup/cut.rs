@@ -254,9 +254,9 @@ impl BackupStore {
             return Ok(());
         }
         let reason = format!(
-            "the cut is missing, so this backup may be partial; copy {COMPLETE_HEADS_OBJECT} over \
-             heads.json to return to an earlier, complete one, or move {COMPLETE_HEADS_OBJECT} \
-             away to accept shards from different times"
+            "the cut is missing, so this backup may be partial; move {COMPLETE_HEADS_OBJECT} away if \
+             release 0.2.0 made it, or to accept shards from different times; otherwise copy \
+             {COMPLETE_HEADS_OBJECT} over heads.json to return to an earlier, complete one"
         );
         Err(self.build_cut_error(heads, reason))
     }
