@@ -1,11 +1,10 @@
 //! Every version opens the files that earlier versions wrote. `docs/internals/testing.md` explains
 //! how to add a fixture.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::Path;
-use std::process::Command;
 
-use freshledger_cluster::{ClusterDirectory, InitOptions, PortReservation};
+use freshledger_cluster::InitOptions;
 use freshledger_merkle::state::{KEY_MIN, PageFormat};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
@@ -14,13 +13,14 @@ use freshledger_protocol::{
 use freshledger_storage::state::{PageCache, StateStore};
 use serde_json::{Value, json};
 
+use crate::fixtures::{Fixtures, pack_cluster, start_cluster};
 use crate::late_writes::assert_expired_grant_is_rejected;
 use crate::raw_connection::{NODE, RawConnection, fetch_node_metric};
 use crate::reconcile_principals::count_leaf_reads;
 use crate::storage::{get_archived_path, get_data_directory};
 use crate::support::{TestCluster, wait_until};
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const FIXTURES: Fixtures = Fixtures("tests/fixtures");
 /// Inside a fixture: commands, with the results that the version which wrote it got.
 const EXPECTATIONS_FILE: &str = "expectations.json";
 const BACKUP_COMMAND: &str = "cluster backup --dir . --to backup --verify-all";
@@ -33,49 +33,15 @@ type Expectation = (String, i32, Value);
 
 #[test]
 fn fixtures_of_all_versions_open_with_their_contents() {
-    let paths = fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(|entry| entry.unwrap().path());
-    let paths: Vec<_> = paths.collect();
-    assert!(!paths.is_empty());
-    for path in paths {
-        let mut file = tempfile::NamedTempFile::new().unwrap();
-        liblzma::copy_decode(File::open(path).unwrap(), &mut file).unwrap();
-        check_fixture(file.path());
-    }
+    FIXTURES.check_released(check_fixture);
 }
 
 #[test]
 fn fixture_of_this_version_opens_with_its_contents() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    write_fixture(file.path());
-    check_fixture(file.path());
-    if let Ok(name) = std::env::var("FRESHLEDGER_NEW_FIXTURE") {
-        let path = Path::new(FIXTURE_DIRECTORY).join(format!("{name}.tar.xz"));
-        assert!(!path.exists(), "{path:?} exists, and a fixture is never replaced");
-        // Level 9 has the largest dictionary, which lets the nodes' equal files share their bytes.
-        fs::write(path, liblzma::encode_all(File::open(&file).unwrap(), 9).unwrap()).unwrap();
-    }
+    FIXTURES.check_new(write_fixture, check_fixture);
 }
 
-/// A signed manifest fixes the addresses, so all fixtures use the same ports, one at a time.
-fn reserve_ports() -> PortReservation {
-    let mut ports = None;
-    wait_until(|| {
-        ports = PortReservation::reserve_fixed_block();
-        ports.is_some()
-    });
-    ports.unwrap()
-}
-
-fn run_tar(options: &str, archive_path: &Path, directory: &Path) {
-    let mut command = Command::new("tar");
-    command.args(options.split(' ')).arg(archive_path).arg("--directory").arg(directory).arg(".");
-    assert!(command.status().unwrap().success());
-}
-
-fn check_fixture(path: &Path) {
-    let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports());
-    run_tar("--extract --file", path, directory.path());
-    let cluster = TestCluster::adopt(directory, ports);
+fn check_fixture(cluster: TestCluster) {
     cluster.start_stopped_nodes().unwrap();
     let expectations: Vec<Expectation> =
         serde_json::from_str(&cluster.read_file(EXPECTATIONS_FILE)).unwrap();
@@ -175,18 +141,12 @@ fn has_fields(actual: &Value, expected: &Value) -> bool {
 }
 
 fn write_fixture(path: &Path) {
-    let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports());
-    let options = InitOptions {
+    let cluster = start_cluster(InitOptions {
         shard_count: SHARD_COUNT,
-        base_port: ports.base_port(),
         window: 1_024,
         settings: STORAGE_SETTINGS.parse().unwrap(),
         ..InitOptions::default()
-    };
-    ClusterDirectory::init(directory.path(), options).unwrap();
-    let cluster = TestCluster::adopt(directory, ports);
-    cluster.run_command("cluster renew-certificates --dir . --validity 100y").expect_code(0);
-    cluster.start_stopped_nodes().unwrap();
+    });
     write_records(&cluster);
     cluster.run_script(BACKUP_COMMAND);
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -214,9 +174,7 @@ fn write_fixture(path: &Path) {
     );
     cluster.kill_nodes(&nodes).unwrap();
     // The local copy of the archived segment is only a cache, and its hashes do not compress.
-    let options = "--create --numeric-owner --owner=0 --group=0 --exclude=node.log \
-                   --exclude=nodes/5/data --exclude=shards/00/log/000000000000.* --file";
-    run_tar(options, path, cluster.path());
+    pack_cluster(&cluster, path, &["nodes/5/data", "shards/00/log/000000000000.*"]);
 }
 
 /// Writes every kind of record and outcome, and the files that a client keeps.
