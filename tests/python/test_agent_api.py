@@ -329,7 +329,9 @@ def test_reconcile_of_a_wrong_list_keeps_the_cursor(agent, document):
         assert list_changed(result) == [document]
         assert result["cursor_not_advanced"]
         result = agent.post("/v1/reconcile", documents=documents, since=since, assume_complete=True)
-        assert list_changed(result) == []
+        assert "cursor_not_advanced" not in result
+        lines = agent.post("/v1/changes", since=result["cursor"])
+        assert [line["kind"] for line in lines] == ["cursor"]
 
 
 def test_reconcile_reports_only_the_listed_principals(agent, document):
