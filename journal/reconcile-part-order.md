@@ -1,6 +1,6 @@
 # A split `/v1/reconcile` skipped a change if its first part ran last
 
-The manual now always demands the order. A failed attempt at the remaining cases: [reconcile-returned-cursors.md](reconcile-returned-cursors.md).
+The remaining cases: a [failed attempt](reconcile-returned-cursors.md), and a [fix](reconcile-previous-cursor.md).
 
 Found by an independent model. The first part was repeated after a 503, or sent concurrently with the others. Its cursor was then newer than their reads, so a
 revocation in between was in no response, and no later reconciliation listed it. The manual did not demand an order.

@@ -1,5 +1,7 @@
 # The first cursor of a split `/v1/reconcile` still skipped changes
 
+A later fix stores the predecessor in the cursor: [reconcile-previous-cursor.md](reconcile-previous-cursor.md).
+
 Both cases were found by an independent model, on real processes.
 
 | Symptom | Cause |

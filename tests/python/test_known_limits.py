@@ -76,20 +76,6 @@ def test_grant_that_a_proxy_delays_does_not_undo_a_revocation(agent, document):
     expect_result(agent.get_decision(**access), right="denied", known="allowed")
 
 
-@known_issue
-def test_reconcile_keeps_the_cursor_for_a_truncated_list(cluster, document, tmp_path):
-    cursor_path, list_path = tmp_path / "cursor.json", tmp_path / "documents.txt"
-    for name in (document, f"{document}-last"):
-        cluster.run_client("grant", name, "user:bob", "viewer")
-    cluster.run_client("heads", "--save", cursor_path)
-    cluster.run_client("revoke", f"{document}-last", "user:bob")
-    list_path.write_text(f"{document}\n")
-    arguments = ("reconcile", list_path, "--since", cursor_path)
-    cluster.run_client(*arguments, "--save", cursor_path, exit_codes=(0, 2))
-    list_path.write_text(f"{document}\n{document}-last\n")
-    expect_result(cluster.run_client(*arguments)["changed"], right=[f"{document}-last"], known=[])
-
-
 def convert_key_to_pkcs8_v1(pem):
     """OpenSSL reads only version 1 of PKCS #8, which omits the public key."""
     (encoded,) = re.findall(r"BEGIN PRIVATE KEY-----\n(.*?)\n-----", pem, re.DOTALL)

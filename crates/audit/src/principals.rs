@@ -45,6 +45,12 @@ impl PrincipalChanges {
         self.resumed_accounts.extend(page.resumed_accounts);
     }
 
+    pub(crate) fn list_objects(&self) -> impl Iterator<Item = ObjectKey> {
+        let Self { changed_groups, deleted_accounts, suspended_accounts, resumed_accounts } = self;
+        let lists = [changed_groups, deleted_accounts, suspended_accounts, resumed_accounts];
+        lists.into_iter().flatten().filter_map(find_object)
+    }
+
     fn add_principal(&mut self, principal: Principal, status: ObjectStatus) {
         let list = match status {
             _ if !principal.is_account() => &mut self.changed_groups,
@@ -203,8 +209,15 @@ impl PrincipalReader {
         let start = self.listed.len().saturating_sub(Reconciliation::BATCH_DOCUMENT_COUNT);
         let objects = Vec::from_iter(self.listed[start..].iter().filter_map(find_object));
         let headers = read_headers(&self.client, &objects).await?;
-        let is_changed =
-            |read: &ProvenRead| read.version() >= Some(get_cursor_size(&self.cursor, read.shard()));
+        // The list of the reconciliation that returned the cursor may have been truncated.
+        let previous = self.cursor.get_previous().filter(|previous| previous.has_principal_list);
+        let is_changed = |read: &ProvenRead| {
+            let is_skipped = previous.is_some_and(|previous| {
+                !previous.is_reported(read.read().object())
+                    && read.version() >= Some(previous.get_size(read.shard()))
+            });
+            is_skipped || read.version() >= Some(get_cursor_size(&self.cursor, read.shard()))
+        };
         let batch = self.listed.split_off(start).into_iter().zip(&headers).rev();
         Ok(batch
             .filter(|(_, read)| is_changed(read))

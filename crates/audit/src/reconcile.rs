@@ -3,13 +3,17 @@
 //! A node is never asked for a list of results, from which it could omit one. The client proves the
 //! header of every document and of its ancestors, and a range of the principal index for groups and
 //! accounts. A move changes a version, so a chain without a newer version is the cursor's chain.
+//!
+//! A list may be truncated, or be one part of several. So the returned cursor retains its
+//! [`PreviousCursor`], and the next reconciliation reports the changes that this one did not.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-use freshledger_client::{Client, Error, ProvenRead, SavedHeads};
+use freshledger_client::{Client, Error, PreviousCursor, ProvenRead, SavedHeads};
 use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
 use freshledger_protocol::{
-    Assignment, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, WriteBody,
+    Assignment, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, ShardId,
+    WriteBody,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -18,7 +22,7 @@ use crate::ancestors::{Ancestors, is_truncated};
 use crate::list_evidence::{IncompleteReconciliation, ListEvidence};
 use crate::principals::{PrincipalChanges, PrincipalReader};
 use crate::resumption::{build_bulk_client, fetch_heads_with_resumption, read_headers};
-use crate::{Change, get_cursor_size};
+use crate::{Change, get_cursor_size, list_leaf_ranges};
 
 const CONCURRENT_HISTORIES_MAX: usize = 256;
 
@@ -31,6 +35,7 @@ pub struct DocumentChanges {
     pub trashed: Vec<Identifier>,
     /// Active documents that changed in any way after the cursor, and trashed ones whose ACL did.
     /// A move counts as a change of the ACL, and an ancestor's change counts for its descendants.
+    /// It includes the changes that the reconciliation which returned the cursor did not report.
     /// It is `None` without a cursor.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changed: Option<Vec<Identifier>>,
@@ -48,7 +53,7 @@ pub struct Reconciliation {
     /// The backup's cursor, or else one that covers no leaf.
     start: SavedHeads,
     has_cursor: bool,
-    /// Fresh heads that extend `start`.
+    /// Fresh heads that extend `start`, with the objects that have been reported.
     target: SavedHeads,
     principals: PrincipalReader,
     has_read_principals: bool,
@@ -67,6 +72,8 @@ impl Reconciliation {
         let start = since.cloned().unwrap_or_else(|| SavedHeads::new(client.manifest(), []));
         // Not with bulk priority: other reconciliations must not make the ledger seem unavailable.
         let target = fetch_heads_with_resumption(client, &start).await?;
+        let has_advanced = list_leaf_ranges(&start, &target).next().is_some();
+        let target = target.with_previous(since.filter(|_| has_advanced).map(PreviousCursor::new));
         let client = build_bulk_client(client);
         Ok(Self {
             principals: PrincipalReader::for_all(&client, &start, &target),
@@ -93,6 +100,9 @@ impl Reconciliation {
         let is_empty = principals.is_empty();
         self.principals = PrincipalReader::for_list(&self.client, &self.start, principals)?;
         (self.list.has_empty_principal_list, self.has_read_principals) = (is_empty, false);
+        if let Some(previous) = self.target.get_previous_mut() {
+            previous.has_principal_list = true;
+        }
         Ok(())
     }
 
@@ -169,8 +179,10 @@ impl Reconciliation {
             read.status() != ObjectStatus::Deleted && self.is_after_cursor(read, read.version())
         });
         let newer_reads = Vec::from_iter(newer_reads);
-        let changed_objects =
-            select_changed_objects(&self.client, &self.start, newer_reads).await?;
+        let get_size = |shard| get_cursor_size(&self.start, shard);
+        let changed_objects = select_changed_objects(&self.client, get_size, newer_reads).await?;
+        let skipped_documents =
+            select_skipped_documents(&self.client, &self.start, &reads, &ancestors).await?;
         let is_changed = |read: &ProvenRead| changed_objects.contains(read.read().object());
         let mut changed = Vec::new();
         for ((document, read), status) in documents.iter().zip(&reads).zip(statuses) {
@@ -182,6 +194,10 @@ impl Reconciliation {
                 || status == ObjectStatus::Active && chain.iter().any(|it| it.status() != status);
             if is_uncertain || chain.iter().any(|it| self.is_after_cursor(it, it.version())) {
                 self.list.changed_documents.insert(*read.read().object());
+                // No cursor hides a deletion.
+                if status != ObjectStatus::Deleted {
+                    self.record_reported(read.read().object());
+                }
             }
             match status {
                 ObjectStatus::Deleted => changes.deleted.push(document.clone()),
@@ -189,12 +205,20 @@ impl Reconciliation {
                 ObjectStatus::Active | ObjectStatus::Suspended => {}
             }
             if status != ObjectStatus::Deleted
-                && (is_uncertain || chain.into_iter().any(is_changed))
+                && (is_uncertain
+                    || skipped_documents.contains(read.read().object())
+                    || chain.into_iter().any(is_changed))
             {
                 changed.push(document.clone());
             }
         }
         Ok(changed)
+    }
+
+    fn record_reported(&mut self, object: &ObjectKey) {
+        if let Some(previous) = self.target.get_previous_mut() {
+            previous.record_reported(object);
+        }
     }
 
     fn is_after_cursor(&self, read: &ProvenRead, leaf_index: Option<u64>) -> bool {
@@ -208,6 +232,10 @@ impl Reconciliation {
             return Err(InputError::new("since", "groups and accounts need a cursor").into());
         }
         let changes = self.principals.read_changes().await?;
+        if self.target.get_previous().is_some_and(|previous| previous.has_principal_list) {
+            let objects = changes.iter().flat_map(PrincipalChanges::list_objects);
+            objects.for_each(|object| self.record_reported(&object));
+        }
         if changes.is_none() {
             self.list.search_unlisted_document(&self.client, &self.start, &self.target).await?;
             self.has_read_principals = true;
@@ -216,14 +244,41 @@ impl Reconciliation {
     }
 }
 
+/// Returns those of `documents` that changed after the previous cursor, and that the
+/// reconciliation from there did not report.
+async fn select_skipped_documents(
+    client: &Client,
+    cursor: &SavedHeads,
+    documents: &[ProvenRead],
+    ancestors: &Ancestors,
+) -> Result<HashSet<ObjectKey>, Error> {
+    let Some(previous) = cursor.get_previous() else { return Ok(HashSet::new()) };
+    let list_unreported =
+        || documents.iter().filter(|read| !previous.is_reported(read.read().object()));
+    let is_newer = |read: &&ProvenRead| {
+        read.status() != ObjectStatus::Deleted
+            && read.version() >= Some(previous.get_size(read.shard()))
+    };
+    let chains = list_unreported().flat_map(|read| ancestors.list_chain(read));
+    // Chains share ancestors, but the two reads of a listed folder may differ.
+    let newer_reads: HashMap<_, _> =
+        chains.filter(is_newer).map(|it| ((it.read().object(), it.version()), it)).collect();
+    let (get_size, reads) = (|it| previous.get_size(it), newer_reads.into_values().collect());
+    let changed_objects = select_changed_objects(client, get_size, reads).await?;
+    let is_changed = |read: &ProvenRead| changed_objects.contains(read.read().object());
+    let skipped =
+        list_unreported().filter(|read| ancestors.list_chain(read).into_iter().any(is_changed));
+    Ok(skipped.map(|read| *read.read().object()).collect())
+}
+
 /// Applies [`select_changed`] to all `reads`.
 async fn select_changed_objects(
     client: &Client,
-    cursor: &SavedHeads,
+    get_size: impl Fn(ShardId) -> u64,
     reads: Vec<&ProvenRead>,
 ) -> Result<HashSet<ObjectKey>, Error> {
     let futures = Vec::from_iter(
-        reads.into_iter().map(|it| select_changed(client, it, get_cursor_size(cursor, it.shard()))),
+        reads.into_iter().map(|it| select_changed(client, it, get_size(it.shard()))),
     );
     // In order, the many active documents would keep the few trashed ones' requests sequential.
     let selected: Vec<_> =

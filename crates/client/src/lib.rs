@@ -41,8 +41,8 @@ pub use freshledger_proof::log::Frontier;
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{
     CertifiedHead, CheckResult, DecidingGrant, Decision, DenialReason, Explanation, ForkEvidence,
-    ForkKind, InvalidProof, ListedEntry, Listing, ProvenLeaf, ProvenRead, SavedCheck, SavedHeads,
-    SavedHistory, TrustedHead, TrustedManifest, WriteRequest,
+    ForkKind, InvalidProof, ListedEntry, Listing, PreviousCursor, ProvenLeaf, ProvenRead,
+    SavedCheck, SavedHeads, SavedHistory, TrustedHead, TrustedManifest, WriteRequest,
 };
 pub use frontier_file::save_frontiers;
 pub use state::ClientParts;

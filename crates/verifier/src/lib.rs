@@ -55,8 +55,8 @@ pub use check::Check;
 pub use decision::{CheckResult, DecidingGrant, Decision, DenialReason, Explanation};
 pub use error::{InvalidProof, VerifyError};
 pub use file::{
-    CheckRecorder, FileError, HistoryRecorder, Recorder, SavedCheck, SavedHeads, SavedHistory,
-    VerifiedFile, verify_file,
+    CheckRecorder, FileError, HistoryRecorder, PreviousCursor, Recorder, SavedCheck, SavedHeads,
+    SavedHistory, VerifiedFile, verify_file,
 };
 pub use filter_cache::FilterCache;
 pub use fork::{ForkEvidence, ForkKind, HeadPair};

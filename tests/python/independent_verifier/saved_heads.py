@@ -1,5 +1,6 @@
 """Cursors and head stores: "Saved heads" in docs/reference/saved-files.md."""
 
+import json
 from dataclasses import dataclass
 
 from .borsh import U8, U64, decode_value, encode_value
@@ -38,8 +39,11 @@ class _SavedHeads:
 
 
 def _parse_saved_heads(text: str) -> _SavedHeads:
-    version, heads, certifications, manifests, checksum = parse_file(
-        text, "freshledger-heads", range(1, 3), "heads", "certifications", "manifests", "checksum"
+    names = ["heads", "certifications", "manifests", "checksum"]
+    if json.loads(text).get("format_version") == 3:
+        names.append("previous")
+    version, heads, certifications, manifests, checksum, *previous = parse_file(
+        text, "freshledger-heads", range(1, 4), *names
     )
     pairs = (get_fields(item, "manifest_index", "certification") for item in certifications)
     saved = _SavedHeads(
@@ -53,9 +57,11 @@ def _parse_saved_heads(text: str) -> _SavedHeads:
         ],
         [decode_value(SignedManifest, parse_hex(manifest)) for manifest in manifests],
     )
-    require(hash_parts(encode_value(saved)) == parse_hex(checksum), "checksum mismatch")
+    encoding = encode_value(saved) + b"".join(map(parse_hex, previous))
+    require(hash_parts(encoding) == parse_hex(checksum), "checksum mismatch")
     is_timed = any(item.certification.certificate.times for item in saved.certifications)
-    require(version == (2 if is_timed else 1), f"format_version {version} does not match the times")
+    expected_versions = (2 if is_timed else 1, 3)
+    require(version in expected_versions, f"format_version {version} does not match the times")
     return saved
 
 

@@ -1,7 +1,8 @@
 //! Relates the requests of one split `/v1/reconcile` list, which have only their `since` in common.
 //!
 //! The caller stores the first part's cursor. If that part is repeated or overtaken, a later part has
-//! read an earlier state, and a fresh cursor would skip the changes in between.
+//! read an earlier state, and a fresh cursor would skip the changes in between. The next
+//! reconciliation finds them by the cursor's predecessor, but `/v1/changes` uses only its heads.
 
 use std::collections::VecDeque;
 
@@ -50,7 +51,7 @@ impl SplitLists {
         if list_sizes(&limited) == key && list_sizes(cursor) != key {
             lists.remove(index);
         }
-        limited
+        limited.with_previous(cursor.get_previous().cloned())
     }
 }
 

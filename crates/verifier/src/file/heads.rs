@@ -8,7 +8,7 @@ use freshledger_protocol::{Certificate, Head, PublicKey, ShardId, SignedManifest
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{Encoded, Envelope, FileError, format_file, format_versioned_file};
+use super::{Encoded, Envelope, FileError, PreviousCursor, format_file, format_versioned_file};
 use crate::certified_head::Certification;
 use crate::trusted_head::PinnedHead;
 use crate::{
@@ -17,13 +17,16 @@ use crate::{
 
 const FORMAT: &str = "freshledger-heads";
 /// Version 2 marks a file with a timed certificate, which an older program cannot decode.
-const FORMAT_VERSIONS: &[u32] = &[1, 2];
+const FORMAT_VERSIONS: &[u32] = &[1, 2, PREVIOUS_CURSOR_VERSION];
+/// The version of a file with a [`PreviousCursor`].
+const PREVIOUS_CURSOR_VERSION: u32 = 3;
 
 /// A manifest and at most one certified head for each shard.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SavedHeads {
     manifest: TrustedManifest,
     heads: Vec<CertifiedHead>,
+    previous: Option<PreviousCursor>,
 }
 
 impl SavedHeads {
@@ -45,7 +48,23 @@ impl SavedHeads {
                 manifest = head.manifest().clone();
             }
         }
-        Self { manifest, heads }
+        Self { manifest, heads, previous: None }
+    }
+
+    /// Replaces [`Self::get_previous`].
+    #[must_use]
+    pub fn with_previous(self, previous: Option<PreviousCursor>) -> Self {
+        Self { previous, ..self }
+    }
+
+    /// Returns what a reconciliation has stored in its cursor for the next one.
+    pub fn get_previous(&self) -> Option<&PreviousCursor> {
+        self.previous.as_ref()
+    }
+
+    /// Like [`Self::get_previous`], for the reconciliation in progress.
+    pub fn get_previous_mut(&mut self) -> Option<&mut PreviousCursor> {
+        self.previous.as_mut()
     }
 
     /// Replaces the manifest if `manifest` has a higher version.
@@ -76,11 +95,13 @@ impl SavedHeads {
     pub fn to_json(&self) -> String {
         let heads: Vec<_> = self.heads.iter().cloned().map(TrustedHead::from).collect();
         let is_timed = self.heads.iter().any(|head| head.certification().certificate.has_times());
-        format_versioned_file(
-            FORMAT,
-            1 + u32::from(is_timed),
-            &HeadTable::new(&self.manifest, &heads),
-        )
+        let mut table = HeadTable::new(&self.manifest, &heads);
+        let Some(previous) = &self.previous else {
+            return format_versioned_file(FORMAT, 1 + u32::from(is_timed), &table);
+        };
+        table.previous = Some(Encoded(previous.clone()));
+        table.checksum = Encoded(table.compute_checksum());
+        format_versioned_file(FORMAT, PREVIOUS_CURSOR_VERSION, &table)
     }
 
     /// Returns the text of a head store that pins `heads`, which the caller trusts out of band. It
@@ -93,17 +114,16 @@ impl SavedHeads {
 
     /// Parses a file from any source, and verifies every certificate in it.
     pub fn from_json(text: &str, root_key: &PublicKey) -> Result<Self, FileError> {
-        let table: HeadTable =
-            Envelope::parse(text)?.into_versioned_body(FORMAT, FORMAT_VERSIONS)?;
+        let table = HeadTable::parse_file(text)?;
+        let previous = table.previous.clone().map(|previous| previous.0);
         let (manifest, heads) = table.verify_heads(root_key)?;
-        Ok(Self::new(manifest, heads))
+        Ok(Self::new(manifest, heads).with_previous(previous))
     }
 
     /// Parses the client's own head store. It verifies the checksum and the manifests, but not the
     /// certificates again, which would cost a starting client up to 192 signature checks.
     pub fn from_trusted_json(text: &str, root_key: &PublicKey) -> Result<Self, FileError> {
-        let table: HeadTable =
-            Envelope::parse(text)?.into_versioned_body(FORMAT, FORMAT_VERSIONS)?;
+        let table = HeadTable::parse_file(text)?;
         let (manifest, heads) = table.load_heads(root_key, |certification, manifest| {
             Ok(certification.assume_verified(manifest))
         })?;
@@ -119,6 +139,8 @@ pub(super) struct HeadTable {
     certifications: Vec<CertificationRow>,
     /// The first is the newest that the file's author knew.
     manifests: Vec<Encoded<SignedManifest>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    previous: Option<Encoded<PreviousCursor>>,
     checksum: Encoded<Hash>,
 }
 
@@ -157,14 +179,30 @@ impl HeadTable {
                 .iter()
                 .map(|manifest| Encoded(manifest.signed().clone()))
                 .collect(),
+            previous: None,
             checksum: Encoded(Hash::default()),
         };
         table.checksum = Encoded(table.compute_checksum());
         table
     }
 
+    fn parse_file(text: &str) -> Result<Self, FileError> {
+        let envelope = Envelope::parse(text)?;
+        let version = envelope.format_version;
+        let table: Self = envelope.into_versioned_body(FORMAT, FORMAT_VERSIONS)?;
+        if table.previous.is_some() != (version == PREVIOUS_CURSOR_VERSION) {
+            return Err(FileError::Malformed(format!(
+                "format_version is {version}; exactly version {PREVIOUS_CURSOR_VERSION} has the \
+                 field previous"
+            )));
+        }
+        Ok(table)
+    }
+
     fn compute_checksum(&self) -> Hash {
-        Sha256::digest(encode(&(&self.heads, &self.certifications, &self.manifests))).into()
+        let mut bytes = encode(&(&self.heads, &self.certifications, &self.manifests));
+        bytes.extend(self.previous.iter().flat_map(encode));
+        Sha256::digest(bytes).into()
     }
 
     /// Returns the first manifest and the heads, after checking every signature.

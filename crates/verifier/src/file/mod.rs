@@ -7,6 +7,7 @@ mod check_v1;
 mod evidence;
 mod heads;
 mod history;
+mod previous_cursor;
 mod transcript;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ pub use check::{CheckRecorder, SavedCheck};
 use freshledger_protocol::{InputError, Nonce, PublicKey, decode, encode};
 pub use heads::SavedHeads;
 pub use history::{HistoryRecorder, SavedHistory};
+pub use previous_cursor::PreviousCursor;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub use transcript::Recorder;
