@@ -89,7 +89,10 @@ async fn repetition_finishes_the_move_of_a_detached_document() {
     // `team` must move after `child`, and `child` must not inherit from `new` outside the trash.
     write_tree(&cluster, "team,bin, bin,,trashed child,new,");
     let client = InterceptingClient(cluster.open_client().await, |_, writes: Vec<Write>| {
-        let is_move = has_assignment(&writes, |it| matches!(it, Assignment::Parent(Some(_))));
+        let is_move = has_assignment(
+            &writes,
+            |it| matches!(it, Assignment::Parent(Some(parent)) if parent.document.as_str() != "import-placeholder-1-1"),
+        );
         std::future::ready(if is_move {
             Err(Error::Unauthorized("injected".into()))
         } else {
