@@ -1,5 +1,7 @@
 # An import briefly allowed a document whose chain was a cycle or too long
 
+[import-unlisted-descendants.md](import-unlisted-descendants.md) closes the case of an unlisted document.
+
 Noted as a limit in [import-write-order.md](import-write-order.md), and then reproduced on a real cluster. The planner took such a document for an active one
 with the grants of its chain, although checks deny it. So any shorter chain seemed harmless.
 

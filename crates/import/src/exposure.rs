@@ -113,7 +113,8 @@ fn find_misplaced_roots(plan: &MovePlan) -> HashSet<NodeIndex> {
     plan.list_nodes().filter(|node| plan.is_rejected(*node) && !is_exempt(*node)).collect()
 }
 
-/// Returns whether one of `moves` takes its document out of a trashed or deleted folder, or below a grant.
+/// Returns whether one of `moves` takes its document out of a trashed or deleted folder, or below a grant,
+/// or shortens its chain. That can make the overlong chain of an unknown descendant valid.
 async fn may_widen_access(
     client: &Client,
     plan: &MovePlan,
@@ -125,7 +126,11 @@ async fn may_widen_access(
         let old_status = combine_statuses(chain.map(|it| plan.folders.nodes[it].status));
         match (old_status, plan.get_final_status(node)) {
             (ObjectStatus::Active, ObjectStatus::Active) => {
-                new_ancestors.extend(list_ancestors(&plan.parents, node));
+                let ancestors = list_ancestors(&plan.parents, node);
+                if ancestors.clone().count() < list_ancestors(&old_parents, node).count() {
+                    return Ok(true);
+                }
+                new_ancestors.extend(ancestors);
             }
             (_, ObjectStatus::Active) | (ObjectStatus::Deleted, ObjectStatus::Trashed) => {
                 return Ok(true);
@@ -133,16 +138,25 @@ async fn may_widen_access(
             _ => {}
         }
     }
-    let build_read = |node: NodeIndex| Read::List {
-        object: ObjectKey::for_document(&plan.folders.ids.values[node]),
+    Ok(!find_shared_folders(client, plan, new_ancestors).await?.is_empty())
+}
+
+/// Returns those of `folders` that have a grant.
+pub(crate) async fn find_shared_folders(
+    client: &Client,
+    plan: &MovePlan,
+    folders: HashSet<NodeIndex>,
+) -> Result<HashSet<NodeIndex>, ImportError> {
+    let build_read = |node: &NodeIndex| Read::List {
+        object: ObjectKey::for_document(&plan.folders.ids.values[*node]),
         start: EntryPosition::FIRST,
         limit: 1,
     };
-    let reads = Vec::from_iter(new_ancestors.into_iter().map(build_read));
-    for batch in reads.chunks(READ_BATCH_DOCUMENT_COUNT) {
-        if read_all(client, batch).await?.iter().any(|read| !read.entries().is_empty()) {
-            return Ok(true);
-        }
+    let mut shared_folders = HashSet::new();
+    for batch in Vec::from_iter(folders).chunks(READ_BATCH_DOCUMENT_COUNT) {
+        let listings = read_all(client, &Vec::from_iter(batch.iter().map(build_read))).await?;
+        let shared = batch.iter().zip(listings).filter(|(_, it)| !it.entries().is_empty());
+        shared_folders.extend(shared.map(|(node, _)| *node));
     }
-    Ok(false)
+    Ok(shared_folders)
 }

@@ -18,6 +18,7 @@ mod leaf_ranges;
 mod move_order;
 mod move_plan;
 mod passes;
+mod placeholders;
 mod progress;
 mod reads;
 mod record;

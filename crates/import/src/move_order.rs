@@ -3,10 +3,10 @@
 //! No state in between gives access that neither the first nor the last state gives, or deletes a
 //! document that the last one keeps. For that, a change waits for the changes in its new chain and for
 //! those below its document, so that every chain goes from the old one to the new one in one write.
-//! If changes wait for each other, the lower ones are first *detached*: moved to the top level, or
-//! directly below their trashed or deleted ancestor. That only shortens their chains.
-//! A shorter chain can be valid where the old one denied everything, so a document with an invalid
-//! chain limits these temporary states.
+//! If changes wait for each other, the lower ones are first *detached*: moved below the
+//! [placeholder](crate::placeholders) that keeps their depth, or directly below their trashed or deleted
+//! ancestor. So no temporary state makes the overlong chain of an unknown descendant valid. A known
+//! document with an invalid chain limits these states further.
 
 use std::collections::{HashMap, HashSet};
 
@@ -23,17 +23,46 @@ const ROUNDS_BEFORE_DETACHMENT_MAX: usize = 32;
 pub(crate) enum Round {
     Changes(HashSet<NodeIndex>),
     /// The temporary parent of each node.
-    Detachments(HashMap<NodeIndex, Option<NodeIndex>>),
+    Detachments(HashMap<NodeIndex, TemporaryParent>),
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum TemporaryParent {
+    /// For a document that has or inherits a status which denies all access.
+    Folder(Option<NodeIndex>),
+    /// The index of a placeholder, which is the number of its ancestors.
+    Placeholder(usize),
+}
+
+/// Lists the folders whose grants can matter to [`order_changes`]: the new ancestors of a move from one
+/// folder into another, below a moved folder.
+pub(crate) fn list_nested_targets(plan: &MovePlan) -> HashSet<NodeIndex> {
+    let is_nested =
+        |node: &NodeIndex| list_ancestors(&plan.parents, *node).any(|it| plan.is_moved(it));
+    let moves = plan.list_nodes().filter(|it| plan.is_moved(*it));
+    let moves = moves.filter(|it| plan.folders.nodes[*it].parent.is_some());
+    moves.flat_map(|node| list_ancestors(&plan.parents, node).filter(is_nested)).collect()
 }
 
 /// Returns `None` if every order could give access to a document whose chain is invalid.
-pub(crate) fn order_changes(plan: &MovePlan) -> Option<Vec<Round>> {
+/// `shared_folders` are those of [`list_nested_targets`] that have a grant.
+pub(crate) fn order_changes(
+    plan: &MovePlan,
+    shared_folders: &HashSet<NodeIndex>,
+) -> Option<Vec<Round>> {
     let mut simulation = Simulation {
         plan,
+        shared_folders,
         parents: plan.folders.list_parents(),
         statuses: plan.folders.nodes.iter().map(|node| node.status).collect(),
         changes: plan.changes.clone(),
     };
+    let first_placeholder = plan.changes.len();
+    for index in 0..ANCESTORS_MAX {
+        simulation.parents.push(index.checked_sub(1).map(|it| first_placeholder + it));
+        simulation.statuses.push(ObjectStatus::Active);
+        simulation.changes.push(None);
+    }
     // Nothing waits for these moves, which are most rows. In the last round, no other rereads their leaves.
     let last_moves = HashSet::from_iter(plan.list_nodes().filter(|&node| {
         let mut ancestors = list_ancestors(&simulation.parents, node);
@@ -53,7 +82,12 @@ pub(crate) fn order_changes(plan: &MovePlan) -> Option<Vec<Round>> {
                 assert!(!pinned.is_empty(), "a change can proceed");
                 return None;
             }
-            detachments.iter().for_each(|(node, parent)| simulation.parents[*node] = *parent);
+            for (&node, &parent) in &detachments {
+                simulation.parents[node] = match parent {
+                    TemporaryParent::Folder(folder) => folder,
+                    TemporaryParent::Placeholder(index) => Some(first_placeholder + index),
+                };
+            }
             rounds.push(Round::Detachments(detachments));
         } else {
             ready.iter().for_each(|node| simulation.apply_change(*node));
@@ -64,9 +98,10 @@ pub(crate) fn order_changes(plan: &MovePlan) -> Option<Vec<Round>> {
     Some(rounds)
 }
 
-/// The ledger after the rounds so far.
+/// The ledger after the rounds so far. The placeholders follow the nodes of `plan`.
 struct Simulation<'a> {
     plan: &'a MovePlan,
+    shared_folders: &'a HashSet<NodeIndex>,
     parents: Vec<Option<NodeIndex>>,
     statuses: Vec<ObjectStatus>,
     /// The changes that are not yet in a round.
@@ -141,6 +176,7 @@ impl Simulation<'_> {
     /// Returns whether `node` may move before `folder`, its nearest new ancestor with a change.
     /// If that is an old ancestor too, `node` then has only old and new ancestors, and so their grants.
     /// Its chain must not become shorter, which would pass the old grants to an overlong descendant.
+    /// If it is shorter than the final one, it must gain no grant, for the same reason.
     fn may_move_within(&self, node: NodeIndex, folder: NodeIndex) -> bool {
         let count_ancestors = |parents, node| list_ancestors(parents, node).count();
         let [old_count, new_count] =
@@ -151,31 +187,38 @@ impl Simulation<'_> {
             true => old_count.max(new_count).min(ANCESTORS_MAX),
             false => ANCESTORS_MAX,
         };
+        let is_new = |ancestor: &_| !list_ancestors(&self.parents, node).any(|it| it == *ancestor);
+        let gains_grant = list_ancestors(&self.plan.parents, node)
+            .take_while(|it| *it != folder)
+            .any(|it| self.shared_folders.contains(&it) && is_new(&it));
         [self.get_status(node), self.plan.get_final_status(node)] == [ObjectStatus::Active; 2]
             && list_ancestors(&self.parents, node).any(|it| it == folder)
             && has_valid_chain(&self.parents, node)
             && (old_count..=ancestor_count_max).contains(&ancestor_count)
+            && (ancestor_count >= new_count || !gains_grant)
     }
 
     /// Returns a temporary parent for each node whose change blocks the move of an ancestor.
-    fn find_detachments(
-        &self,
-        pinned: &HashSet<NodeIndex>,
-    ) -> HashMap<NodeIndex, Option<NodeIndex>> {
+    fn find_detachments(&self, pinned: &HashSet<NodeIndex>) -> HashMap<NodeIndex, TemporaryParent> {
         let is_blocker = |node: &NodeIndex| {
             self.list_blocked_ancestors(*node)
                 .any(|it| self.changes[it].is_some() && self.is_surviving(it))
         };
         let find_parent = |node| {
-            // No move into an invalid chain applies, and the top level is safe for a document that ends active.
-            if !has_valid_chain(&self.parents, node)
-                && self.plan.get_final_status(node) == ObjectStatus::Active
-            {
-                return None;
-            }
             let status = self.get_status(node);
-            list_ancestors(&self.parents, node)
-                .find(|it| status != ObjectStatus::Active && self.statuses[*it] == status)
+            let mut ancestors = list_ancestors(&self.parents, node);
+            // No move into an invalid chain applies. The last placeholder is safe for a document that ends
+            // active, and leaves all its descendants overlong.
+            if !has_valid_chain(&self.parents, node)
+                && (status == ObjectStatus::Active
+                    || self.plan.get_final_status(node) == ObjectStatus::Active)
+            {
+                TemporaryParent::Placeholder(ANCESTORS_MAX - 1)
+            } else if status == ObjectStatus::Active {
+                TemporaryParent::Placeholder(ancestors.count() - 1)
+            } else {
+                TemporaryParent::Folder(ancestors.find(|it| self.statuses[*it] == status))
+            }
         };
         self.list_pending()
             .filter(|it| !pinned.contains(it) && is_blocker(it))

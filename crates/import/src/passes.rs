@@ -16,12 +16,13 @@ use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{ObjectKey, ObjectStatus, Read, ShardId};
 use tokio::task::JoinSet;
 
-use crate::exposure::Exposure;
+use crate::exposure::{Exposure, find_shared_folders};
 use crate::folders::{Change, Effect, FolderReader, NodeIndex, list_ancestors, list_chain};
 use crate::hierarchy::READ_BATCH_DOCUMENT_COUNT;
 use crate::leaf_ranges::LeafRange;
-use crate::move_order::{Round, order_changes};
+use crate::move_order::{Round, TemporaryParent, list_nested_targets, order_changes};
 use crate::move_plan::MovePlan;
+use crate::placeholders::prepare_placeholders;
 use crate::progress::RowOutcome;
 use crate::reads::read_all;
 use crate::record::{Attribute, Record, RecordKey, Value};
@@ -184,7 +185,11 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         rows: &mut Vec<Run>,
     ) -> Result<RoundsEnd, ImportError> {
         let mut has_moved = false;
-        let Some(rounds) = order_changes(plan) else { return Ok(RoundsEnd::Conflict) };
+        let shared_folders =
+            find_shared_folders(&self.client.get_reader(), plan, list_nested_targets(plan)).await?;
+        let Some(rounds) = order_changes(plan, &shared_folders) else {
+            return Ok(RoundsEnd::Conflict);
+        };
         for round in rounds {
             let (rejected_count, skipped_count) =
                 (self.summary.rejected_count, self.summary.count_skipped_rows());
@@ -256,8 +261,15 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         &mut self,
         plan: &MovePlan,
         rows: &[Run],
-        parents: &HashMap<NodeIndex, Option<NodeIndex>>,
+        parents: &HashMap<NodeIndex, TemporaryParent>,
     ) -> Result<bool, ImportError> {
+        let count_placeholders = |parent: &TemporaryParent| match *parent {
+            TemporaryParent::Folder(_) => 0,
+            TemporaryParent::Placeholder(index) => index + 1,
+        };
+        let count = parents.values().map(count_placeholders).max().unwrap_or(0);
+        let (reader, actor) = (self.client.get_reader(), self.context.actor.as_deref());
+        let placeholders = prepare_placeholders(&reader, count, actor).await?;
         let (mut runs, mut file) = (Vec::new(), None);
         for (run, effects) in rows.iter().zip(&plan.folders.effects) {
             let (mut run, mut writer) = (run.clone(), RunWriter::new(file)?);
@@ -266,11 +278,14 @@ impl<'a, C: ShardClient> Passes<'a, C> {
                 let Effect::Change(node) = effect else { continue };
                 let Some(parent) = parents.get(node) else { continue };
                 let (object, _) = row.key.decode_fields();
-                let parent = parent.map(|it| plan.folders.ids.values[it].clone().into());
+                let parent = match *parent {
+                    TemporaryParent::Folder(node) => node.map(|it| &plan.folders.ids.values[it]),
+                    TemporaryParent::Placeholder(index) => Some(&placeholders[index]),
+                };
                 writer.write_record(&Record {
                     key: RecordKey::new(&object.compute_key(), &object, &Attribute::Parent),
                     position: row.position,
-                    value: Some(Value::Parent(parent)),
+                    value: Some(Value::Parent(parent.cloned().map(Box::new))),
                 })?;
             }
             runs.push(writer.into_run()?);

@@ -129,11 +129,61 @@ fn dry_run_predicts_the_rejection_of_an_unchanged_parent_in_an_overlong_chain() 
 
 /// An import cannot list descendants, so it does not know that the chain of `page` is overlong.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn unlisted_overlong_document_is_not_allowed_on_its_way_into_the_trash() {
     let cluster = start_with_overlong_chain();
     cluster.run_successfully("grant page anyone viewer");
     let rows = "team,bin, bin,,trashed level14,drafts,";
     let decisions = list_access_changes(&cluster, rows, "page anyone").await;
     assert!(!decisions.contains(&"viewer".to_owned()), "known issue: {decisions:?}");
+}
+
+#[tokio::test]
+async fn unlisted_document_that_stays_overlong_is_not_allowed_during_a_swap() {
+    let cluster = start_with_overlong_chain();
+    cluster.run_successfully("grant page anyone viewer");
+    let rows = "level0,shared, team,level0, level1,team,";
+    assert!(!list_access_changes(&cluster, rows, "page anyone").await.contains(&"viewer".into()));
+    assert_eq!(cluster.run_successfully("acl level1")["parent"], "team");
+}
+
+#[tokio::test]
+async fn unlisted_document_that_becomes_overlong_does_not_inherit_from_a_new_ancestor() {
+    let cluster = start_with_overlong_chain();
+    cluster.run_script("clear-parent team; grant drafts anyone viewer");
+    let rows = "team,shared, level1,drafts,";
+    assert!(!list_access_changes(&cluster, rows, "page anyone").await.contains(&"viewer".into()));
+    assert_eq!(cluster.check_access("level14 anyone"), "viewer");
+}
+
+#[test]
+fn unlisted_overlong_descendant_of_a_document_whose_deletion_is_rejected_stays_denied() {
+    let cluster = start_with_overlong_chain();
+    cluster.run_script("grant page anyone viewer; set-parent note level0; heads --save cursor");
+    write_rows(
+        &cluster,
+        &[
+            json!({ "document": "team", "parent": null }),
+            json!({ "document": "level0", "status": "deleted" }),
+            json!({ "document": "note", "status": "active" }),
+        ],
+    );
+    let summary = cluster.run_json("import tree --since cursor").expect_json(1);
+    assert_ne!(cluster.check_access("page anyone"), "viewer");
+    assert_eq!((&summary["rejected_lines"], &summary["withheld_count"]), (&json!([2]), &json!(1)));
+}
+
+#[tokio::test]
+async fn placeholder_that_another_writer_has_changed_is_not_used() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(
+        "set-parent child team; set-parent team root; grant import-placeholder-1-1 anyone viewer; \
+         trash import-placeholder-2-2; set-parent import-placeholder-3-1 shared; \
+         grant shared anyone viewer",
+    );
+    let rows = "team,bin, bin,,trashed new,team, child,new,";
+    assert_eq!(list_access_changes(&cluster, rows, "child anyone").await, ["denied", "trashed"]);
+    assert_eq!(
+        cluster.run_successfully("acl import-placeholder-4-2")["parent"],
+        "import-placeholder-4-1"
+    );
 }
