@@ -1,5 +1,7 @@
 # An imported row could survive the `revoke-all` of a 0.2.0 client
 
+[import-guard-principal.md](import-guard-principal.md) replaces this guard, and closes its regressions.
+
 Known from [import-after-revoke-all.md](import-after-revoke-all.md), by reasoning. A row that was rejected once is sent again with an expiry, which lets it follow any narrowing,
 also a fence. This release's `revoke-all` waits for that expiry. Release 0.2.0 counts the wait from its start, so it does not wait at all after a slow first fence.
 

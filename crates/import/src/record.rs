@@ -49,10 +49,15 @@ impl Object {
 pub(crate) enum Attribute {
     /// Only in the log: the object was emptied by `revoke-all` or `remove-all`.
     Fence,
+    /// Only in the log: the [guard](crate::fence_guard) of the service with this id.
+    Guard(Identifier),
     Status,
     Parent,
     Entry(Principal),
 }
+
+/// The first byte of the encoding of [`Attribute::Guard`].
+const GUARD_TAG: u8 = 1;
 
 /// The value of an [`Attribute`].
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -148,6 +153,10 @@ impl RecordKey {
 
     pub(crate) fn is_fence(&self) -> bool {
         matches!(self.split_encoding().1, tag @ [_] if decode(tag) == Ok(Attribute::Fence))
+    }
+
+    pub(crate) fn is_guard(&self) -> bool {
+        self.split_encoding().1[0] == GUARD_TAG
     }
 
     /// Returns the encodings of the object and of the attribute.

@@ -10,8 +10,8 @@
 //! `revoke-all` cannot revoke a row that is not written yet. So its fence below `checked_size` skips
 //! every new entry and parent of its object, and a later fence rejects the write like any narrowing.
 //! To succeed on an object that others keep narrowing, a rejected write is repeated with an expiry,
-//! which exempts it from that rule. It then has a [guard](crate::fence_guard), so that an unseen fence
-//! still rejects it. The expiry counts from the last checked leaf, which precedes any such fence.
+//! which exempts it from that rule. It then has a [guard](crate::fence_guard), so that it cannot survive an
+//! unseen `revoke-all`. The expiry counts from the last checked leaf, which precedes any such fence.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -33,7 +33,9 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
 use crate::account_throttle::AccountThrottle;
-use crate::fence_guard::{add_guard, build_guard_removal};
+use crate::fence_guard::{
+    Guards, add_guard, build_guard_grant, build_guard_removal, split_guard_assignment,
+};
 use crate::folders::find_ledger_parent;
 use crate::hierarchy::Hierarchy;
 use crate::history::visit_histories;
@@ -159,6 +161,8 @@ pub(crate) struct ShardImport<C> {
     deletion_key: Option<RecordKey>,
     /// The highest key of a fence so far. Later batches may have further rows of its object.
     fence_key: Option<RecordKey>,
+    /// The guards of the objects that have had rows in `batch`.
+    guards: Guards,
     /// Whether each row so far is deferred. Only a deferring pass fills it.
     deferred_flags: Vec<bool>,
     summary: Summary,
@@ -190,6 +194,7 @@ impl<C: ShardClient> ShardImport<C> {
             summary: Summary::default(),
             deletion_key: None,
             fence_key: None,
+            guards: Guards::default(),
             deferred_flags: Vec::new(),
             context,
         }
@@ -299,6 +304,27 @@ impl<C: ShardClient> ShardImport<C> {
         let reader = self.client.get_reader();
         self.compare_default_values(&reader).await?;
         self.read_histories(&reader).await?;
+        self.check_log(&reader).await?;
+        if self.grant_guards(&reader).await? {
+            self.check_log(&reader).await?;
+        }
+        match self.pass {
+            Pass::Headers => self.defer_rows(),
+            Pass::NarrowerEntries => self.defer_wider_entries(&reader).await?,
+            _ => {}
+        }
+        let result = match self.context.is_dry_run {
+            _ if self.batch.is_empty() => Ok(()),
+            true => self.preview_batch(&reader).await,
+            false => self.submit_batch(&reader).await,
+        };
+        self.remove_finished_rows();
+        result?;
+        self.remove_guards().await
+    }
+
+    /// Reads the log to its end, and removes the rows whose outcome it shows.
+    async fn check_log(&mut self, reader: &Client) -> Result<(), ImportError> {
         while !self.is_log_checked {
             let read = LeafRead::Range { start: self.checked_size, count: LEAF_READ_COUNT_MAX };
             let page = reader.read_leaves(self.shard, read).await?;
@@ -312,20 +338,7 @@ impl<C: ShardClient> ShardImport<C> {
         }
         self.apply_changes()?;
         self.remove_finished_rows();
-        match self.pass {
-            Pass::Headers => self.defer_rows(),
-            Pass::NarrowerEntries => self.defer_wider_entries(&reader).await?,
-            _ => {}
-        }
-        if self.batch.is_empty() {
-            return Ok(());
-        }
-        let result = match self.context.is_dry_run {
-            true => self.preview_batch(&reader).await,
-            false => self.submit_batch(&reader).await,
-        };
-        self.remove_finished_rows();
-        result
+        Ok(())
     }
 
     /// Clears `is_unchanged` of each new row whose object has another value in the ledger.
@@ -368,12 +381,16 @@ impl<C: ShardClient> ShardImport<C> {
         else {
             return Ok(());
         };
+        let Some(object) = Object::from_body(&write.body) else { return Ok(()) };
+        let object_key = object.compute_key();
+        for (attribute, value) in write.body.list_assignments().filter_map(split_guard_assignment) {
+            let key = RecordKey::new(&object_key, &object, &attribute);
+            self.changes.push(Record { key, position: leaf.index, value })?;
+        }
         let is_import = has_id_prefix(&write, REQUEST_ID_PREFIX);
         if !is_import && has_id_prefix(&write, TEMPORARY_ID_PREFIX) {
             return Ok(());
         }
-        let Some(object) = Object::from_body(&write.body) else { return Ok(()) };
-        let object_key = object.compute_key();
         for (attribute, value) in write.body.list_assignments().map(split_assignment) {
             // A deletion is final whoever wrote it, so no row can overwrite it.
             let value = value.filter(|it| is_import || *it == Value::Deleted);
@@ -388,6 +405,10 @@ impl<C: ShardClient> ShardImport<C> {
         while let Some(change) = self.changes.pop_if(|change| change.key <= last_key)? {
             if change.key.is_fence() {
                 self.apply_fence(change.key);
+            } else if change.key.is_guard() {
+                if change.value.is_none() || self.list_object_rows(&change.key).next().is_some() {
+                    self.guards.record_change(change);
+                }
             } else if let Ok(index) = self.batch.binary_search_by(|it| it.row.key.cmp(&change.key))
             {
                 let pending = &mut self.batch[index];
@@ -438,6 +459,12 @@ impl<C: ShardClient> ShardImport<C> {
             }
         }
         Ok(())
+    }
+
+    /// Lists the rows of the object of `guard_key`.
+    fn list_object_rows(&self, guard_key: &RecordKey) -> impl Iterator<Item = &PendingRow> {
+        let start = self.batch.partition_point(|pending| pending.row.key < *guard_key);
+        self.batch[start..].iter().take_while(|it| guard_key.has_same_object(&it.row.key))
     }
 
     fn apply_fence(&mut self, key: RecordKey) {
@@ -540,20 +567,13 @@ impl<C: ShardClient> ShardImport<C> {
         let account_count = account_indexes.by_ref().take(account_count_max).count();
         let row_count = account_indexes.next().unwrap_or(self.batch.len());
         let mut versions = self.read_deletion_versions(reader, row_count).await?.into_iter();
-        let validity = reader.timeout().min(CANCELED_WRITE_VALIDITY_MAX);
-        let expiry_ms = self.checked_timestamp_ms.and_then(|it| compute_expiry(it, validity));
+        let expiry_ms = self.compute_expiry_ms(reader);
         let writes = split_writes(&mut self.batch[..row_count]).map(|rows| Write {
             if_version: rows[0].row.is_deletion().then(|| versions.next()).flatten(),
-            ..build_write(rows, self.checked_size, expiry_ms, &self.context)
+            ..build_write(rows, self.checked_size, expiry_ms, &self.guards, &self.context)
         });
         let writes = Vec::from_iter(writes);
-        let removals = Vec::from_iter(writes.iter().map(|it| build_guard_removal(&it.body)));
-        let results = self.client.submit_writes(writes).await;
-        let may_have_applied =
-            |result: &_| matches!(result, Ok(_) | Err(ClientError::OutcomeUnknown(_)));
-        if results.iter().any(may_have_applied) {
-            self.context.progress.may_have_written.store(true, Ordering::Relaxed);
-        }
+        let results = self.submit_writes(writes).await;
 
         // If the log grew by exactly these writes, their receipts have shown every new leaf.
         let expected_size = self.checked_size + results.len() as u64;
@@ -562,9 +582,7 @@ impl<C: ShardClient> ShardImport<C> {
         if self.is_log_checked {
             self.checked_size = expected_size;
         }
-        let removals = removals.into_iter().zip(&results).filter(|(_, it)| may_have_applied(it));
-        let removals = Vec::from_iter(removals.filter_map(|(body, _)| body));
-        let mut batch_result = self.remove_guards(removals).await;
+        let mut batch_result = Ok(());
         for (rows, result) in split_writes(&mut self.batch[..row_count]).zip(results) {
             let outcome = match result {
                 Ok(_) => Some(RowOutcome::Imported),
@@ -605,20 +623,64 @@ impl<C: ShardClient> ShardImport<C> {
         batch_result
     }
 
-    /// Writes `bodies` with ids that imports ignore, so that none takes them for a fence.
-    async fn remove_guards(&mut self, bodies: Vec<WriteBody>) -> Result<(), ImportError> {
+    fn compute_expiry_ms(&self, reader: &Client) -> Option<u64> {
+        let validity = reader.timeout().min(CANCELED_WRITE_VALIDITY_MAX);
+        compute_expiry(self.checked_timestamp_ms?, validity)
+    }
+
+    async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, ClientError>> {
+        let results = self.client.submit_writes(writes).await;
+        if results.iter().any(|it| matches!(it, Ok(_) | Err(ClientError::OutcomeUnknown(_)))) {
+            self.context.progress.may_have_written.store(true, Ordering::Relaxed);
+        }
+        results
+    }
+
+    /// Sends a guard to each object that has a contended row and lacks one. Returns whether there is any.
+    async fn grant_guards(&mut self, reader: &Client) -> Result<bool, ImportError> {
+        let rows = self.batch.iter().filter(|pending| pending.is_contended);
+        let mut keys = Vec::from_iter(rows.map(|pending| &pending.row.key));
+        keys.dedup_by(|left, right| left.has_same_object(right));
+        keys.retain(|key| self.guards.find_key(key).is_none());
+        let bodies = Vec::from_iter(keys.into_iter().filter_map(build_guard_grant));
+        let has_bodies = !bodies.is_empty();
+        self.write_guard_changes(bodies, self.compute_expiry_ms(reader)).await?;
+        Ok(has_bodies)
+    }
+
+    /// Removes each guard that no row needs, also one that an interrupted import has left.
+    async fn remove_guards(&mut self) -> Result<(), ImportError> {
+        let is_unused = |key: &&RecordKey| {
+            !self.context.is_dry_run && !self.list_object_rows(key).any(|it| it.is_contended)
+        };
+        let keys = Vec::from_iter(self.guards.list_keys().filter(is_unused).cloned());
+        self.write_guard_changes(keys.iter().map(build_guard_removal).collect(), None).await?;
+        keys.into_iter().for_each(|key| self.guards.record_removal(key));
+        Ok(())
+    }
+
+    /// Only the log shows which of `bodies` have applied.
+    async fn write_guard_changes(
+        &mut self,
+        bodies: Vec<WriteBody>,
+        expiry_ms: Option<u64>,
+    ) -> Result<(), ImportError> {
         if bodies.is_empty() {
             return Ok(());
         }
         self.is_log_checked = false;
-        let writes = bodies.into_iter().map(|body| Write {
-            request_id: generate_request_id(TEMPORARY_ID_PREFIX),
-            base_size: self.checked_size,
-            if_version: None,
-            body,
-            actor: self.context.actor.clone(),
+        let writes = bodies.into_iter().map(|body| {
+            let write = Write {
+                request_id: generate_request_id(TEMPORARY_ID_PREFIX),
+                base_size: self.checked_size,
+                if_version: None,
+                body,
+                actor: self.context.actor.clone(),
+            };
+            let add_expiry = |it| compute_reissue_id(&write, TEMPORARY_ID_PREFIX).with_expiry(it);
+            Write { request_id: expiry_ms.map_or(write.request_id, add_expiry), ..write }
         });
-        let mut results = self.client.submit_writes(writes.collect()).await.into_iter();
+        let mut results = self.submit_writes(writes.collect()).await.into_iter();
         results.try_for_each(|result| match result {
             Ok(_) | Err(ClientError::Rejected(_)) => Ok(()),
             Err(error) => Err(error.into()),
@@ -669,11 +731,12 @@ fn estimate_bytes(row: &Record, hierarchy: &Hierarchy) -> usize {
     row.key.as_bytes().len() + value_bytes
 }
 
-/// The write has `expiry_ms` and a guard only if one of `rows` is contended.
+/// The write has `expiry_ms` only if one of `rows` is contended, and their object has a guard or is an account.
 fn build_write(
     rows: &[PendingRow],
     base_size: u64,
     expiry_ms: Option<u64>,
+    guards: &Guards,
     context: &ImportContext,
 ) -> Write {
     let body = build_body(rows.iter().map(|pending| &pending.row), &context.hierarchy);
@@ -682,7 +745,11 @@ fn build_write(
     let mut write =
         Write { request_id, base_size, if_version: None, body, actor: context.actor.clone() };
     if let Some(expiry_ms) = expiry_ms.filter(|_| rows.iter().any(|pending| pending.is_contended)) {
-        add_guard(&mut write.body);
+        match (guards.find_key(&rows[0].row.key), &write.body) {
+            (Some(guard_key), _) => add_guard(&mut write.body, guard_key),
+            (None, WriteBody::Document { .. } | WriteBody::Group { .. }) => return write,
+            (None, _) => {}
+        }
         write.request_id = compute_reissue_id(&write, id_prefix).with_expiry(expiry_ms);
     }
     write
