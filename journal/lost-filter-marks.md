@@ -1,5 +1,7 @@
 # A recovered cell allowed a deleted account
 
+A reset now raises no stage to `Required`; see [paused filter writes](paused-filter-writes.md).
+
 Found by an independent model. [The designs](lossy-recoveries.md) have their own entry.
 
 ## How it showed

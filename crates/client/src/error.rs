@@ -76,6 +76,9 @@ pub enum Unavailable {
     /// The cell of this shard has not activated the format version that the call needs.
     #[error("the cell of shard {0} is below format version 3; upgrade all of its nodes")]
     OutdatedCell(ShardId),
+    /// A recovery of the shard's cell has reset its account filter during the activation.
+    #[error("a recovery has reset the account filter of shard {0} during the activation")]
+    FilterReset(ShardId),
     /// The node refused the request.
     #[error("node {0}: {1}")]
     Refused(NodeId, Refusal),

@@ -9,7 +9,8 @@
 //! A **deletion** takes three steps. Each begins after certificates have acknowledged all writes of
 //! the step before.
 //!
-//! 1. The client marks the account on every shard. One write holds up to 40,000 marks.
+//! 1. The client marks the account on its own shard, and then on every other. One write holds up to
+//!    40,000 marks.
 //! 2. It writes a **permit** to the account's own shard, which states that step 1 has succeeded.
 //! 3. It writes the deletion. A shard that requires permits adds no leaf for a deletion without
 //!    one.
@@ -26,8 +27,8 @@
 //!   and the activation stops.
 //! - Stage `Required`: Every shard requires permits. A client marks only after it has seen this
 //!   stage, so all its marks are stored.
-//! - Copy: Every account that a proven listing of its shard shows as ever changed is marked on
-//!   every shard.
+//! - Copy: Every mark of any shard, and every account that a proven listing of its shard shows as
+//!   ever changed, is marked on every shard.
 //! - Stage `Complete`: Checks rely on the filter.
 //!
 //! # Why an unmarked account is active
@@ -44,6 +45,15 @@
 //! Marks are never removed, and S is linearizable. In both cases the head therefore holds the mark.
 //! So an unmarked account was active from the start until the read's instant, which is also what a
 //! read of its own shard proves about that read's instant.
+//!
+//! # After a reset
+//!
+//! A shard with a [reset](crate::RecoveryReset) may have lost a mark that it had acknowledged. It
+//! becomes complete again only through an activation whose stage `Required` followed the reset, so
+//! that activation's copy began later too. If the account's own shard had the mark by then, the copy
+//! has restored it. Otherwise the client sent the other marks later still, and none was lost.
+//!
+//! # Other clients
 //!
 //! A permit is its writer's statement, as a stage is its admin's. A client that speaks the wire
 //! protocol itself must keep these orders, or checks can miss the deletions that it makes or
@@ -69,6 +79,7 @@ const BUCKET_SECTION: u8 = 1;
 const PERMIT_SECTION: u8 = 2;
 const SUSPENSION_SECTION: u8 = 3;
 pub(crate) const RESET_SECTION: u8 = 4;
+const ACTIVATION_SECTION: u8 = 5;
 /// A larger bucket is split. State roots depend on it. `journal/account-filter.md` has the choice.
 const BUCKET_LENGTH_MAX: usize = 128;
 /// The fingerprints of one [`FilterChange::Mark`], which must fit in an identifier.
@@ -121,11 +132,16 @@ impl Fingerprint {
         ((self.to_number() * u32::from(range_count)) >> FINGERPRINT_BITS) as u8
     }
 
-    fn from_number(number: u32) -> Self {
+    /// All fingerprints, as the values of [`Self::to_number`].
+    pub const NUMBERS: std::ops::Range<u32> = 0..1 << FINGERPRINT_BITS;
+
+    /// Returns the fingerprint with the low 24 bits of `number`.
+    pub fn from_number(number: u32) -> Self {
         Self(*number.to_be_bytes().last_chunk().expect("a fingerprint is shorter than a u32"))
     }
 
-    fn to_number(self) -> u32 {
+    /// Returns the big-endian value of this fingerprint.
+    pub fn to_number(self) -> u32 {
         let [high, middle, low] = self.0;
         u32::from_be_bytes([0, high, middle, low])
     }
@@ -143,6 +159,17 @@ impl Fingerprint {
 /// Returns the state key of the permit to delete the account with this `digest`.
 pub fn compute_permit_key(digest: Hash) -> Key {
     build_filter_key(PERMIT_SECTION, &digest)
+}
+
+/// The random id of one run of the activation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ActivationId(pub [u8; 16]);
+
+impl ActivationId {
+    /// Returns the state key that records this activation's stage `Required` on a shard with a reset.
+    pub fn to_key(self) -> Key {
+        build_filter_key(ACTIVATION_SECTION, &self.0)
+    }
 }
 
 /// States that an account may have been suspended at some time. It holds 64 bits of its digest.
@@ -220,6 +247,11 @@ impl Bucket {
         self.marks.binary_search(&fingerprint.to_number()).is_ok()
     }
 
+    /// Lists the marked fingerprints.
+    pub fn list_marks(&self) -> impl Iterator<Item = Fingerprint> {
+        self.marks.iter().copied().map(Fingerprint::from_number)
+    }
+
     /// Moves the leading `fingerprints` that have this bucket's prefix into it.
     pub fn take_marks(&mut self, fingerprints: &mut &[Fingerprint]) {
         let suffix_mask = self.compute_suffix_mask();
@@ -259,6 +291,8 @@ pub enum FilterChange {
     Permit(Hash),
     /// Raises the stage. Only an admin may send it.
     Raise(FilterStage),
+    /// Names the activation that sends the later raises of the same write.
+    Identify(ActivationId),
     /// Stores notices, at any stage. [`Self::list_announcements`] limits their number.
     Announce(Vec<SuspensionNotice>),
 }
@@ -286,6 +320,7 @@ impl FilterChange {
             ),
             Self::Permit(digest) => format!("permit:{}", hex::encode(digest)),
             Self::Raise(stage) => format!("stage:{}", hex::encode([*stage as u8])),
+            Self::Identify(id) => format!("activation:{}", hex::encode(id.0)),
         });
         build_filter_write(shard, shard_count, ids)
     }
@@ -313,6 +348,7 @@ impl FilterChange {
                 Some(Self::Announce(notices.iter().copied().map(SuspensionNotice).collect()))
             }
             ("permit", _) => decode(bytes).ok().map(Self::Permit),
+            ("activation", _) => decode(bytes).ok().map(ActivationId).map(Self::Identify),
             ("stage", _) => decode(bytes).ok().map(Self::Raise),
             _ => None,
         }

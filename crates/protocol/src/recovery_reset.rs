@@ -1,9 +1,11 @@
 //! The leaf that a shard appends after a recovery in which it may have lost acknowledged writes.
 //!
 //! The lost writes may include marks of the [account filter](crate::account_filter), or its
-//! activation. So a reset sets the shard's stage to exactly `Required`: checks stop relying on the
-//! filter, and deletions of the shard's accounts mark every shard. It travels like a change to the
-//! filter, so every client decodes its leaf.
+//! activation. So a reset lowers the stage `Complete`, and checks stop relying on the filter. From
+//! then on the shard stores marks and requires permits. It does not raise a stage to `Required`,
+//! which tells clients that all other shards store marks too.
+//!
+//! A reset travels like a change to the filter, so every client decodes its leaf.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::Key;

@@ -158,9 +158,15 @@ impl ProvenRead {
         self.filter_hash
     }
 
+    /// For a [`Read::Mark`], returns the fingerprint's bucket. Below the stage `Complete`, the absence of
+    /// a mark proves nothing.
+    pub fn get_bucket(&self) -> Option<&Bucket> {
+        self.records.bucket.as_deref()
+    }
+
     /// For a [`Read::Mark`] of a complete filter, returns the fingerprint's bucket.
     pub fn get_complete_bucket(&self) -> Option<&Bucket> {
-        self.records.bucket.as_deref().filter(|_| self.is_filter_complete() == Some(true))
+        self.get_bucket().filter(|_| self.is_filter_complete() == Some(true))
     }
 
     /// Returns the result of the [`Read::Mark`] `read` at this read's head, whose filter the caller has

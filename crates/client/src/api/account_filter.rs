@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::account_filter::{
-    CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint, SuspensionNotice,
+    ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint, SuspensionNotice,
 };
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::schedule::Class;
@@ -21,6 +21,11 @@ use super::unwrap_single;
 use super::write_pipeline::{IndexedResult, WritePipeline};
 use crate::job::ShardResults;
 use crate::{Client, Error, Receipt, Unavailable};
+
+/// Bounds the permits that a call obtains for a deletion that got no leaf.
+const PERMIT_ATTEMPT_COUNT: u32 = 2;
+/// The buckets that an activation reads within one timeout.
+const BATCH_BUCKET_COUNT: usize = 512;
 
 /// The result of [`Client::activate_account_filter`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -99,7 +104,7 @@ impl<'a> WritePipeline<'a> {
         let (_, receipts) =
             try_join(obtain_permits, self.change_all_filters(announcements)).await?;
         // A shard below format version 3 ignores a notice. A complete filter proves that there is none,
-        // but only for the notices that are sent after it was read. A reset also sets `Required`.
+        // but only for the notices that are sent after it was read.
         if stage < FilterStage::Complete {
             try_join_all(receipts.into_iter().map(|receipt| self.require_version_3(receipt)))
                 .await?;
@@ -114,7 +119,8 @@ impl<'a> WritePipeline<'a> {
         }
     }
 
-    /// A shard may have begun to require permits after [`Self::change_accounts`] read its stage. So if
+    /// A shard may have begun to require permits after [`Self::change_accounts`] read its stage, and one
+    /// with a reset requires them at `Marking`. So if
     /// `results` lack the leaf of a deletion in `chunk`, this returns a task that obtains any permits
     /// and then sends the same request again.
     pub(super) fn retry_unlogged_deletions(
@@ -126,15 +132,33 @@ impl<'a> WritePipeline<'a> {
         let unlogged = chunk.iter().zip(&results.writes).filter(|(_, receipt)| receipt.is_none());
         let accounts = list_disabled_accounts(unlogged.map(|(write, _)| write));
         let request = (!accounts.is_empty()).then(build_request)?;
+        // At `Marking`, only a reset explains the missing leaf of a write with a usable base.
+        let (size, window) = (results.head.size, self.context.state.window);
+        let has_usable_base = request.writes.iter().zip(&results.writes).any(|(write, receipt)| {
+            receipt.is_none() && size.checked_sub(write.base_size).is_some_and(|age| age < window)
+        });
+        let stage_min = if has_usable_base { FilterStage::Marking } else { FilterStage::Required };
         Some(Box::pin(async move {
             let retry = async {
-                let stage = self.read_highest_stage(&accounts).await?;
-                if stage < FilterStage::Required {
-                    return Ok(None);
+                let mut last_results = None;
+                for _ in 0..PERMIT_ATTEMPT_COUNT {
+                    let stage = self.read_highest_stage(&accounts).await?;
+                    if stage < stage_min {
+                        break;
+                    }
+                    self.obtain_permits(&accounts, stage).await?;
+                    let (requests, check) = ([request.clone()], self.build_send_check(None));
+                    let results =
+                        unwrap_single(self.context.certify_writes(requests, check).await)?;
+                    // An activation voids the permits that a shard has stored at `Marking`.
+                    let is_final = stage >= FilterStage::Required
+                        || results.writes.iter().all(Option::is_some);
+                    last_results = Some(results);
+                    if is_final {
+                        break;
+                    }
                 }
-                self.obtain_permits(&accounts, stage).await?;
-                let results = self.context.certify_writes([request], self.build_send_check(None));
-                unwrap_single(results.await).map(Some)
+                Ok(last_results)
             };
             retry.await.map_err(|error| Error::OutcomeUnknown(Box::new(extract_cause(error))))
         }))
@@ -156,13 +180,22 @@ impl<'a> WritePipeline<'a> {
             permits.entry(shard).or_default().push(FilterChange::Permit(account.digest));
         }
         if !BrokenVariant::PermitWithoutMarks.is_enabled() {
-            self.mark_accounts(accounts).await?;
+            // If a recovery loses another shard's mark, the next activation copies the own shard's.
+            for is_own_shard in [true, false] {
+                self.store_marks(|shard| {
+                    let is_selected = |account: &&ObjectKey| {
+                        (account.compute_shard(state.shard_count) == shard) == is_own_shard
+                    };
+                    accounts.iter().filter(is_selected).map(Fingerprint::for_account).collect()
+                })
+                .await?;
+            }
         }
         try_join_all(permits.iter().map(|(shard, changes)| self.change_filter(*shard, changes)))
             .await?;
-        // After a reset, a shard may have ignored the marks. If it ignores these too, the permits
-        // precede the activation, which voids them.
-        if stage < FilterStage::Complete && !BrokenVariant::PermitWithoutMarks.is_enabled() {
+        // Another shard may have ignored the marks, and an activation by release 0.2.0 copies none. If it
+        // ignores these too, the permits precede the activation, which voids them.
+        if stage < FilterStage::Required && !BrokenVariant::PermitWithoutMarks.is_enabled() {
             self.mark_accounts(accounts).await?;
         }
         Ok(())
@@ -186,14 +219,23 @@ impl<'a> WritePipeline<'a> {
     }
 
     async fn mark_accounts(self, accounts: &[ObjectKey]) -> Result<(), Error> {
-        let mut marks = Vec::from_iter(accounts.iter().map(Fingerprint::for_account));
-        marks.sort_unstable();
-        let chunks = marks.chunks(CHANGE_FINGERPRINTS_MAX);
-        self.change_all_filters(&Vec::from_iter(
-            chunks.map(|chunk| FilterChange::Mark(chunk.to_vec())),
-        ))
-        .await
-        .map(drop)
+        self.store_marks(|_| accounts.iter().map(Fingerprint::for_account).collect()).await
+    }
+
+    /// Gives each shard the marks that `list_marks` returns for it, if there are any.
+    async fn store_marks(
+        self,
+        list_marks: impl Fn(ShardId) -> Vec<Fingerprint>,
+    ) -> Result<(), Error> {
+        let writes = self.list_shards().filter_map(|shard| {
+            let mut marks = list_marks(shard);
+            marks.sort_unstable();
+            let chunks = marks.chunks(CHANGE_FINGERPRINTS_MAX);
+            let changes = Vec::from_iter(chunks.map(|chunk| FilterChange::Mark(chunk.to_vec())));
+            (!changes.is_empty())
+                .then_some(async move { self.change_filter(shard, &changes).await })
+        });
+        try_join_all(writes).await.map(drop)
     }
 
     async fn change_all_filters(self, changes: &[FilterChange]) -> Result<Vec<Receipt>, Error> {
@@ -218,11 +260,12 @@ impl<'a> WritePipeline<'a> {
         results.into_iter().map(|(_, result)| result.map_err(extract_cause)).collect()
     }
 
-    async fn raise_stage(self, stage: FilterStage) -> Result<(), Error> {
-        self.change_all_filters(&[FilterChange::Raise(stage)]).await?;
+    async fn raise_stage(self, id: ActivationId, stage: FilterStage) -> Result<(), Error> {
+        self.change_all_filters(&[FilterChange::Identify(id), FilterChange::Raise(stage)]).await?;
         let stages = self.read_stages(self.list_shards()).await?;
         match self.list_shards().zip(stages).find(|(_, actual)| *actual < stage) {
-            Some((shard, _)) => Err(Unavailable::OutdatedCell(shard).into()),
+            Some((shard, FilterStage::Absent)) => Err(Unavailable::OutdatedCell(shard).into()),
+            Some((shard, _)) => Err(Unavailable::FilterReset(shard).into()),
             None => Ok(()),
         }
     }
@@ -248,17 +291,52 @@ impl Client {
     pub async fn activate_account_filter(&self) -> Result<FilterActivation, Error> {
         let begin_step = || WritePipeline::new(self);
         begin_step().context.state.check_role(CredentialRole::Admin)?;
-        begin_step().raise_stage(FilterStage::Marking).await?;
+        let seed = begin_step().context.runtime.generate_seed();
+        let id = ActivationId(*seed.first_chunk().expect("a seed has 32 bytes"));
+        begin_step().raise_stage(id, FilterStage::Marking).await?;
         let is_copy_early = BrokenVariant::CopyBeforeRequired.is_enabled();
         if !is_copy_early {
-            begin_step().raise_stage(FilterStage::Required).await?;
+            begin_step().raise_stage(id, FilterStage::Required).await?;
         }
+        self.copy_marks().await?;
         let deleted_account_count = self.mark_deleted_accounts().await?;
         if is_copy_early {
-            begin_step().raise_stage(FilterStage::Required).await?;
+            begin_step().raise_stage(id, FilterStage::Required).await?;
         }
-        begin_step().raise_stage(FilterStage::Complete).await?;
+        begin_step().raise_stage(id, FilterStage::Complete).await?;
         Ok(FilterActivation { deleted_account_count })
+    }
+
+    /// Gives every shard the marks of all others, which include those of deletions in progress.
+    async fn copy_marks(&self) -> Result<(), Error> {
+        let (shards, mut holders) = (self.manifest().shards(), BTreeMap::<_, ShardMask>::new());
+        let mut unread = Vec::from_iter(shards.iter().map(|shard| (shard, Fingerprint::NUMBERS)));
+        while !unread.is_empty() {
+            let batch = unread.split_off(unread.len().saturating_sub(BATCH_BUCKET_COUNT));
+            let reads = Vec::from_iter(batch.iter().map(|(shard, range)| Read::Mark {
+                object: ObjectKey::for_first_account(*shard),
+                fingerprint: Fingerprint::from_number(range.start.midpoint(range.end)),
+            }));
+            for ((shard, range), result) in batch.into_iter().zip(self.read_many(&reads).await) {
+                let result = result?;
+                let bucket =
+                    result.get_bucket().expect("the result of a `Read::Mark` has a bucket");
+                bucket.list_marks().for_each(|mark| holders.entry(mark).or_default().insert(shard));
+                let (first, last) = bucket.to_range().into_inner();
+                let remaining = [range.start..first.to_number(), last.to_number() + 1..range.end];
+                unread.extend(
+                    remaining.into_iter().filter(|it| !it.is_empty()).map(|it| (shard, it)),
+                );
+            }
+        }
+        let incomplete = Vec::from_iter(holders.into_iter().filter(|(_, it)| *it != shards));
+        for chunk in incomplete.chunks(SHARD_LIST_ENTRIES_MAX) {
+            let list_missing = |shard| {
+                chunk.iter().filter(|(_, it)| !it.contains(shard)).map(|(mark, _)| *mark).collect()
+            };
+            WritePipeline::new(self).store_marks(list_missing).await?;
+        }
+        Ok(())
     }
 
     /// Marks every account that was ever deleted or suspended on every shard, and returns their number.

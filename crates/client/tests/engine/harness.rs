@@ -161,6 +161,12 @@ impl Harness {
         Self::from_parts(seed, build_client_parts(1_000, order_index))
     }
 
+    pub(crate) fn with_admin_credential(seed: u64) -> Self {
+        let credential = Credential { id: CredentialId(1), role: CredentialRole::Admin };
+        let credential = Signed::new(credential, &derive_node_key(NodeId(0)));
+        Self::from_parts(seed, ClientParts { credential, ..build_client_parts(1_000, 0) })
+    }
+
     fn from_parts(seed: u64, parts: ClientParts) -> Self {
         let runtime = Arc::new(VirtualRuntime::new(seed));
         let options =

@@ -1,5 +1,6 @@
 //! The client's engine in virtual time. Each test plays the nodes.
 
+mod account_marks;
 mod ancestor_hints;
 mod batches;
 mod caller_checks;

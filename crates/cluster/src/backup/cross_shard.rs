@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::account_filter::{
-    CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint, SuspensionNotice,
+    ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint, SuspensionNotice,
 };
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
@@ -22,6 +22,7 @@ pub(super) struct CrossShardState {
     notices: BTreeSet<SuspensionNotice>,
     /// The shards that have revoked each credential.
     revocations: BTreeMap<CredentialId, ShardMask>,
+    has_reset: bool,
 }
 
 impl CrossShardState {
@@ -38,7 +39,7 @@ impl CrossShardState {
         };
         // Its shard requires permits, even if the filter was never activated.
         if RecoveryReset::list_resets(*credential, &write.body).next().is_some() {
-            self.stage = self.stage.max(FilterStage::Required);
+            (self.stage, self.has_reset) = (self.stage.max(FilterStage::Required), true);
         }
         if let WriteBody::RevokeCredential { shard, credential } = write.body {
             self.revocations.entry(credential).or_default().insert(shard);
@@ -50,6 +51,7 @@ impl CrossShardState {
             match change {
                 FilterChange::Raise(_) if leaf.format_version < FormatVersion::V3 => {}
                 FilterChange::Raise(stage) => self.stage = self.stage.max(stage),
+                FilterChange::Identify(_) => {}
                 FilterChange::Mark(marks) => self.marks.extend(marks),
                 FilterChange::Announce(notices) => self.notices.extend(notices),
                 FilterChange::Permit(digest) => {
@@ -94,13 +96,19 @@ impl CrossShardState {
         let mut writes = Vec::from_iter(
             missing.map(|(&credential, _)| WriteBody::RevokeCredential { shard, credential }),
         );
-        let mut changes = FilterChange::list_announcements(self.notices.iter().copied());
+        let mut changes = Vec::new();
         if self.stage > FilterStage::Absent {
             let marks = Vec::from_iter(self.marks.iter().copied());
             let marks = marks.chunks(CHANGE_FINGERPRINTS_MAX);
+            // A shard with a reset accepts `Complete` only from an activation that began later.
+            if self.has_reset {
+                changes.push(FilterChange::Identify(ActivationId([0; 16])));
+                changes.push(FilterChange::Raise(FilterStage::Required));
+            }
             changes.push(FilterChange::Raise(self.stage));
             changes.extend(marks.map(|chunk| FilterChange::Mark(chunk.to_vec())));
         }
+        changes.extend(FilterChange::list_announcements(self.notices.iter().copied()));
         let chunks = changes.chunks(WRITE_CHANGES_MAX);
         writes.extend(chunks.map(|it| FilterChange::build_write(shard, shard_count, it)));
         writes

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshledger_merkle::state::{Key, PageError, Query};
 use freshledger_protocol::account_filter::{
-    Bucket, FilterChange, FilterStage, Fingerprint, compute_permit_key,
+    ActivationId, Bucket, FilterChange, FilterStage, Fingerprint, compute_permit_key,
 };
 use freshledger_protocol::{
     AppliedResets, FormatVersion, Header, ObjectKey, RecoveryReset, WriteBody, decode, encode,
@@ -28,7 +28,8 @@ pub(crate) fn lacks_permit(
     let stage = FilterStage::from_record(get_value(&FilterStage::compute_key())?.as_deref());
     let has_version =
         |bytes: Bytes| decode::<Header>(&bytes).is_ok_and(|header| header.version.is_some());
-    Ok(stage.expect("the state machine wrote the stage") >= FilterStage::Required
+    Ok((stage.expect("the state machine wrote the stage") >= FilterStage::Required
+        || get_value(&AppliedResets::compute_key())?.is_some())
         && !BrokenVariant::DeletionWithoutPermit.is_enabled()
         && !(BrokenVariant::SuspensionWithoutPermit.is_enabled()
             && matches!(body, WriteBody::SuspendAccount(_)))
@@ -42,17 +43,18 @@ impl Batch {
         if let Some(account) = body.find_disabled_account() {
             self.editor.remove(&compute_permit_key(ObjectKey::for_account(account).digest))?;
         }
-        let mut marks = Vec::new();
+        let (mut marks, mut activation) = (Vec::new(), None);
         for change in FilterChange::list_changes(body) {
             let stage_key = FilterStage::compute_key();
             let stage: FilterStage = read_record(&self.editor, &stage_key)?.unwrap_or_default();
-            // A reset may have set `Required` while another shard still ignored marks. The activation
-            // sends this raise once none does, so the earlier permits prove nothing.
-            if change == FilterChange::Raise(FilterStage::Required) && !self.resets.ids.is_empty() {
-                let [first_key, last_key] = [0, u8::MAX].map(|byte| compute_permit_key([byte; 32]));
-                self.editor.remove_range(&first_key, &last_key)?;
+            if let FilterChange::Raise(next) = change
+                && !self.resets.ids.is_empty()
+                && !self.admit_raise_after_reset(next, activation)?
+            {
+                continue;
             }
             match change {
+                FilterChange::Identify(id) => activation = Some(id),
                 FilterChange::Raise(next)
                     if next > stage && self.format_version >= FormatVersion::V3 =>
                 {
@@ -74,12 +76,39 @@ impl Batch {
         self.store_marks(&marks)
     }
 
+    /// Returns whether `activation` may raise the stage to `next`. One that began before the last reset
+    /// has not copied the marks that the recovery lost.
+    fn admit_raise_after_reset(
+        &mut self,
+        next: FilterStage,
+        activation: Option<ActivationId>,
+    ) -> Result<bool, PageError> {
+        let key = activation.map(ActivationId::to_key);
+        match next {
+            FilterStage::Absent | FilterStage::Marking => Ok(true),
+            FilterStage::Required => {
+                // Another shard may have ignored the marks of an earlier permit. None does from now on.
+                let [first_key, last_key] = [0, u8::MAX].map(|byte| compute_permit_key([byte; 32]));
+                self.editor.remove_range(&first_key, &last_key)?;
+                key.map_or(Ok(()), |key| self.editor.insert(key, &[])).map(|()| true)
+            }
+            FilterStage::Complete => {
+                key.map_or(Ok(false), |key| self.editor.get(&key).map(|value| value.is_some()))
+            }
+        }
+    }
+
     pub(super) fn apply_reset(&mut self, reset: RecoveryReset) -> Result<(), PageError> {
         if self.format_version < FormatVersion::V3 {
             return Ok(());
         }
         if Arc::make_mut(&mut self.resets).add_reset(reset) {
-            write_record(&mut self.editor, FilterStage::compute_key(), &FilterStage::Required)?;
+            let stage_key = FilterStage::compute_key();
+            let stage: FilterStage = read_record(&self.editor, &stage_key)?.unwrap_or_default();
+            let stage = stage.clamp(FilterStage::Marking, FilterStage::Required);
+            write_record(&mut self.editor, stage_key, &stage)?;
+            let [first_key, last_key] = [0, u8::MAX].map(|byte| ActivationId([byte; 16]).to_key());
+            self.editor.remove_range(&first_key, &last_key)?;
         }
         self.editor.insert(AppliedResets::compute_key(), &encode(&*self.resets))
     }

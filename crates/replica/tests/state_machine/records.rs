@@ -5,7 +5,7 @@ use freshledger_protocol::Outcome::{self, Changed, Rejected, Unchanged};
 use freshledger_protocol::Rejection::{AccountDeleted, StaleBase};
 use freshledger_protocol::Role::{Editor, Owner, Viewer};
 use freshledger_protocol::WriteBody::{self, DeleteAccount, ResumeAccount, SuspendAccount};
-use freshledger_protocol::account_filter::{FilterChange, FilterStage};
+use freshledger_protocol::account_filter::{ActivationId, FilterChange, FilterStage};
 use freshledger_protocol::{
     Command, CredentialId, EntryPosition, FormatVersion, GroupChange, NewParent, ObjectKey,
     Principal, Read, RecoveryReset, ShardId, UnixTime, Write,
@@ -168,6 +168,44 @@ fn activation_voids_the_earlier_permits_only_of_a_shard_that_had_a_reset() {
         assert_eq!(shard.apply_write(&deletion), expected);
         shard.apply_body(permit);
         assert_eq!(shard.apply_write(&deletion), Some(Changed));
+    }
+}
+
+fn apply_reset(shard: &mut TestShard, id: u8) {
+    let reset = RecoveryReset { id: [id; 16], discarded: Default::default() };
+    let write = shard.build_write(RecoveryReset::build_write(ShardId(0), 1, &[reset]));
+    shard.apply_commands(&[Command::Write(CredentialId::RECOVERY, write)]);
+}
+
+fn read_stage(shard: &TestShard) -> FilterStage {
+    let value = shard.machine.version().state.get(&FilterStage::compute_key()).unwrap();
+    FilterStage::from_record(value.as_deref()).unwrap()
+}
+
+/// A client of release 0.2.0 takes `Required` as the proof that every shard stores its marks.
+#[test]
+fn reset_requires_permits_without_raising_the_stage_to_required() {
+    let mut shard = TestShard::new(100);
+    apply_reset(&mut shard, 1);
+    assert_eq!(read_stage(&shard), FilterStage::Marking);
+    let deletion = shard.build_write(DeleteAccount(build_user("u")));
+    assert_eq!(shard.apply_write(&deletion), None);
+}
+
+#[test]
+fn only_an_activation_that_began_after_the_last_reset_completes_the_filter() {
+    let raise_stage = |shard: &mut TestShard, id: u8, stage| {
+        let changes = [FilterChange::Identify(ActivationId([id; 16])), FilterChange::Raise(stage)];
+        shard.apply_body(FilterChange::build_write(ShardId(0), 1, &changes));
+        read_stage(shard)
+    };
+    let mut shard = TestShard::new(100);
+    for id in 1..=2 {
+        raise_stage(&mut shard, id, FilterStage::Required);
+        apply_reset(&mut shard, id);
+        raise_stage(&mut shard, 3, FilterStage::Required);
+        assert_eq!(raise_stage(&mut shard, id, FilterStage::Complete), FilterStage::Required);
+        assert_eq!(raise_stage(&mut shard, 3, FilterStage::Complete), FilterStage::Complete);
     }
 }
 
