@@ -19,6 +19,15 @@ use super::resets::RequiredReset;
 pub struct FenceRecord(Vec<RequiredReset>);
 
 impl FenceRecord {
+    /// Adds the entries of `other`, which is an earlier or a later copy of the same node's record.
+    pub fn merge_copy(&mut self, other: &Self) {
+        for entry in &other.0 {
+            if !self.0.contains(entry) {
+                self.0.push(*entry);
+            }
+        }
+    }
+
     /// Lists the resets for a disk on which only `fenced_shards` are fenced.
     pub(super) fn list_resets(&self, fenced_shards: ShardMask) -> Vec<RequiredReset> {
         self.0.iter().filter(|it| !fenced_shards.contains(it.shard)).copied().collect()
