@@ -1,5 +1,7 @@
 # A discarded history fenced the current disks
 
+A [second rollback](second-rollback.md) is now fenced at once, and the record has a [copy on the host](fence-record-copy.md).
+
 Found by an independent model. [The designs](lossy-recoveries.md) have their own entry.
 
 ## How it showed

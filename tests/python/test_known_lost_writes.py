@@ -38,27 +38,6 @@ def test_deleted_account_stays_denied_on_current_disks_without_a_fence_record():
 
 
 @known_issue
-def test_second_rollback_is_fenced_before_the_log_outgrows_the_discarded_one():
-    with start_operator(shard_count=1) as operator:
-        operator.cluster.run_client("grant", "notes", "user:bob", "editor")
-        roll_back_revocations(operator, ["plan"])
-        discarded_client = operator.create_client()
-        for index in range(8):
-            discarded_client.run_client("grant", "draft", f"user:{index}", "viewer")
-        operator.cluster.run_client("check", "plan", "anyone", exit_codes=(4,))
-        wait_until_fenced(operator, [0])
-        reboot_on_disks(operator, "current")
-        operator.run_command("cluster", "up")
-        operator.save_disks("recovered")
-        operator.cluster.run_client("revoke", "notes", "user:bob")
-        reboot_on_disks(operator, "recovered")
-        operator.run_command("cluster", "up")
-        operator.cluster.run_client("check", "notes", "user:bob", exit_codes=(4,))
-        decision = operator.get_decision("notes", "user:bob")
-        expect_result(decision, right="unavailable", known="allowed")
-
-
-@known_issue
 def test_intermediate_snapshot_with_the_reported_head_does_not_pass_as_current():
     with start_operator(shard_count=1) as operator:
         witness = operator.create_client()

@@ -41,6 +41,11 @@ impl DiscardedHistory {
         head.epoch.0 <= self.epoch && head.size <= self.size
     }
 
+    /// Returns how many leaves must follow `head` until no later head may belong to that history.
+    pub fn count_missing_leaves(self, head: &Head) -> u64 {
+        if self.may_contain(head) { self.size - head.size + 1 } else { 0 }
+    }
+
     fn merge_bounds(self, other: Self) -> Self {
         Self { epoch: self.epoch.max(other.epoch), size: self.size.max(other.size) }
     }

@@ -11,6 +11,10 @@
 //!
 //! A replica with a requirement votes, leads and forwards as usual. It proposes the resets itself
 //! once it has caught up.
+//!
+//! Evidence within the bound of a discarded history fences nothing. So the requirement lasts until the
+//! log is longer than that bound, and the replica repeats the last reset until then. Every head that
+//! the cell certifies afterward can prove another rollback.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +31,9 @@ use super::Consensus;
 use super::configuration::Configuration;
 use super::tuning::ELECTION_TICKS;
 use crate::{HeadComparison, HeadConflict, VerifiedHead};
+
+/// The repetitions of resets that a member proposes at once, for all of its shards.
+const PADDING_LEAF_COUNT_MAX: u64 = 2_048;
 
 /// A reset that a shard must apply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,7 +77,7 @@ impl Consensus {
     /// Adds those of `resets` that a hosted shard has not applied.
     pub(super) fn require_resets(&mut self, resets: impl IntoIterator<Item = RequiredReset>) {
         for required in resets {
-            if self.is_unapplied(&required) && !self.resets.pending.contains(&required) {
+            if self.is_pending(&required) && !self.resets.pending.contains(&required) {
                 self.resets.pending.push(required);
                 self.resets.shards.insert(required.shard);
                 self.is_node_state_dirty = true;
@@ -92,9 +99,20 @@ impl Consensus {
         replica.is_some_and(|it| !it.get_resets().ids.contains(&required.reset.id))
     }
 
+    fn is_pending(&self, required: &RequiredReset) -> bool {
+        self.is_unapplied(required) || self.count_missing_leaves(required.shard) > 0
+    }
+
+    /// Returns how many leaves the log of `shard` needs to be longer than its discarded histories.
+    fn count_missing_leaves(&self, shard: ShardId) -> u64 {
+        let replica = self.replicas.find(shard);
+        replica
+            .map_or(0, |it| it.get_resets().discarded.count_missing_leaves(&it.get_applied_head()))
+    }
+
     pub(super) fn remove_applied_resets(&mut self) {
         let mut pending = std::mem::take(&mut self.resets.pending);
-        self.is_node_state_dirty |= pending.extract_if(.., |it| !self.is_unapplied(it)).count() > 0;
+        self.is_node_state_dirty |= pending.extract_if(.., |it| !self.is_pending(it)).count() > 0;
         self.resets.shards = pending.iter().map(|it| it.shard).collect();
         self.resets.pending = pending;
     }
@@ -134,19 +152,39 @@ impl Consensus {
             true => reset,
             false => RecoveryReset { discarded: DiscardedHistory::default(), ..reset },
         };
+        let padding_count_max = PADDING_LEAF_COUNT_MAX / shards.len() as u64;
         for shard in shards {
             let pending = self.resets.pending.iter().filter(|it| it.shard == shard);
-            let resets =
-                Vec::from_iter(BTreeSet::from_iter(pending.map(|it| select_bound(it.reset))));
-            let body = RecoveryReset::build_write(shard, self.context.shard_count, &resets);
-            // Repetitions, and the proposals of members with the same resets, add one leaf.
-            let digest = hash_leaf(&encode(&body));
-            let request_id = RequestId(*digest.first_chunk().expect("a digest has 32 bytes"));
-            let base_size = self.replicas.get(shard).applied_size();
-            let request_id = request_id.with_expiry(0);
-            let write = Write { request_id, base_size, if_version: None, actor: None, body };
-            self.propose(shard, encode(&Command::Write(CredentialId::RECOVERY, write)));
+            let unapplied = pending.filter(|it| self.is_unapplied(it));
+            let resets = BTreeSet::from_iter(unapplied.map(|it| select_bound(it.reset)));
+            if !resets.is_empty() {
+                self.propose_reset_leaf(shard, &Vec::from_iter(resets), None);
+                continue;
+            }
+            let replica = self.replicas.get(shard);
+            let (applied, size) = (replica.get_resets(), replica.applied_size());
+            let Some(&id) = applied.ids.last() else { continue };
+            let reset = RecoveryReset { id, discarded: applied.discarded };
+            for index in size..size + self.count_missing_leaves(shard).min(padding_count_max) {
+                self.propose_reset_leaf(shard, &[reset], Some(index));
+            }
         }
+    }
+
+    /// All proposals with the same `resets` and `padding_index` add one leaf, whichever member makes them.
+    fn propose_reset_leaf(
+        &mut self,
+        shard: ShardId,
+        resets: &[RecoveryReset],
+        padding_index: Option<u64>,
+    ) {
+        let body = RecoveryReset::build_write(shard, self.context.shard_count, resets);
+        let digest = hash_leaf(&encode(&(&body, padding_index)));
+        let request_id = RequestId(*digest.first_chunk().expect("a digest has 32 bytes"));
+        let base_size = self.replicas.get(shard).applied_size();
+        let request_id = request_id.with_expiry(0);
+        let write = Write { request_id, base_size, if_version: None, actor: None, body };
+        self.propose(shard, encode(&Command::Write(CredentialId::RECOVERY, write)));
     }
 
     /// Returns whether no member is known to run a program that would ignore a reset, and so diverge.
