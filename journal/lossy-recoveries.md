@@ -120,6 +120,8 @@ Unlike the design, a reset is not a variant of `FilterChange`, because it depend
 
 ## Not closed
 
+Later attempts: [paused filter writes](paused-filter-writes.md), [the record's copy](fence-record-copy.md), [a second rollback](second-rollback.md) and [lost revocations and notices](lost-credential-revocations.md).
+
 - Disks that are put back before any fence, or on hosts without the records, look like a cold start. With fewer than three records the bound can be too low.
 - A snapshot between the rollback and the current disks passes if it holds the reported head.
 - A vouched loss with fewer than three detected damaged disks causes no reset.

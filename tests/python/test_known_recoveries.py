@@ -4,7 +4,7 @@ import shutil
 
 from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, Operator, start_operator
 from known_issue import expect_result, known_issue
-from local_cluster import Cluster
+from local_cluster import Cluster, wait_until
 from test_recoveries import (
     SECOND_CELL,
     reboot_on_disks,
@@ -25,6 +25,38 @@ def test_discarded_history_does_not_fence_current_disks_on_hosts_without_a_fence
         operator.stop_nodes(FIRST_CELL)
         for path in operator.directory.glob("nodes/*/*.fences"):
             path.unlink()
+        reboot_on_disks(operator, "current")
+        operator.run_command("cluster", "up")
+        client.run_client("check", "plan", "anyone", exit_codes=(4,))
+        expect_result(operator.list_fenced_shards(), right=[], known=[0])
+
+
+@known_issue
+def test_discarded_history_does_not_fence_current_disks_that_return_before_any_fence():
+    with start_operator(shard_count=1) as operator:
+        roll_back_revocations(operator, ["plan"])
+        client = operator.create_client()
+        client.run_client("grant", "notes", "user:carol", "viewer")
+        reboot_on_disks(operator, "current")
+        operator.run_command("cluster", "up")
+        client.run_client("check", "plan", "anyone", exit_codes=(4,))
+        expect_result(operator.list_fenced_shards(), right=[], known=[0])
+
+
+@known_issue
+def test_discarded_history_does_not_fence_current_disks_after_a_fence_of_release_0_2_0():
+    """That release leaves a fence in the WAL and no record, so the upgrade records no head."""
+    with start_operator(shard_count=1) as operator:
+        roll_back_revocations(operator, ["plan"])
+        client = operator.create_client()
+        client.run_client("grant", "notes", "user:carol", "viewer")
+        operator.cluster.run_client("check", "plan", "anyone", exit_codes=(4,))
+        wait_until_fenced(operator, [0])
+        operator.stop_nodes(FIRST_CELL)
+        for path in operator.directory.glob("nodes/*/*.fences"):
+            path.unlink()
+        operator.start_nodes(FIRST_CELL)
+        wait_until(lambda: len(list(operator.directory.glob("nodes/*/*.fences"))) == 5)
         reboot_on_disks(operator, "current")
         operator.run_command("cluster", "up")
         client.run_client("check", "plan", "anyone", exit_codes=(4,))
