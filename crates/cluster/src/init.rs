@@ -17,7 +17,7 @@ use crate::directory::{
 };
 use crate::error::WithPath;
 use crate::hosts::validate_hosts;
-use crate::node_files::{DATA_DIRECTORY, NewNode};
+use crate::node_files::{DATA_DIRECTORY, NewNode, format_founding_member};
 use crate::ports::probe_address;
 use crate::{ClusterDirectory, ClusterError, CredentialRecord, Topology};
 
@@ -132,7 +132,7 @@ impl ClusterDirectory {
                 // The configured path is on another host; the operator copies the directory there.
                 config.data_directory = self.node_directory(node.id).join(DATA_DIRECTORY);
             }
-            freshledger_server::format_node(&config)?;
+            format_founding_member(&config)?;
         }
         let mut credentials = Vec::new();
         let roles = [CredentialRole::Admin, CredentialRole::Writer, CredentialRole::Reader];

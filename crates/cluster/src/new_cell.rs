@@ -11,7 +11,7 @@ use crate::error::WithPath;
 use crate::files::require_empty_directory;
 use crate::hosts::validate_hosts;
 use crate::lifecycle::require_loopback;
-use crate::node_files::{DATA_DIRECTORY, NewNode};
+use crate::node_files::{DATA_DIRECTORY, NewNode, format_founding_member};
 use crate::ports::probe_address;
 use crate::topology::{Placement, count_zone_nodes};
 use crate::{Address, ClusterDirectory, ClusterError, Topology, TopologyNode};
@@ -58,7 +58,7 @@ impl ClusterDirectory {
             if wal_directory.exists() {
                 fs::remove_dir_all(&wal_directory).with_path(&wal_directory)?;
             }
-            freshledger_server::format_node(&config)?;
+            format_founding_member(&config)?;
         }
         Ok(())
     }

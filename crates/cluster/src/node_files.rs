@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use freshledger_protocol::{InputError, Member, NodeId, NodeLocation, SignedManifest};
 use freshledger_server::NodeConfig;
+use freshledger_storage::archive::FOUNDING_MEMBER_FILE;
 use freshledger_transport::{
-    CERTIFICATE_VALIDITY_DEFAULT, LEARNERS_FILE, PrivateKey, TextFile, TlsIdentity,
+    CERTIFICATE_VALIDITY_DEFAULT, FileAccess, LEARNERS_FILE, PrivateKey, TextFile, TlsIdentity,
+    write_file_atomically,
 };
 
 use crate::directory::{MANIFEST_FILE, get_node};
@@ -56,6 +58,13 @@ impl NewNode {
         let public_key = self.key.as_ref().expect("a member has a key").to_public_key();
         Member { id, public_key, zone, address, peer_address }
     }
+}
+
+/// Formats the data directory of a first member of a cell or a generation.
+pub(crate) fn format_founding_member(config: &NodeConfig) -> Result<(), ClusterError> {
+    freshledger_server::format_node(config)?;
+    let path = config.data_directory.join(FOUNDING_MEMBER_FILE);
+    Ok(write_file_atomically(&path, &[], FileAccess::Private)?)
 }
 
 impl ClusterDirectory {

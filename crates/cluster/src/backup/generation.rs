@@ -18,7 +18,7 @@ use freshledger_protocol::{
     Cell, Command, DocumentChange, EpochStatement, Head, Principal, RequestId, SigningKey, Write,
     WriteBody,
 };
-use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
+use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder};
 
 use super::narrowings::{ParentCycle, build_narrowing, find_change};
 use super::store::LogPrefix;
@@ -26,6 +26,7 @@ use super::{VerifiedBackup, map_in_parallel};
 use crate::ClusterError;
 use crate::error::WithPath;
 use crate::files::create_private_directory;
+use crate::node_files::format_founding_member;
 
 pub(super) struct Generation<'a> {
     pub(super) backup: &'a VerifiedBackup<'a>,
@@ -51,7 +52,7 @@ impl Generation<'_> {
             copy_directory(source, &member.data_directory).with_path(&member.data_directory)
         })?;
         // A node with a new key has acknowledged nothing, which is what the format asserts.
-        Ok(members.iter().try_for_each(format_node)?)
+        members.iter().try_for_each(format_founding_member)
     }
 
     fn build_shard(&self, head: &Head, directory: &Path) -> Result<(), ClusterError> {
