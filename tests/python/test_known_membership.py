@@ -39,7 +39,7 @@ def test_old_client_uses_its_seeds_beside_a_returned_retired_member(tmp_path):
 
 
 @known_issue
-def test_outdated_directory_reuses_no_id_while_the_changed_cell_is_down():
+def test_directory_from_a_snapshot_reuses_no_id_while_the_changed_cell_is_down():
     with start_operator(node_count=10) as operator:
         manifest_path = operator.directory / "manifest"
         old_manifest = manifest_path.read_bytes()
@@ -48,6 +48,8 @@ def test_outdated_directory_reuses_no_id_while_the_changed_cell_is_down():
         operator.stop_nodes([*SECOND_CELL[1:], successor_id])
         operator.start_nodes(FIRST_CELL)
         manifest_path.write_bytes(old_manifest)
+        # A rolled-back file system has a matching stamp, which is equivalent to none.
+        (operator.directory / "manifest.stamp").unlink()
         shutil.rmtree(operator.get_node_path(successor_id, ""))
         arguments = ("cluster", "replace", "--node", 1)
         result = operator.run_command(*arguments, exit_codes=ANY_EXIT_CODE)

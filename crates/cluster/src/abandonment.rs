@@ -58,6 +58,7 @@ impl ClusterDirectory {
             let is_safe = self.query_nodes(&current, &survivors)?.iter().all(is_led_by_survivors);
             Ok((!is_safe).then(|| describe_unfinished(&current, &next)))
         })?;
+        self.confirm_copied_manifest(&current)?;
         let successor =
             find_successor(&next, retired).expect("a retired member has a successor").id;
         self.reserve_node_ids(successor)?;
@@ -65,7 +66,9 @@ impl ClusterDirectory {
         let manifest = TrustedManifest::open(&self.root_key, signed).with_path(&self.path)?;
         self.install_on_cell(&current, cell, &manifest, PEER_TIMEOUT)?;
         self.decommission_node(successor)?;
-        manifest.signed().save(&self.path.join(MANIFEST_FILE))?;
+        self.replace_manifest_file(|| {
+            Ok(manifest.signed().save(&self.path.join(MANIFEST_FILE))?)
+        })?;
         remove_file_durably(&self.path.join(NEXT_MANIFEST_FILE)).map(|()| manifest)
     }
 }

@@ -138,7 +138,9 @@ impl ClusterDirectory {
 
     /// Makes `manifest.next` the directory's manifest.
     pub(crate) fn rename_next_manifest(&self) -> Result<(), ClusterError> {
-        rename_durably(&self.path.join(NEXT_MANIFEST_FILE), &self.path.join(MANIFEST_FILE))
+        let [next_path, path] =
+            [NEXT_MANIFEST_FILE, MANIFEST_FILE].map(|name| self.path.join(name));
+        self.replace_manifest_file(|| rename_durably(&next_path, &path))
     }
 
     pub(crate) fn load_manifest_file(&self, path: &Path) -> Result<TrustedManifest, ClusterError> {

@@ -7,6 +7,7 @@ mod abandonment;
 mod address;
 mod admin;
 mod backup;
+mod copied_manifest;
 mod credentials;
 mod directory;
 mod error;

@@ -174,6 +174,7 @@ impl ClusterDirectory {
         validate_hosts(&next.cells, |member| member == node.id)?;
         self.wait_until_replaceable(manifest, retired)?;
         self.confirm_directory(manifest, slice::from_ref(get_cell(manifest, retired)), timeout)?;
+        self.confirm_copied_manifest(manifest)?;
         self.require_no_leftover_data(node.id)?;
         let next = SignedManifest::new(next, &root.to_signing_key());
         let (cell, predecessor) = (node.placement.cell, options.learner.unwrap_or(retired));

@@ -90,6 +90,8 @@ pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> 
     let store = BackupStore::open(&arguments.to)?;
     let summary = update_backup(&cluster, &store, arguments.timeout)?;
     mark_outdated_archives(&cluster);
+    // A backup needs no write access to the directory.
+    _ = cluster.create_missing_stamp();
     if arguments.verify_all {
         store.verify_backup(&cluster.root_key())?;
     }
