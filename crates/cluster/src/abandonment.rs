@@ -61,7 +61,7 @@ impl ClusterDirectory {
         self.confirm_copied_manifest(&current)?;
         let successor =
             find_successor(&next, retired).expect("a retired member has a successor").id;
-        self.reserve_node_ids(successor)?;
+        self.reserve_node_ids(&[successor])?;
         let signed = SignedManifest::new(manifest, &self.load_root_private_key()?.to_signing_key());
         let manifest = TrustedManifest::open(&self.root_key, signed).with_path(&self.path)?;
         self.install_on_cell(&current, cell, &manifest, PEER_TIMEOUT)?;

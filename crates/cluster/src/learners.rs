@@ -188,11 +188,9 @@ impl ClusterDirectory {
         if is_member { Ok(()) } else { self.decommission_node(node) }
     }
 
-    /// Keeps the ids up to `last_node_id` from being used again, although no manifest lists them.
-    pub(crate) fn reserve_node_ids(&self, last_node_id: NodeId) -> Result<(), ClusterError> {
-        let list = self.load_learners()?;
-        if list.last_node_id < last_node_id {
-            let list = LearnerList { version: list.version + 1, last_node_id, ..list };
+    /// Keeps `node_ids` from being used again, although no manifest lists them.
+    pub(crate) fn reserve_node_ids(&self, node_ids: &[NodeId]) -> Result<(), ClusterError> {
+        if let Some(list) = self.load_learners()?.reserve_node_ids(node_ids) {
             SignedLearnerList::new(list, &self.load_root_private_key()?.to_signing_key())
                 .save(&self.path.join(LEARNERS_FILE))?;
         }

@@ -171,7 +171,7 @@ impl ClusterDirectory {
     }
 
     fn reserve_cell_ids(&self, cell: &Cell) -> Result<(), ClusterError> {
-        self.reserve_node_ids(list_member_ids(cell).into_iter().max().expect("a cell has members"))
+        self.reserve_node_ids(&list_member_ids(cell))
     }
 
     fn query_members(&self, manifest: &TrustedManifest) -> Result<Vec<NodeReport>, ClusterError> {

@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, InputError, Manifest, ManifestError, Member, NodeId, PublicKey, Signable, Signed,
+    ClusterId, InputError, Manifest, ManifestError, Member, MovePhase, NodeId, PublicKey, Signable,
+    Signed,
 };
 
 /// The most learners of one cell.
@@ -83,7 +84,7 @@ impl NodeLocation {
 pub struct LearnerList {
     /// The cluster.
     pub cluster_id: ClusterId,
-    /// Rises by one with each change. It is 0 in a cluster that has never had a learner.
+    /// Rises by one for each added or removed learner, and by two for each reserved id.
     pub version: u64,
     /// The highest id that a learner has had. No later node gets it or a lower one, because the
     /// TLS certificate of a removed learner stays valid.
@@ -116,11 +117,15 @@ impl LearnerList {
     }
 
     /// Returns whether `node` may be a member that joined after `manifest`. That takes more assigned
-    /// ids that neither lists than this list has had removals, which add two versions each.
+    /// ids that neither lists than this list has had removed learners and reserved ids, which add two
+    /// versions each.
     pub fn may_be_newer_member(&self, node: NodeId, manifest: &Manifest) -> bool {
         let removal_count = self.version.saturating_sub(self.learners.len() as u64).div_ceil(2);
         let assigned_ids = (1..=self.last_node_id.0).map(NodeId);
-        let mut unlisted_ids = assigned_ids.filter(|id| self.is_removed(*id, manifest));
+        // The ids of a copying cell may have been reserved since.
+        let is_copying = |id| matches!(&manifest.move_phase, MovePhase::Copying(cell) if cell.find_member(id).is_some());
+        let mut unlisted_ids =
+            assigned_ids.filter(|id| self.is_removed(*id, manifest) || is_copying(*id));
         (manifest.compute_unused_node_id()..self.last_node_id).contains(&node)
             && unlisted_ids.nth(removal_count as usize).is_some()
     }
@@ -162,6 +167,14 @@ impl LearnerList {
         let mut list = Self { version: self.version + 1, last_node_id: id, ..self.clone() };
         list.learners.push(learner);
         Ok(list)
+    }
+
+    /// Returns a later version, after which no node gets one of `node_ids`, unless this is one. Each id
+    /// counts like a removed learner, or [`Self::may_be_newer_member`] would take it for a member's.
+    pub fn reserve_node_ids(&self, node_ids: &[NodeId]) -> Option<Self> {
+        let last_node_id = *node_ids.iter().max().filter(|id| **id > self.last_node_id)?;
+        let version = self.version + 2 * node_ids.len() as u64;
+        Some(Self { version, last_node_id, ..self.clone() })
     }
 
     /// Returns the next version, which lacks `node`.

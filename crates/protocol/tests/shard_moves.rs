@@ -105,3 +105,25 @@ fn encodings_of_moves_and_learners_are_those_of_format_3() {
         "3eb72ca5f7a077d7315a41e2f533fb01375c57c1c31cebdb9ddcfdbf143cc862"
     );
 }
+
+#[test]
+fn reserved_ids_make_only_an_outdated_manifest_accept_unlisted_nodes() {
+    let first = build_manifest();
+    let copying = first.begin_move(build_new_members(&first)).unwrap();
+    let list = LearnerList::new(first.cluster_id);
+    let reserved_ids = Vec::from_iter((6..=10).map(NodeId));
+    let list = list.reserve_node_ids(&reserved_ids).unwrap();
+    assert_eq!(list.reserve_node_ids(&reserved_ids), None);
+    let mut current = copying.finish_move().unwrap();
+    assert!(reserved_ids.iter().all(|id| !list.may_be_newer_member(*id, &current)));
+
+    for id in 1..=5 {
+        current = current.replace_member(NodeId(id), build_member(id + 10)).unwrap();
+    }
+    let learner = NodeLocation::from_member(&build_member(16), 0);
+    let list = list.add_learner(learner, &current).unwrap().remove_learner(NodeId(16));
+    for outdated in [&first, &copying] {
+        assert!((11..=15).all(|id| list.may_be_newer_member(NodeId(id), outdated)));
+    }
+    assert!((6..=16).all(|id| !list.may_be_newer_member(NodeId(id), &current)));
+}

@@ -1,12 +1,10 @@
-//! Expected failures for the README's known issues that follow an interrupted or canceled move.
+//! Expected failures for the README's known issues that follow an interrupted move.
 //! Only the last assertion of each test has the expected message.
 
 use std::fs;
 
 use freshledger_protocol::{NodeId, ShardId, SignedManifest};
-use freshledger_transport::{NodeTls, PrivateKey, TextFile, TlsIdentity};
-use tokio::io::AsyncReadExt;
-use tokio::net::TcpListener;
+use freshledger_transport::{PrivateKey, TextFile};
 
 use crate::lost_disks::{build_vouch_command, power_off_hosts};
 use crate::raw_connection::find_document;
@@ -52,32 +50,4 @@ fn vouchers_recover_a_source_that_loses_three_disks_during_its_handover() {
     assert_ne!(output.code, Some(3), "known issue: the move does not end");
     output.expect_code(0);
     cluster.run_successfully(&format!("check {document} anyone"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn client_sends_no_credential_to_a_removed_learner_after_ids_were_reserved() {
-    let cluster = TestCluster::start();
-    cluster.run_successfully("cluster add-learner --dir . --cell 0");
-    let path = cluster.load_node_config(NodeId(6)).unwrap().tls_identity_file;
-    let tls = NodeTls::new(&cluster.root_key(), &TlsIdentity::load(&path).unwrap()).unwrap();
-    cluster.run_successfully("cluster remove-learner --dir . --node 6");
-    // The cancellation reserves the five ids of the discarded cell.
-    cluster.begin_move(None, TIMEOUT).unwrap();
-    cluster.run_successfully("cluster add-cell --dir . --cancel");
-    for name in ["learners", "manifest"] {
-        cluster.write_file(&format!("clients/reader/{name}"), cluster.read_file(name));
-    }
-    // The removed learner still answers at one of the client's seeds.
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let seeds = format!("seeds = [\"{}\"]\n", listener.local_addr().unwrap());
-    cluster.write_file("reader.toml", seeds + &cluster.read_file("reader.toml"));
-    let first_byte = tokio::spawn(async move {
-        let mut stream = tls.accept_client(listener.accept().await.unwrap().0).await.ok()?;
-        stream.read_u8().await.ok()
-    });
-    // An unknown coordinator makes the client ask every member and seed for a newer manifest.
-    cluster.run_json("heads --config reader.toml --node 99").expect_error(2, "99");
-    let first_byte = tokio::time::timeout(TIMEOUT, first_byte).await.unwrap().unwrap();
-    assert_eq!(first_byte, None, "known issue: the client sent its credential");
 }

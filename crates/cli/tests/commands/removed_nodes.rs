@@ -14,6 +14,20 @@ fn load_tls(cluster: &TestCluster, node: NodeId) -> NodeTls {
     NodeTls::new(&cluster.root_key(), &TlsIdentity::load(&path).unwrap()).unwrap()
 }
 
+/// Returns the first byte that the reader sends to a node with `tls` at one of its seeds.
+async fn receive_first_byte(cluster: &TestCluster, tls: NodeTls) -> Option<u8> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let seeds = format!("seeds = [\"{}\"]\n", listener.local_addr().unwrap());
+    cluster.write_file("reader.toml", seeds + &cluster.read_file("reader.toml"));
+    let first_byte = tokio::spawn(async move {
+        let mut stream = tls.accept_client(listener.accept().await.unwrap().0).await.ok()?;
+        stream.read_u8().await.ok()
+    });
+    // An unknown coordinator makes the client ask every member and seed for a newer manifest.
+    cluster.run_json("heads --config reader.toml --node 99").expect_error(2, "99");
+    tokio::time::timeout(TIMEOUT, first_byte).await.unwrap().unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn member_closes_the_peer_connections_of_removed_nodes() {
     let cluster = TestCluster::start_one_shard();
@@ -38,17 +52,7 @@ async fn client_sends_no_credential_to_a_removed_learner() {
     let tls = load_tls(&cluster, LEARNER);
     cluster.run_successfully("cluster remove-learner --dir . --node 6");
     cluster.write_file("clients/reader/learners", cluster.read_file("learners"));
-    // The removed learner still answers at one of the client's seeds.
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let seeds = format!("seeds = [\"{}\"]\n", listener.local_addr().unwrap());
-    cluster.write_file("reader.toml", seeds + &cluster.read_file("reader.toml"));
-    let first_byte = tokio::spawn(async move {
-        let mut stream = tls.accept_client(listener.accept().await.unwrap().0).await.ok()?;
-        stream.read_u8().await.ok()
-    });
-    // An unknown coordinator makes the client ask every member and seed for a newer manifest.
-    cluster.run_json("heads --config reader.toml --node 99").expect_error(2, "99");
-    assert_eq!(tokio::time::timeout(TIMEOUT, first_byte).await.unwrap().unwrap(), None);
+    assert_eq!(receive_first_byte(&cluster, tls).await, None);
 }
 
 #[test]
@@ -68,4 +72,32 @@ fn learner_list_does_not_hide_a_seed_that_is_newer_than_the_manifest() {
     let manifest = "manifest_file = 'clients/reader/first-manifest'";
     cluster.write_file("reader.toml", format!("seeds = ['{seed}']\n{manifest}\n{config}"));
     assert_eq!(cluster.check_access("plan user:alice --config reader.toml"), "denied");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_sends_no_credential_to_a_removed_learner_after_ids_were_reserved() {
+    let cluster = TestCluster::start();
+    cluster.run_successfully("cluster add-learner --dir . --cell 0");
+    let tls = load_tls(&cluster, LEARNER);
+    cluster.run_successfully("cluster remove-learner --dir . --node 6");
+    // The cancellation reserves the five ids of the discarded cell.
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.run_successfully("cluster add-cell --dir . --cancel");
+    for name in ["learners", "manifest"] {
+        cluster.write_file(&format!("clients/reader/{name}"), cluster.read_file(name));
+    }
+    assert_eq!(receive_first_byte(&cluster, tls).await, None, "the client sent its credential");
+}
+
+/// A known failure: see `journal/reserved-ids.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn client_with_an_old_list_sends_no_credential_to_a_removed_learner() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("cluster add-learner --dir . --cell 0");
+    let (tls, old_list) = (load_tls(&cluster, LEARNER), cluster.read_file("learners"));
+    cluster.run_successfully("cluster remove-learner --dir . --node 6");
+    cluster.write_file("clients/reader/learners", old_list);
+    let first_byte = receive_first_byte(&cluster, tls).await;
+    assert_eq!(first_byte, None, "known issue: the client sent its credential");
 }
