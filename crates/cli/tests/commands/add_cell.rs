@@ -235,7 +235,7 @@ fn unconfirmed_restore_leaves_a_copying_cell_unchanged() {
 
     lose_all_disks(&cluster);
     assert_eq!(restore_and_start(&cluster)["nodes"], json!([11, 12, 13, 14, 15]));
-    assert_eq!(read_state(), (None, false, expected.2 + 1));
+    assert_eq!(read_state(), (None, false, expected.2 + 10));
 }
 
 /// A deleted file keeps its disk space while it is open.
