@@ -2,7 +2,7 @@
 
 import shutil
 
-from cluster_operator import start_operator
+from cluster_operator import FIRST_CELL, start_operator
 from local_cluster import wait_until
 
 
@@ -22,3 +22,79 @@ def test_new_node_writes_nothing_to_an_archive_directory_that_awaits_its_mount(t
 
         wait_until(lambda: has_identity() or "cannot use the archive" in log_path.read_text())
         assert not has_identity()
+
+
+def set_archive(operator, directory):
+    for path in (operator.get_node_path(node_id, "node.toml") for node_id in FIRST_CELL):
+        config = path.read_text().split("[storage.archive]")[0]
+        path.write_text(f'{config}\n[storage.archive]\ndirectory = "{directory}"\n')
+
+
+def restart_with_archive(operator, directory):
+    """Restart all nodes, and wait until each has recorded that it uses `directory`."""
+    operator.stop_nodes(FIRST_CELL)
+    set_archive(operator, directory)
+    operator.run_command("cluster", "up")
+    paths = [operator.get_node_path(it, "data/archive-location") for it in FIRST_CELL]
+    wait_until(lambda: all(it.exists() and str(directory) in it.read_text() for it in paths))
+
+
+def begin_archive(operator, directory):
+    """Make the nodes use a new archive in `directory`, and make a backup."""
+    operator.stop_nodes(FIRST_CELL)
+    for node_id in FIRST_CELL:
+        operator.get_node_path(node_id, "data/archive-identity").unlink(missing_ok=True)
+    directory.mkdir()
+    restart_with_archive(operator, directory)
+    paths = [operator.get_node_path(it, "data/archive-identity") for it in FIRST_CELL]
+    wait_until(lambda: all(path.exists() for path in paths))
+    operator.make_backup()
+
+
+def restore_with_archive(operator, directory):
+    """Restore from copies that name `directory`. Return whether the new nodes archive there."""
+    operator.power_off_hosts(FIRST_CELL)
+    set_archive(operator, directory)
+    for node_id in FIRST_CELL:
+        shutil.rmtree(operator.get_node_path(node_id, "data"))
+    arguments = ("cluster", "restore", "--from", operator.backup_directory, "--yes")
+    nodes = operator.run_command(*arguments)["nodes"]
+    operator.run_command("cluster", "up")
+    log_paths = [operator.get_node_path(node_id, "node.log") for node_id in nodes]
+
+    def is_refused():
+        return all("the archive moved away" in path.read_text() for path in log_paths)
+
+    wait_until(lambda: has_generation(directory) or is_refused())
+    return has_generation(directory)
+
+
+def has_generation(directory):
+    return any(directory.glob("generation-*/*/identity"))
+
+
+def test_restored_nodes_do_not_use_an_archive_that_moved_after_the_last_backup(tmp_path):
+    old_archive, new_archive = tmp_path / "old", tmp_path / "new"
+    with start_operator(shard_count=1) as operator:
+        begin_archive(operator, old_archive)
+        shutil.copytree(old_archive, new_archive)
+        restart_with_archive(operator, new_archive)
+        # The runbook's second copy brings the marker along.
+        shutil.copytree(old_archive, new_archive, dirs_exist_ok=True)
+        assert not restore_with_archive(operator, old_archive)
+
+        operator.run_command("cluster", "down")
+        for path in operator.directory.glob("nodes/*/node.toml"):
+            path.write_text(path.read_text().replace(str(old_archive), str(new_archive)))
+        operator.run_command("cluster", "up")
+        wait_until(lambda: has_generation(new_archive))
+
+
+def test_restored_nodes_use_an_archive_that_has_moved_back(tmp_path):
+    old_archive, new_archive = tmp_path / "old", tmp_path / "new"
+    with start_operator(shard_count=1) as operator:
+        begin_archive(operator, old_archive)
+        shutil.copytree(old_archive, new_archive)
+        restart_with_archive(operator, new_archive)
+        restart_with_archive(operator, old_archive)
+        assert restore_with_archive(operator, old_archive)

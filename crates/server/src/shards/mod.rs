@@ -1,6 +1,7 @@
 //! A node's shards on disk: applying entries, checkpoints and transfers between peers.
 
 mod apply_pool;
+mod archive_moves;
 mod cache_size;
 mod cancelled;
 mod checkpoint_store;

@@ -8,7 +8,7 @@
 //! serving.
 //!
 //! A node without a copy, such as a new member or one with an empty disk, adopts the identity that
-//! it finds. If there is none, it creates one, except in four cases:
+//! it finds. If there is none, it creates one, except in five cases:
 //!
 //! - `/etc/fstab` lists a volume at or above the directory, and it is not mounted. Mount it.
 //! - The directory does not exist, and no volume is mounted on its nearest existing ancestor, which
@@ -18,6 +18,7 @@
 //! - The node lacks old segments, and the configured location holds none of those shards. This
 //!   protects an archive from before identities existed. Mount it; if it is gone, empty the node's
 //!   data directory.
+//! - The location is a restore's generation in an archive that has moved; see [`super::archive_moves`].
 //!
 //! The founding members of a cell are exempt from the third case, because every new archive begins
 //! as such a directory, unless it is on the root file system and their data is not. If it is an
@@ -40,13 +41,14 @@ use freshledger_storage::log::list_archived_segments;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use super::archive_moves::ArchiveLocation;
 use super::mount_tables::MountTables;
 use super::shard::Shard;
 use super::{ArchiveSettings, ShardsConfig};
 
 const DEFAULT_DIRECTORY: &str = "archive";
 /// `cluster restore` appends a component with this prefix to the configured directory.
-const GENERATION_PREFIX: &str = "generation-";
+pub(super) const GENERATION_PREFIX: &str = "generation-";
 const IDENTITY_FILE: &str = "archive-identity";
 const WATERMARKS_FILE: &str = "archive-watermarks";
 
@@ -71,6 +73,11 @@ enum CheckError {
     Unmounted { directory: PathBuf, ancestor: PathBuf },
     #[error("/etc/fstab lists a volume at {mount_point:?}, which holds the archive; mount it")]
     MissingVolume { mount_point: PathBuf },
+    #[error(
+        "the archive moved away from this location before the restore; name the new location in \
+         [storage.archive] and keep its generation, or delete {marker:?} to use this one"
+    )]
+    Moved { marker: PathBuf },
 }
 
 pub(super) struct NodeArchive {
@@ -79,8 +86,7 @@ pub(super) struct NodeArchive {
     pub(super) objects: Archive,
     /// The same prefix, for a listing before it has an identity.
     unchecked_objects: Archive,
-    /// `None` for S3.
-    directory: Option<PathBuf>,
+    location: ArchiveLocation,
     data_directory: PathBuf,
     /// The shards that may have archived segments before archives had identities.
     archived_shards: Vec<ShardId>,
@@ -90,15 +96,10 @@ pub(super) struct NodeArchive {
 impl NodeArchive {
     pub(super) fn open(config: &ShardsConfig, runtime: Handle) -> Result<Self, StorageError> {
         let default = ArchiveSettings::Directory(config.data_directory.join(DEFAULT_DIRECTORY));
-        let (root, directory) = match config.settings.archive.as_ref().unwrap_or(&default) {
-            ArchiveSettings::Directory(path) => {
-                (Archive::open_directory(path, runtime)?, Some(path.clone()))
-            }
-            ArchiveSettings::S3 { url, options } => {
-                (Archive::open_s3(url, options, runtime)?, None)
-            }
-        };
-        let unchecked_objects = root.join_cluster(&config.manifest.cluster_id.0);
+        let settings = config.settings.archive.clone().unwrap_or(default);
+        let location =
+            ArchiveLocation { settings, cluster_id: config.manifest.cluster_id, runtime };
+        let unchecked_objects = location.open_archive()?;
         let identity = ArchiveIdentity::open(
             unchecked_objects.clone(),
             config.data_directory.join(IDENTITY_FILE),
@@ -109,7 +110,7 @@ impl NodeArchive {
             identity,
             objects,
             unchecked_objects,
-            directory,
+            location,
             data_directory: config.data_directory.to_owned(),
             archived_shards: Vec::new(),
             state: Mutex::new(ArchiveState::Current),
@@ -129,6 +130,15 @@ impl NodeArchive {
                     self.archived_shards.push(shard.id);
                 }
             }
+        }
+        if config.settings.archive.is_some() {
+            let (location, archive_id) = (self.location.clone(), self.identity.get_id());
+            let data_directory = self.data_directory.clone();
+            self.location.runtime.spawn_blocking(move || {
+                if let Err(error) = location.record_use(&data_directory, archive_id) {
+                    tracing::warn!(%error, "cannot record which archive this node uses");
+                }
+            });
         }
         Ok(())
     }
@@ -183,7 +193,10 @@ impl NodeArchive {
         if !self.archived_shards.is_empty() && !self.has_archived_segments()? {
             return Err(refusal.into());
         }
-        if let Some(directory) = &self.directory {
+        if let Some(marker) = self.location.find_earlier_marker()? {
+            return Err(CheckError::Moved { marker });
+        }
+        if let ArchiveSettings::Directory(directory) = &self.location.settings {
             if let Some(mount_point) = MountTables::load()?.find_missing_volume(directory) {
                 return Err(CheckError::MissingVolume { mount_point });
             }

@@ -193,7 +193,7 @@ impl Archive {
         self.write_object(name, &mut source, WriteMode::Create)
     }
 
-    /// Creates or replaces the object `name`, atomically and durably. Nodes never use it.
+    /// Creates or replaces the object `name`, atomically and durably. No segment may use it.
     pub fn replace_object(&self, name: &str, mut contents: &[u8]) -> Result<(), StorageError> {
         self.write_object(name, &mut contents, WriteMode::Overwrite)
     }
