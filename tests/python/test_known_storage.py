@@ -5,6 +5,7 @@ import shutil
 from cluster_operator import FIRST_CELL, start_operator
 from known_issue import expect_result, known_issue
 from local_cluster import PORTS_PER_NODE, reserve_ports, run_program, wait_until
+from test_archive_locations import begin_archive, restart_with_archive, restore_with_archive
 
 
 @known_issue
@@ -30,33 +31,12 @@ def test_founding_member_writes_nothing_to_an_archive_directory_that_awaits_its_
 
 
 @known_issue
-def test_restore_does_not_use_an_archive_that_moved_after_the_last_backup(tmp_path):
+def test_restored_nodes_do_not_use_an_archive_that_was_unreachable_when_it_moved(tmp_path):
     old_archive, new_archive = tmp_path / "old", tmp_path / "new"
     with start_operator(shard_count=1) as operator:
-        paths = [operator.get_node_path(node_id, "node.toml") for node_id in FIRST_CELL]
-        configs = {path: path.read_text() for path in paths}
-
-        def set_archive(directory):
-            for path, config in configs.items():
-                path.write_text(f'{config}\n[storage.archive]\ndirectory = "{directory}"\n')
-
-        operator.stop_nodes(FIRST_CELL)
-        old_archive.mkdir()
-        set_archive(old_archive)
-        operator.run_command("cluster", "up")
-        operator.make_backup()
-        operator.stop_nodes(FIRST_CELL)
+        begin_archive(operator, old_archive)
         shutil.copytree(old_archive, new_archive)
-        set_archive(new_archive)
-        operator.start_nodes(FIRST_CELL)
-        operator.power_off_hosts(FIRST_CELL)
-        # Only the hosts had the new setting, and the cluster directory's copies did not.
-        set_archive(old_archive)
-        for node_id in FIRST_CELL:
-            shutil.rmtree(operator.get_node_path(node_id, "data"))
-        arguments = ("cluster", "restore", "--from", operator.backup_directory, "--yes")
-        report = operator.run_command(*arguments, exit_codes=(0, 2))
-        assert "nodes" in report or "archive" in report["message"], report
-        paths = [operator.get_node_path(it, "node.toml") for it in report.get("nodes", [])]
-        has_old_archive = any(str(old_archive) in path.read_text() for path in paths)
-        expect_result(has_old_archive, right=False, known=True)
+        unmounted_archive = old_archive.rename(tmp_path / "unmounted")
+        restart_with_archive(operator, new_archive)
+        unmounted_archive.rename(old_archive)
+        expect_result(restore_with_archive(operator, old_archive), right=False, known=True)
