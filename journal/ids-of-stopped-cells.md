@@ -1,5 +1,7 @@
 # An old directory reused an id that only a stopped cell knew
 
+[copied-manifest](copied-manifest.md) closes most of the remaining case.
+
 Found by an independent model, as a remainder of [the outdated directory](outdated-cluster-directory.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A current `learners` file locked out a client with an old manifest
 
+[reserved-ids](reserved-ids.md) replaces the count for reserved ids.
+
 Found by two independent models. It was a regression of [removed-node-certificates.md](removed-node-certificates.md).
 
 ## How it showed

@@ -9,3 +9,7 @@ that it retries would not separate them. Sending the newer record would fail the
 one read, and the client cannot be changed. Upgrading the client, or using no parent, expiry or suspension until then, avoids it.
 
 `test_older_client_gets_the_plain_document_of_a_request_that_also_reads_a_child` shows it, and is expected to fail.
+
+Another model read `engine/cell.rs` and `engine/queue.rs` of the last client of wire version 2 again, and found no reply that splits a request. `handle_refusal` passes all of a request's jobs to `retry_jobs` for every
+refusal, which queues them together after one common delay, and `take_batch` merges them again. A job leaves early only at its own deadline. So a node that answered `Overloaded` instead would hold the other reads until the refused one
+has timed out, and would hide the advice to upgrade. An answer that omits the newer record would be a wrong answer, and cannot verify.

@@ -1,5 +1,7 @@
 # A restore used an archive that the members had left
 
+[moved-archive-marker](moved-archive-marker.md) closes most of the remaining case.
+
 Found by an independent model, as a remainder of [the same mistake in other commands](inherited-archive.md).
 
 ## How it showed

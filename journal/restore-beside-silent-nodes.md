@@ -28,3 +28,8 @@ A restore beside a host that is off, or behind a firewall that drops packets, ne
 
 A trial `restore --yes` while the real nodes are stopped remains open. It has the same inputs as a real one: the root key, the backup, and refused connections.
 A client that holds only the root key must accept the real one, so it accepts both.
+
+Another model checked that argument, and tried the stamp that [recognizes a copied directory](copied-manifest.md) against it, by reading. Take two executions. In one, the hosts and the directory are lost, and the
+operator restores from a copy. In the other, the hosts are only stopped, and the operator runs the same commands in a copy as a trial. The command reads the same files, the same mismatched stamp and the same
+refused connections, and the client receives the same manifest. So refusing a copy refuses the real restore too, in the case for which the copy is kept. A client that demanded an approval would end the automatic
+recovery that the manual promises. Only the operator's intent differs, and `--rehearse` states it. `test_client_does_not_adopt_a_trial_restore` stays an expected failure.

@@ -1,5 +1,7 @@
 # A segment counts as held only by its hash
 
+[unmounted-archive-directory](unmounted-archive-directory.md) replaces the rule for an existing directory.
+
 ## How it showed
 
 Found by an independent model, on real processes, except for the last row, which it found by reading.
