@@ -6,7 +6,9 @@ use freshledger_cluster::{InitOptions, PortReservation, Topology};
 use freshledger_protocol::NodeId;
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
-use crate::support::{TIMEOUT, TestCluster};
+use crate::mock_s3::MockS3;
+use crate::storage::start_cluster;
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 fn read_archive_location(cluster: &TestCluster, node: u32) -> String {
     let config = cluster.read_file(&format!("nodes/{node}/node.toml"));
@@ -121,4 +123,25 @@ fn new_cell_gets_another_archive_than_the_members_only_if_that_is_confirmed() {
     assert!(!cluster.node_directory(NodeId(6)).exists());
     cluster.run_successfully(&format!("{command} --other-archive"));
     assert_eq!(read_archive_location(&cluster, 6), old.to_str().unwrap());
+}
+
+#[test]
+fn restored_nodes_refuse_an_s3_prefix_that_a_member_has_left() {
+    let cluster = start_cluster(&MockS3::start().1);
+    let wait_for_file = |name: &str, text: &str| {
+        let path = cluster.path().join(name);
+        wait_until(|| fs::read(&path).is_ok_and(|it| String::from_utf8_lossy(&it).contains(text)));
+    };
+    wait_for_file("nodes/1/data/archive-identity", "FLDGARCH");
+    wait_for_file("nodes/1/data/archive-location", "ledger/prefix");
+    cluster.run_successfully(BACKUP);
+    let config = cluster.read_file("nodes/1/node.toml");
+    cluster.stop_node(NodeId(1)).unwrap();
+    cluster.write_file("nodes/1/node.toml", config.replace("ledger/prefix", "ledger/new"));
+    cluster.start_node(NodeId(1)).unwrap();
+    wait_for_file("nodes/1/data/archive-location", "ledger/new");
+    lose_all_disks(&cluster);
+    cluster.write_file("nodes/1/node.toml", config);
+    restore_and_start(&cluster);
+    (6..=10).for_each(|id| wait_for_file(&format!("nodes/{id}/node.log"), "archive moved away"));
 }
