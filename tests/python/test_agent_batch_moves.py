@@ -6,6 +6,8 @@ import pytest
 
 from local_agent import build_grant, build_write
 from local_cluster import REPOSITORY
+from test_agent_deadlines import find_documents
+from test_batch_revocations import send_beside_stopped_cell
 
 
 @pytest.mark.parametrize("is_first_rejected", [False, True])
@@ -40,3 +42,22 @@ def test_example_claims_no_effect_only_if_there_was_none(agent, document):
         with pytest.raises(example["LedgerError"]) as error:
             ledger.post(path, **fields)
         assert error.type.__name__ == expected, path
+
+
+@pytest.mark.parametrize("unread_index", [0, 1])
+def test_earlier_move_hides_no_unread_ancestor(
+    cluster, manifest, agent, config_path, document, unread_index
+):
+    *chain, outer = find_documents(manifest.cells[0], document, 3)
+    (chain[unread_index],) = find_documents(manifest.cells[1], document, 1)
+    inner, middle = chain
+    agent.post("/v1/grant", document=outer, principal="user:ann", role="owner")
+    agent.post("/v1/set-parent", document=middle, parent=outer)
+    agent.post("/v1/set-parent", document=inner, parent=middle)
+    writes = [
+        build_write(inner, {"action": "clear_parent"}) | {"if_version": None},
+        build_write(outer, {"action": "set_parent", "parent": inner}),
+        build_write(outer, build_grant("user:bob")),
+    ]
+    send_beside_stopped_cell(cluster, config_path, writes)
+    assert [agent.get_decision(outer, it) for it in ("user:ann", "user:bob")] == ["allowed"] * 2

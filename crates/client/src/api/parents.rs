@@ -108,16 +108,22 @@ impl CallContext<'_> {
                 .chain([document])
                 .any(|id| deferred_documents.contains(id));
             if let Some(Some(parent)) = new_parent.filter(|_| !is_deferred) {
-                if let Err(error) = validate_move(&parents, document, parent) {
-                    validation.errors.push((index, error));
-                    continue;
+                match validate_move(&parents, document, parent)
+                    .and_then(|()| may_be_below(&parents, &former_parents, parent, document))
+                {
+                    Ok(may_form_cycle) => is_deferred = may_form_cycle,
+                    Err(error) => {
+                        validation.errors.push((index, error));
+                        continue;
+                    }
                 }
-                is_deferred = may_be_below(&parents, &former_parents, parent, document);
             }
             if is_deferred {
                 deferred_documents.insert(document);
                 validation.deferred_indexes.insert(index);
             } else if let Some(parent) = new_parent
+                // This move may fail, so a parent that could not be read stays unknown.
+                && !matches!(parents.get(document), Some(Err(_)))
                 && let Some(Ok(Some(former))) =
                     parents.insert(document.clone(), Ok(parent.cloned()))
             {
@@ -162,20 +168,25 @@ fn list_chain<'a>(
     std::iter::successors(Some(first), |id| parents.get(*id)?.as_ref().ok()?.as_ref())
 }
 
-/// Returns whether `ancestor` is above `document` for any outcome of the moves so far.
+/// Returns whether `ancestor` is above `document` for any outcome of the moves so far, or the
+/// error of a read that could hide it.
 fn may_be_below(
     parents: &Parents,
     former_parents: &FormerParents,
     document: &Identifier,
     ancestor: &Identifier,
-) -> bool {
+) -> Result<bool, Error> {
     let (mut unvisited, mut visited) = (vec![document], BTreeSet::new());
     while let Some(id) = unvisited.pop() {
         let former = former_parents.get(id).into_iter().flatten();
         let next = list_chain(parents, id).nth(1).into_iter().chain(former);
         unvisited.extend(next.filter(|parent| visited.insert(*parent)));
     }
-    visited.contains(ancestor)
+    if visited.contains(ancestor) {
+        return Ok(true);
+    }
+    let error = visited.into_iter().find_map(|id| parents.get(id)?.as_ref().err());
+    error.cloned().map_or(Ok(false), Err)
 }
 
 fn validate_move(

@@ -1,0 +1,28 @@
+# With a cell down, one batch still formed a cycle
+
+Found by an independent model. Release 0.2.0 has it too. This continues [batch-move-cycle.md](batch-move-cycle.md).
+
+## How it showed
+
+`inner` was in `outer`, and its cell was stopped. A batch cleared the parent of `inner` and moved `outer` into it. The first write was
+unavailable and the second saved. Once the cell was back, both folders and all their descendants denied everyone with `parent_cycle`.
+
+## Cause
+
+Silence was taken for absence, in two places. `validate_moves` replaced the error of the read of `inner` by the batch's new parent. And
+`may_be_below` ended its search of former parents at a folder whose read had failed. I found the second by reading: it needs only a
+rejected first move, and a folder in between that lies in the stopped cell.
+
+## Fix
+
+A failed read stays an error whatever the batch does to that document, and a move fails with the error of any read that could hide a cycle.
+
+I first meant to defer such a move. But later writes to its document are deferred with it, so a revocation could have waited for another item of the stopped cell.
+
+## Test
+
+`test_earlier_move_hides_no_unread_ancestor` in `tests/python/test_agent_batch_moves.py` failed in both cases without the fix.
+
+## Cost
+
+A batch that takes a folder out of a stopped cell's folder, and then moves a document into it, now fails that second move as unavailable. A repetition succeeds.
