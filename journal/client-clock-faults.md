@@ -50,6 +50,12 @@ contended write as unavailable. Its inputs are those of a client whose clocks bo
 undo fix 2 for a first write. A read at each client's start adds a certificate to every restore. A time in the greeting changes the wire.
 The late grant is the worse bug, so the fix stays, and `first_write_of_a_client_with_a_slow_clock_is_reissued` is expected to fail.
 
+Another model then built the second source, as `experiments/sampled-ledger-time.patch`. The agent reads the signers' time once it is ready, and converts a deadline
+by the earliest of their clocks. In the engine's tests, the slow client then reissued its write, and a paused one still did not. But one such read makes a node
+[time all later rounds](signers-time.md). On real processes, one start of that agent made release 0.1.0 refuse another client's head file as malformed, in a ledger without
+any expiry; without the patch it read the file. That is worse than one failed call, so the patch is not applied. It would also leave the calls before the sample, and every program that takes none.
+The newest leaf's timestamp has no such effect, but it is arbitrarily old on an idle shard.
+
 ## Tests
 
 `crates/client/tests/engine/clock_faults.rs`, and the last two tests of `revoke_all.rs` beside it.
