@@ -44,6 +44,8 @@ impl FilterReplay {
                 "stage" => self.stage = self.stage.max(bytes[0]),
                 "suspension" => self.notices.extend(bytes.as_chunks().0),
                 "permit" => self.permits.extend(bytes.first_chunk()),
+                // It has an effect only on a shard with a reset, which no scenario causes.
+                "activation" => {}
                 _ => self
                     .marks
                     .extend(bytes.chunks(3).map(|it| u32::from_be_bytes([0, it[0], it[1], it[2]]))),
