@@ -5,7 +5,7 @@ use std::io::BufRead;
 
 use freshledger_protocol::{Principal, Role};
 
-use super::columns::{COLUMN_NAMES, Columns, ROLE, retain_one_kind};
+use super::columns::{COLUMN_NAMES, Columns, DOCUMENT, ROLE, retain_one_kind};
 use super::csv::{CsvRecord, Field, Padding};
 use super::lines::LineReader;
 use super::rules::{InputRules, is_column_name, trim_column_name};
@@ -20,6 +20,8 @@ pub(super) struct Header {
     pub(super) separator: u8,
     /// The name of every column.
     pub(super) names: Vec<String>,
+    /// The number of fields in the header, with the blank ones at its end.
+    pub(super) field_count: usize,
     /// The spaces around each name. A table without a header has none.
     pub(super) paddings: Vec<Padding>,
     /// The index of each of [`COLUMN_NAMES`].
@@ -52,7 +54,7 @@ impl Header {
                 match Self::new(separator, &names, rules) {
                     Ok(header) if header.has_grants() || first_line == lines.line_number => {
                         let paddings = fields.iter().map(|field| field.find_padding()).collect();
-                        return Ok(Self { paddings, ..header });
+                        return Ok(Self { paddings, field_count: fields.len(), ..header });
                     }
                     // Only its number of fields tells any other kind of row from a title.
                     Ok(_) => {
@@ -101,12 +103,23 @@ impl Header {
         {
             return Err(format!("more than one column named {}", COLUMN_NAMES[column]));
         }
+        let field_count = names.len();
         let names = names.iter().map(|name| trim_column_name(name).to_owned()).collect();
-        Ok(Self { separator, names, paddings: Vec::new(), column_indexes })
+        Ok(Self { separator, names, field_count, paddings: Vec::new(), column_indexes })
     }
 
     pub(super) fn has_grants(&self) -> bool {
         self.column_indexes[ROLE].is_some()
+    }
+
+    /// Returns whether the rows are parents and statuses of documents. Almost any text is such a row.
+    pub(super) fn has_documents(&self) -> bool {
+        self.column_indexes[DOCUMENT].is_some() && !self.has_grants()
+    }
+
+    /// Returns whether a column is not imported, and so may hold any text.
+    pub(super) fn has_other_columns(&self) -> bool {
+        self.column_indexes.iter().flatten().count() < self.names.len()
     }
 
     /// Returns which of [`COLUMN_NAMES`] the table has at `index`.
@@ -118,6 +131,17 @@ impl Header {
 /// Returns the number of `fields`, without the blank ones at the end.
 pub(super) fn count_used_fields(fields: &[Field]) -> usize {
     fields.iter().rposition(|field| !field.text.trim().is_empty()).map_or(0, |index| index + 1)
+}
+
+/// Returns whether `fields` have the default names of the columns of any kind of row.
+pub(super) fn is_default_header(fields: &[Field]) -> bool {
+    let mut columns = Columns::default();
+    for name in fields.iter().map(|field| trim_column_name(field.text)) {
+        if let Some(column) = COLUMN_NAMES.iter().position(|it| it.eq_ignore_ascii_case(name)) {
+            columns[column] = Some(());
+        }
+    }
+    retain_one_kind(&mut columns).is_ok()
 }
 
 /// Splits `text` regardless of quotes, and counts which of a principal and a role it holds: 0 to 2.

@@ -83,3 +83,30 @@ fn mapping_and_ignored_columns_replace_the_default_names() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn row_whose_values_may_be_in_other_columns_is_refused() {
+    for (text, expected) in [
+        ("document,note,parent\n17,Salaries,2024,\n", "line 2: the row has 4 fields"),
+        ("document,note,parent,\n1,a,2,\n17,Salaries,2024,,\n", "line 3: the row has 5 fields"),
+        ("document,parent\nSalaries,2024,\n", "line 2: the row has 3 fields"),
+        ("principal,role,note,document,note\nanyone,owner,a,2024,17,\n", "line 2: the row has 6"),
+        (
+            "document|note|parent|status\n31|Offer\ndraft|root|deleted\n",
+            "line 2: the row has only 2",
+        ),
+        ("document,parent,status\nplan,deleted\n", "line 2: the row has only 2"),
+        ("document,parent\na,b\nAccount,Status\n", "line 3: the row looks like the header"),
+        ("document,parent,status\ngroup,principal\n", "line 2: the row looks like the header"),
+    ] {
+        let error = read_rows(text).unwrap_err();
+        assert!(error.starts_with(expected), "{text:?}: {error}");
+    }
+    for text in [
+        "document,parent,status\na,b\n",
+        "document,note,parent,status,,\na,Status,b,,,\n",
+        "document,note,parent,status,\na,\"x,y\",b,\n",
+    ] {
+        assert_eq!(read_rows(text).unwrap(), ["a|Active|in b"], "{text:?}");
+    }
+}

@@ -14,7 +14,7 @@ use super::columns::{
 };
 use super::copy_text::{NULL_FIELD, decode_nullable_fields, is_bytea};
 use super::csv::{CsvRecord, Field, Padding, Quoting, TEXT_FORMAT_HINT};
-use super::header::{Header, count_grant_parts, count_used_fields};
+use super::header::{Header, count_grant_parts, count_used_fields, is_default_header};
 use super::lines::LineReader;
 use super::row::has_short_offset;
 use super::rules::{holds_value, is_column_name};
@@ -24,12 +24,15 @@ use crate::ImportError;
 
 const FORMAT_HINT: &str = "pass --format text if backslashes escape and quotes are ordinary \
                            characters, as in PostgreSQL's COPY, and otherwise --format csv";
+const STATUS_NAMES: [&str; 4] = ["active", "trashed", "suspended", "deleted"];
 
 #[derive(Clone)]
 pub(super) struct Table<'a> {
     rules: &'a InputRules,
     header: Header,
     record: CsvRecord,
+    /// A misaligned row is no evidence against a separator, so it is refused only once that is selected.
+    requires_alignment: bool,
 }
 
 /// One reading of a row.
@@ -53,11 +56,11 @@ impl<'a> Table<'a> {
             lines.unread_line();
             Header::from_columns(rules, select_separator(rules, &lines.line, lines.line_number)?)?
         };
-        Ok(Self::new(rules, header))
+        Ok(Self { requires_alignment: true, ..Self::new(rules, header) })
     }
 
     pub(super) fn new(rules: &'a InputRules, header: Header) -> Self {
-        Self { rules, record: CsvRecord::new(header.separator), header }
+        Self { rules, record: CsvRecord::new(header.separator), header, requires_alignment: false }
     }
 
     /// Returns the text of the record that starts on the current line of `lines`.
@@ -103,7 +106,7 @@ impl<'a> Table<'a> {
 
     /// Returns whether the current record, of one line, must also be read as text.
     fn may_be_text(&self) -> bool {
-        let Self { rules, header, record } = self;
+        let Self { rules, header, record, .. } = self;
         // `COPY` separates with tabs by default. With another separator, a complete row is CSV.
         rules.format.is_none()
             && (header.separator == b'\t' || record.count_fields() != header.names.len())
@@ -131,8 +134,34 @@ impl<'a> Table<'a> {
             // The text reading of a truncated CSV row could take a grant from a quoted field.
             (Err(_), Some(text)) if is_tab && (is_complete || has_line_ending) => Ok(Some(text)),
             (Err(reason), Some(_)) => Err(format!("{reason}; or {FORMAT_HINT}")),
+            (Ok(Some(csv)), _) if self.requires_alignment => {
+                self.require_aligned_fields(&fields, &csv).map(|()| Some(csv))
+            }
             (csv_reading, _) => csv_reading,
         }
+    }
+
+    /// Fails if `fields` differ from the header in number, and an unquoted separator or line break
+    /// could have put a valid value of `reading` into another column.
+    fn require_aligned_fields(&self, fields: &[Field], reading: &Reading) -> Result<(), String> {
+        let header = &self.header;
+        let (field_count, column_count) = (fields.len(), header.names.len());
+        if field_count > header.field_count
+            && (header.has_documents() || header.has_other_columns())
+        {
+            return Err(self.describe_field_count(field_count));
+        }
+        let is_status = |text: &str| STATUS_NAMES.iter().any(|it| it.eq_ignore_ascii_case(text));
+        if field_count < column_count
+            && header.has_documents()
+            && (header.has_other_columns() || reading.values[PARENT].is_some_and(is_status))
+        {
+            return Err(format!(
+                "the row has only {field_count} of the header's {column_count} fields; give each \
+                 row every field, and quote a field that has a line break"
+            ));
+        }
+        Ok(())
     }
 
     /// Fails if `field` spans lines only because a stray quote pairs with one in a later row.
@@ -204,6 +233,12 @@ impl<'a> Table<'a> {
             let is_same = field_count <= column_count && (0..field_count).all(repeats_name);
             let reason = "this header differs from the first one; import each table by itself";
             return if is_same { Ok(None) } else { Err(reason.to_owned()) };
+        }
+        if self.header.has_documents() && !self.rules.has_verbatim_ids && is_default_header(fields)
+        {
+            return Err("the row looks like the header of another table; import each table by \
+                        itself, or pass --verbatim-ids if it is a row"
+                .to_owned());
         }
         if field_count > column_count {
             return Err(self.describe_field_count(field_count));

@@ -1,0 +1,27 @@
+# An import took values from the wrong columns of a table of documents
+
+Found by an independent model, on real processes. Release 0.2.0 has it too. Each import exited with 0.
+
+| Input | Result | Now refused |
+| --- | --- | --- |
+| `17,Salaries,2024,` below `document,title,parent` | The document inherited from `2024`. | More fields than the header, even empty ones |
+| A title with an unquoted line break | The document's deletion was lost. | Fewer fields, in a table with a column that is not imported |
+| A table of accounts after one of documents | `user:7,suspended` became a document with a parent. | A row that is a header of any kind, and a short row whose parent is a status |
+
+## Cause
+
+The reader dropped empty fields at the end before it counted, and let a row omit nullable columns. A role or a principal in the wrong column is invalid,
+but any text is a valid document or parent. The same can happen to a grant whose document follows a free text, so the first rule covers every table with other columns.
+
+Requiring the exact count everywhere would refuse typed files, such as `plan,root` below `document,parent,status`, which have one reading.
+The first version also counted a misaligned row against a separator of a table without a header, which an existing test caught. The choice of the separator is now unchanged.
+
+## Tests
+
+`table_of_documents_with_misaligned_rows_is_refused` in `crates/cli/tests/commands/import_sequences.rs` failed before the fix. `row_whose_values_may_be_in_other_columns_is_refused` has further cases.
+The model's script passes.
+
+## Cost
+
+No format or protocol changes. Some files that 0.2.0 read correctly are refused with their line: those whose rows, but not their header, end with a separator, and short rows beside an ignored column.
+A second table whose header has none of the default names is still not recognized by that header.
