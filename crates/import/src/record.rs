@@ -77,6 +77,18 @@ impl Value {
         matches!(*self, Self::Active | Self::Parent(None))
     }
 
+    /// Returns the narrowing part of this value, if it is an entry that both narrows and widens `earlier`.
+    pub(crate) fn find_narrowing_part(&self, earlier: &Self) -> Option<Self> {
+        let (&Self::Entry(role, expires_at), &Self::Entry(earlier_role, earlier_expiry)) =
+            (self, earlier)
+        else {
+            return None;
+        };
+        let new = Access { role, expires_at };
+        let earlier = Access { role: earlier_role, expires_at: earlier_expiry };
+        (new.exceeds(earlier) && earlier.exceeds(new)).then(|| intersect_entries(earlier, new))
+    }
+
     /// Returns whether replacing `earlier` with this value may give more access, as any move may.
     pub(crate) fn may_widen(&self, earlier: &Self) -> bool {
         match (self, earlier) {
@@ -84,6 +96,7 @@ impl Value {
                 let earlier = Access { role: earlier_role, expires_at: earlier_expiry };
                 Access { role, expires_at }.exceeds(earlier)
             }
+            (Self::Disabled, Self::Active) => false,
             _ => self != earlier && *self != Self::Deleted,
         }
     }

@@ -100,6 +100,8 @@ struct PendingRow {
     is_sent: bool,
     /// Whether a later pass writes the file's value. The summary does not count this write.
     is_temporary: bool,
+    /// Whether `row` has only the narrowing part of the file's value, whose widening is skipped.
+    is_partial: bool,
     outcome: Option<RowOutcome>,
 }
 
@@ -293,6 +295,7 @@ impl<C: ShardClient> ShardImport<C> {
                 is_superseded: false,
                 is_sent: false,
                 is_temporary: self.pass == Pass::Detachments,
+                is_partial: false,
                 outcome: None,
             });
         }
@@ -419,16 +422,18 @@ impl<C: ShardClient> ShardImport<C> {
         }
         for pending in self.batch.iter_mut().filter(|pending| pending.outcome.is_none()) {
             let imported = pending.imported_value.as_ref().map(|(_, value)| value);
+            let values = pending.row.value.as_ref().zip(imported);
+            if let Some(part) = values.and_then(|(new, old)| new.find_narrowing_part(old)) {
+                (pending.row.value, pending.is_partial) = (Some(part), true);
+            }
             let value = pending.row.value.as_ref();
             // Nothing tells which of two files is the newer, so an import only narrows a value.
             let is_widening = value.zip(imported).is_some_and(|(new, old)| new.may_widen(old));
             let is_skipped = pending.is_superseded || is_widening;
             // The deletion may have been skipped or rejected, so a narrowing is still written.
             let is_narrowing = !is_skipped && imported.is_some() && imported != value;
-            let may_narrow = self.pass == Pass::NarrowerEntries
-                && !is_skipped
-                && imported.is_none()
-                && !pending.is_object_emptied;
+            let may_narrow =
+                self.pass == Pass::NarrowerEntries && !is_skipped && imported.is_none();
             if pending.is_object_deleted && !pending.is_sent && !is_narrowing && !may_narrow {
                 pending.outcome = Some(RowOutcome::DocumentDeleted);
             } else if is_skipped {
@@ -437,6 +442,7 @@ impl<C: ShardClient> ShardImport<C> {
                 pending.outcome = Some(RowOutcome::Unchanged);
             } else if pending.is_object_emptied
                 && imported.is_none()
+                && !may_narrow
                 && !matches!(value, Some(Value::Disabled | Value::Deleted))
             {
                 pending.outcome = Some(RowOutcome::ObjectEmptied);
@@ -508,18 +514,22 @@ impl<C: ShardClient> ShardImport<C> {
                 (Access { role, expires_at }, results.next().and_then(|it| it.entries().first()));
             let earlier = entry.map(|it| Access { role: it.role, expires_at: it.expires_at });
             let is_wider = earlier.is_none_or(|it| new.exceeds(it));
-            let is_deferred = is_wider && !pending.is_object_deleted;
+            let is_deferred = is_wider && !pending.is_object_deleted && !pending.is_object_emptied;
             self.deferred_flags[pending.flag_index] |= is_deferred;
             match earlier.filter(|it| it.exceeds(new)) {
                 // The row also widens, as a lower role with a later expiry does, so only its narrowing is due.
                 Some(earlier) if is_wider => {
                     pending.row.value = Some(intersect_entries(earlier, new));
                     (pending.is_temporary, pending.is_isolated) = (is_deferred, true);
+                    pending.is_partial = pending.is_object_emptied;
                 }
                 Some(_) => {}
                 None if is_deferred => return false,
                 None if pending.is_object_deleted => {
                     pending.outcome = Some(RowOutcome::DocumentDeleted)
+                }
+                None if pending.is_object_emptied => {
+                    pending.outcome = Some(RowOutcome::ObjectEmptied)
                 }
                 None => {}
             }
@@ -694,6 +704,12 @@ impl<C: ShardClient> ShardImport<C> {
             // A pass of detachments has a summary of its own.
             let is_counted = !pending.is_temporary || self.pass == Pass::Detachments;
             if let Some(outcome) = pending.outcome.filter(|_| is_counted) {
+                let outcome = match outcome {
+                    RowOutcome::Imported | RowOutcome::AlreadyImported if pending.is_partial => {
+                        RowOutcome::Superseded
+                    }
+                    outcome => outcome,
+                };
                 self.summary.count_row(outcome, pending.row.position);
             }
         }

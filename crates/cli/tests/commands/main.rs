@@ -38,6 +38,7 @@ mod import_ids;
 mod import_model;
 mod import_order;
 mod import_records;
+mod import_sequences;
 mod import_unmoved;
 mod init;
 mod known_issues;
