@@ -26,3 +26,9 @@ I first meant to defer such a move. But later writes to its document are deferre
 ## Cost
 
 A batch that takes a folder out of a stopped cell's folder, and then moves a document into it, now fails that second move as unavailable. A repetition succeeds.
+
+## A second symptom
+
+The same model showed a revocation that failed behind a deferred move: the batch cleared the parent of a folder in the stopped cell, moved `inner` into it,
+moved `outer` into `inner` and revoked on `outer`. The hidden error let the first two moves pass, so the third and the revocation waited for the stopped cell.
+Its script passes with this fix, and so does `test_revocation_waits_for_no_move_below_an_unread_folder`, which fails without it.
