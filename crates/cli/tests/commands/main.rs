@@ -67,6 +67,7 @@ mod records;
 mod removed_nodes;
 mod replace;
 mod restore_guards;
+mod restored_parents;
 mod rollback;
 mod runtime_directory;
 mod scrub;

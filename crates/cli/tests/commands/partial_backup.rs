@@ -11,7 +11,8 @@ use crate::backup_cut::{PREVIEW, extend_cut, find_cut_path, start_two_cells};
 use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
 const RESTORE: &str = "cluster restore --dir . --from backup --yes --json";
-const SECOND_CELL: [NodeId; 5] = [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
+pub(crate) const SECOND_CELL: [NodeId; 5] =
+    [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
 
 fn list_shards(cluster: &TestCluster, cell: usize) -> Value {
     json!(Vec::from_iter(cluster.load_manifest().unwrap().cells[cell].shards.iter()))
@@ -25,7 +26,7 @@ fn find_documents(cluster: &TestCluster) -> [Identifier; 2] {
 }
 
 /// Backs up while the second cell is down. A saturated host may also delay the first one.
-fn back_up_first_cell(cluster: &TestCluster) -> Value {
+pub(crate) fn back_up_first_cell(cluster: &TestCluster) -> Value {
     let mut report = Value::Null;
     wait_until(|| {
         report = cluster.run_command(&format!("{BACKUP} --json --timeout 3s")).expect_json(3);
@@ -35,7 +36,7 @@ fn back_up_first_cell(cluster: &TestCluster) -> Value {
 }
 
 /// Restores with `option`, and discards the heads of the lost history.
-fn restore_with_option(cluster: &TestCluster, option: &str) -> Value {
+pub(crate) fn restore_with_option(cluster: &TestCluster, option: &str) -> Value {
     lose_all_disks(cluster);
     let output = cluster.run_command(RESTORE).expect_error(2, "--keep-newer-shards");
     output.expect_error(2, "--last-complete");

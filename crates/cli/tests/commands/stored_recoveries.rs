@@ -4,19 +4,18 @@
 use std::path::Path;
 
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::{Identifier, NodeId, ObjectKey, Principal};
+use freshledger_protocol::{Identifier, ObjectKey, Principal};
 use serde_json::{Value, json};
 
 use crate::backup::{BACKUP, lose_all_disks};
 use crate::backup_cut::PREVIEW;
 use crate::fixtures::{Fixtures, pack_cluster, start_cluster};
-use crate::partial_backup::copy_disks;
+use crate::partial_backup::{SECOND_CELL, copy_disks};
 use crate::support::{TestCluster, list_field, wait_until};
 
 const FIXTURES: Fixtures = Fixtures("tests/fixtures/recoveries");
 /// Each cell has one shard, and the second one is rolled back.
 const SHARD_COUNT: u8 = 2;
-const SECOND_CELL: [NodeId; 5] = [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
 const LEAKED_CLIENT: &str = "heads --config clients/leaked/client.toml";
 
 #[test]

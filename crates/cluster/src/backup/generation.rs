@@ -80,7 +80,8 @@ impl Generation<'_> {
     /// Brings the shard to the epoch of its cell, completes the operations that span shards, and
     /// appends the narrowings of the backup's cut.
     fn append_leaves(&self, builder: &mut ShardBuilder) -> Result<(), ShardBuildError> {
-        let VerifiedBackup { shards, cross_shard, concurrent_moves, .. } = self.backup;
+        let VerifiedBackup { shards, cross_shard, concurrent_moves, uncertain_parents, .. } =
+            self.backup;
         let Head { shard, mut epoch, .. } = builder.get_head();
         // No cell has checked the clock of this machine, so it must not enter the log.
         let timestamp_ms = shards[shard.index()].last_timestamp_ms.unwrap_or_default();
@@ -101,9 +102,12 @@ impl Generation<'_> {
             builder.append_command(&Command::Write(credential, write), timestamp_ms)
         };
         let mut writes = cross_shard.list_writes(shard, shard_count);
-        if !concurrent_moves.is_empty() {
+        if !concurrent_moves.is_empty() || !uncertain_parents.is_empty() {
             let cycle = ParentCycle::new(self.manifest.version);
-            let moves = concurrent_moves.iter().map(|it| cycle.build_move(it.document.clone()));
+            let moves = concurrent_moves
+                .iter()
+                .chain(uncertain_parents)
+                .map(|it| cycle.build_move(it.document.clone()));
             let moves = cycle.list_writes().into_iter().chain(moves);
             writes.extend(moves.filter(|body| body.compute_shard(shard_count) == shard));
         }

@@ -7,6 +7,7 @@ mod cut;
 mod download;
 mod generation;
 mod head_fetcher;
+mod hierarchy;
 mod interrupted_build;
 mod narrowings;
 mod rehearsal;

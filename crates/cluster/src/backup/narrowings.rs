@@ -16,7 +16,7 @@ use freshledger_protocol::{
     Outcome, Principal, WriteBody,
 };
 
-/// A document that moved or left the trash while the backup fetched its heads.
+/// A document that moved or left the trash while the backup fetched its heads, or may have moved later.
 #[derive(Debug, Clone)]
 pub struct ConcurrentMove {
     /// The document, which the restored ledger denies until it is moved again.

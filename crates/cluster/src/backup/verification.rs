@@ -6,7 +6,6 @@ use std::sync::Mutex;
 use freshledger_client::SavedHeads;
 use freshledger_proof::Hash;
 use freshledger_proof::log::{EMPTY_ROOT, Frontier};
-use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{CredentialId, Head, Leaf, PublicKey, ShardId, ShardMask, decode};
 
 use super::cross_shard::CrossShardState;
@@ -27,8 +26,9 @@ pub struct VerifiedBackup<'a> {
     pub(super) shards: Vec<VerifiedShard>,
     pub(super) cross_shard: CrossShardState,
     pub(super) concurrent_moves: Vec<ConcurrentMove>,
+    pub(super) uncertain_parents: Vec<ConcurrentMove>,
     stale_shards: StaleShards,
-    complete_heads: Option<SavedHeads>,
+    pub(super) complete_heads: Option<SavedHeads>,
     start_ms: Option<u64>,
     has_cut: bool,
 }
@@ -75,9 +75,15 @@ impl VerifiedBackup<'_> {
     }
 
     /// Returns the last move of each document that moved or left the trash while the backup fetched
-    /// its heads, in an order in which they can be repeated.
+    /// its heads. After [`Self::resolve_parents`], they can be repeated in this order.
     pub fn get_concurrent_moves(&self) -> &[ConcurrentMove] {
         &self.concurrent_moves
+    }
+
+    /// Returns each document of a partial backup that would inherit a deletion or a trash which it may
+    /// never have had, and the concurrent moves below those. Each follows its ancestors.
+    pub fn get_uncertain_parents(&self) -> &[ConcurrentMove] {
+        &self.uncertain_parents
     }
 
     /// Returns the shards that the last backup could not update, and so are older than the others.
@@ -185,6 +191,7 @@ impl BackupStore {
             shards,
             cross_shard,
             concurrent_moves,
+            uncertain_parents: Vec::new(),
             stale_shards,
             complete_heads,
             start_ms,
@@ -219,16 +226,10 @@ impl BackupStore {
     }
 }
 
-/// A parent precedes its children, because the client refuses a move below a cycle.
+/// Lists the last move of each document.
 fn list_concurrent_moves(shards: &[VerifiedShard]) -> Vec<ConcurrentMove> {
     let leaves = shards.iter().flat_map(|it| it.cut.leaves.iter().chain(&it.cut.further_leaves));
     let untrashed = shards.iter().flat_map(|it| &it.untrashed_documents).cloned();
     let moves = untrashed.chain(leaves.filter_map(find_move));
-    let moves = BTreeMap::from_iter(moves.map(|it| (it.document.clone(), it)));
-    let mut ordered = Vec::from_iter(moves.values().cloned());
-    ordered.sort_by_cached_key(|first| {
-        let chain = std::iter::successors(Some(first), |it| moves.get(it.parent.as_ref()?));
-        chain.take(ANCESTORS_MAX + 1).count()
-    });
-    ordered
+    BTreeMap::from_iter(moves.map(|it| (it.document.clone(), it))).into_values().collect()
 }

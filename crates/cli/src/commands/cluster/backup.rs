@@ -24,6 +24,10 @@ const LOSS_WARNING: &str = "A restore loses later writes. Before you admit users
     credentials, lower roles, earlier expiries, trash, suspensions, deletions and moves.";
 const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are from different instants. Until those narrowings are \
     repeated, it may allow what the ledger never allowed.";
+const CONCURRENT_MOVE_ADVICE: &str =
+    "moved or left the trash during the backup, and is denied until you run";
+const UNCERTAIN_PARENT_ADVICE: &str = "is denied, because it may never have been in a deleted or trashed folder. Repeat the lost \
+    writes first. Unless one of them moves it, then run";
 const CHOICE_REQUEST: &str = "the newest backup is partial, so its shards are from different times. Pass --keep-newer-shards to \
     restore it: until you repeat the lost narrowings of the older shards, it may allow what the ledger never allowed. Or pass \
     --last-complete to restore the last complete backup, and lose the newer shards' writes since then";
@@ -178,6 +182,7 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
         bail!(CHOICE_REQUEST);
     }
     backup.add_revocations(cluster.list_revocations()?);
+    backup.resolve_parents()?;
     let (mut lines, mut json) = describe_backup(&backup);
     json["is_older_than_last_backup"] = json!(warn_of_newer_backup(&cluster, &store));
     json["restored"] = json!(arguments.yes);
@@ -265,20 +270,23 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
         LOSS_WARNING.to_owned(),
     ];
     lines.extend((!backup.has_cut()).then(|| MISSING_CUT_WARNING.to_owned()));
-    let mut concurrent_moves = Vec::new();
-    for concurrent_move in backup.get_concurrent_moves() {
-        let (document, parent) = (&concurrent_move.document, &concurrent_move.parent);
-        let quoted_document = quote_id(document);
-        let command = match parent {
-            Some(parent) => format!("set-parent -- {quoted_document} {}", quote_id(parent)),
-            None => format!("clear-parent -- {quoted_document}"),
-        };
-        lines.push(format!(
-            "{quoted_document} moved or left the trash during the backup, and is denied until you run: {command}"
-        ));
-        concurrent_moves.push(json!({ "document": document, "parent": parent }));
-    }
     let (mut json, stale) = (describe_position(backup.heads()), backup.get_stale_shards());
+    for (field, moves, advice) in [
+        ("concurrent_moves", backup.get_concurrent_moves(), CONCURRENT_MOVE_ADVICE),
+        ("uncertain_parents", backup.get_uncertain_parents(), UNCERTAIN_PARENT_ADVICE),
+    ] {
+        let mut rows = Vec::new();
+        for (document, parent) in moves.iter().map(|it| (&it.document, &it.parent)) {
+            let quoted_document = quote_id(document);
+            let command = match parent {
+                Some(parent) => format!("set-parent -- {quoted_document} {}", quote_id(parent)),
+                None => format!("clear-parent -- {quoted_document}"),
+            };
+            lines.push(format!("{quoted_document} {advice}: {command}"));
+            rows.push(json!({ "document": document, "parent": parent }));
+        }
+        json[field] = json!(rows);
+    }
     for (state, shards) in [("fenced", stale.fenced), ("unavailable", stale.unavailable)] {
         let mut rows = Vec::new();
         for (shard, timestamp_ms) in backup.list_shard_times(shards) {
@@ -299,7 +307,6 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
     json["newer_shards_write_time"] = json!(newer_time);
     json["last_write_time"] = json!(last_write_time);
     json["has_cut"] = json!(backup.has_cut());
-    json["concurrent_moves"] = json!(concurrent_moves);
     json["warning"] = json!(LOSS_WARNING);
     (lines, json)
 }
