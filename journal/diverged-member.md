@@ -24,9 +24,16 @@ size, and the bug returned. A node now also asks whenever a replica becomes acti
 ## What remains
 
 - If the discarded log is the longer one, Raft takes it for an extension, and the good replicas apply its last entries before any head is compared. Only a hash chain over Raft's
-  entries prevents that. It changes the WAL and every append, and was not attempted. `a_longer_discarded_log_does_not_extend_the_current_one` shows it, and is expected to fail.
+  entries prevents that. It changes the WAL and every append, and was not built. `a_longer_discarded_log_does_not_extend_the_current_one` shows it, and is expected to fail.
 - The comparison follows the activation, so the diverged member is active for a few heartbeats, and longer if it cannot reach three active peers during the exchange.
 - A stopped member still votes, and still serves a snapshot if the leader cannot. A node that copies it is stopped in turn, just after it has become active.
+
+## An attempt without a hash chain
+
+A recovering follower rejected an append that began at its last entry, so that the leader sent that entry again, and ignored the leader if the two copies differed.
+In the test above, the followers found the difference and applied no discarded entry. But they never became active, because the discarded log was their recovery target and its node kept leading.
+Of 202 other tests, one timed out in a cold start and one panicked on an index outside the log. By reading, it also compares nothing once either log is compacted past that entry, since the leader then sends a snapshot.
+A complete fix must verify snapshots against the follower's log too, and exclude the contradicted log from the recovery target. We undid the attempt.
 
 ## Tests
 

@@ -35,6 +35,9 @@ A client of 0.2.0 sends all marks at once. If one reaches a cell that then loses
 The other cells then receive the same mark, permit and deletion as from a client that began after the activation, and the recovered cell receives nothing.
 Only a permit that names the activation would tell them apart, and requiring one would refuse every deletion of 0.2.0 in that cluster for good. `test_known_lost_writes.py` shows it. `audit` reports it, and another activation repairs it.
 
+A first activation that runs on rolled-back disks lists only the deletions that they hold. When the current disks return, only their own cell is reset, and the other cells' complete filters lack its earlier deletions until the next activation.
+Those cells receive nothing in that recovery, so they cannot tell it from an activation on current disks. It has an expected failure too.
+
 ## Tests
 
 `test_paused_filter_writes.py` sends the paused steps of each case over the wire, and each of its three tests failed on the earlier program.

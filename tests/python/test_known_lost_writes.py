@@ -11,6 +11,7 @@ from test_recoveries import (
     SECOND_CELL,
     reboot_on_disks,
     roll_back_revocations,
+    start_two_cells_without_filter,
     stop_current_nodes,
     wait_until_fenced,
 )
@@ -37,6 +38,26 @@ def test_deletion_whose_own_mark_is_delayed_across_a_recovery_and_an_activation_
         operator.run_command("cluster", "activate-filter", "--timeout", "60s")
         mark_account(operator, account, [0])
         finish_deletion(operator, account, 0)
+        expect_denied_account(operator, document, account)
+
+
+@known_issue
+def test_deletion_that_an_activation_missed_during_a_rollback_is_denied_afterward(tmp_path):
+    with start_two_cells_without_filter(tmp_path / "cluster") as operator:
+        document, account = operator.find_document(0), operator.find_account(1)
+        operator.cluster.run_client("grant", document, account, "editor")
+        operator.cluster.run_client("grant", operator.find_document(1), account, "editor")
+        operator.stop_nodes(SECOND_CELL)
+        copy_disks(operator, "old", SECOND_CELL)
+        operator.start_nodes(SECOND_CELL)
+        operator.cluster.run_client("delete-account", account)
+        operator.stop_nodes(SECOND_CELL)
+        copy_disks(operator, "current", SECOND_CELL)
+        reboot_on_disks(operator, "old", SECOND_CELL)
+        operator.run_command("cluster", "activate-filter", "--timeout", "60s")
+        operator.cluster.run_client("account-status", account, exit_codes=(4,))
+        wait_until_fenced(operator, [1], SECOND_CELL)
+        reboot_on_disks(operator, "current", SECOND_CELL)
         expect_denied_account(operator, document, account)
 
 
