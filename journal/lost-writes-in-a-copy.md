@@ -18,10 +18,12 @@ A source whose moving shard has had a [reset](lost-filter-marks.md) sends its lo
 
 `new_cell_that_copied_writes_which_its_source_lost_does_not_take_over`. With the fix, the run that first showed the bug ends with exit code 3, and the lost grant is denied.
 
-## Limits
+## A copy that is far ahead, or has restarted
 
-A new member that is over 512 entries ahead of its source finds no root to compare until the source catches up. So the runbook also says to empty the new cell's disks.
-With 700 lost entries the handover was signed, the new cell never got the seal, and the shard stayed unavailable. `tests/python/test_known_moves.py` is expected to fail for that.
+A new member keeps the roots of its last 512 entries, and none from before the checkpoint on which it started. The first fix found no root to compare for a source whose log ended before those.
+With 700 lost entries the handover was signed, the new cell never got the seal, and the shard stayed unavailable. A new tester, also an independent model, showed the same for restarted members. Neither saw a wrong answer.
 
-A new tester, also an independent model, showed the same for new members that have restarted from a checkpoint, because they keep no earlier roots. It saw no wrong answer.
-Emptying all five new nodes and vouching for them let the move finish, and the runbook now says so. Untried: count a new member as behind while three source roots lie below its oldest own root.
+A member now also counts as `recovering` while the roots of three source members differ or lie before its oldest. Unlike a contradiction, that ends with the next equal root, because a healthy source may apply an entry later than its copy does.
+Only a source that has had a reset sends roots, so no other move is affected.
+
+`test_shard_is_not_handed_over_to_a_new_cell_that_is_far_ahead_of_its_recovered_source` was the expected failure, and now finishes the move on emptied disks. A unit test in `history_check.rs` covers the restart.

@@ -42,7 +42,6 @@ mod import_sequences;
 mod import_unmoved;
 mod init;
 mod known_issues;
-mod known_move_issues;
 mod late_writes;
 mod learner_history;
 mod learners;

@@ -458,7 +458,8 @@ impl Consensus {
         // The status omits departing shards, but the disk counts as bad until they have recovered.
         let mut departing = (self.replicas.shards() - cell.shards).iter();
         let is_arriving = self.replicas.get(shard).is_arriving(cell);
-        let lacks_copy = moves.is_copying(shard, *now) || self.replicas.get(shard).has_diverged();
+        let lacks_copy =
+            moves.is_copying(shard, *now) || self.replicas.get(shard).may_hold_lost_entries(cell);
         match self.is_active(shard) {
             true if departing.all(|it| self.replicas.get(it).has_recovered_log()) => {
                 ReplicaState::Active

@@ -68,6 +68,21 @@ impl Resets {
     }
 }
 
+/// All commands with the same `resets` and `padding_index` add one leaf, whichever member makes them.
+pub(super) fn encode_reset_command(
+    base: &Head,
+    shard_count: u8,
+    resets: &[RecoveryReset],
+    padding_index: Option<u64>,
+) -> Vec<u8> {
+    let body = RecoveryReset::build_write(base.shard, shard_count, resets);
+    let digest = hash_leaf(&encode(&(&body, padding_index)));
+    let request_id = RequestId(*digest.first_chunk().expect("a digest has 32 bytes"));
+    let request_id = request_id.with_expiry(0);
+    let write = Write { request_id, base_size: base.size, if_version: None, actor: None, body };
+    encode(&Command::Write(CredentialId::RECOVERY, write))
+}
+
 impl Consensus {
     /// Returns whether `shard` has a pending reset. A fenced one never applies it, and signs nothing.
     pub(super) fn awaits_reset(&self, shard: ShardId) -> bool {
@@ -171,20 +186,15 @@ impl Consensus {
         }
     }
 
-    /// All proposals with the same `resets` and `padding_index` add one leaf, whichever member makes them.
     fn propose_reset_leaf(
         &mut self,
         shard: ShardId,
         resets: &[RecoveryReset],
         padding_index: Option<u64>,
     ) {
-        let body = RecoveryReset::build_write(shard, self.context.shard_count, resets);
-        let digest = hash_leaf(&encode(&(&body, padding_index)));
-        let request_id = RequestId(*digest.first_chunk().expect("a digest has 32 bytes"));
-        let base_size = self.replicas.get(shard).applied_size();
-        let request_id = request_id.with_expiry(0);
-        let write = Write { request_id, base_size, if_version: None, actor: None, body };
-        self.propose(shard, encode(&Command::Write(CredentialId::RECOVERY, write)));
+        let base = self.replicas.get(shard).get_applied_head();
+        let command = encode_reset_command(&base, self.context.shard_count, resets, padding_index);
+        self.propose(shard, command);
     }
 
     /// Returns whether no member is known to run a program that would ignore a reset, and so diverge.

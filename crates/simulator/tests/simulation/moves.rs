@@ -489,13 +489,17 @@ fn a_new_cell_refuses_the_handover_while_its_source_waits_for_vouchers() -> Scri
     check_result(&mut world, ALLOWED, Property::Progress)
 }
 
-/// The source holds the handover's manifest and no seal, so it can append no reset.
+/// The source holds the handover's manifest, so it can append no reset.
 #[test]
-#[should_panic(expected = "known issue")]
-fn an_unsealed_source_finishes_the_handover_after_vouchers_for_three_lost_disks() {
-    let mut world = start_with_copy().unwrap();
-    world.lose_disks(&[3, 4, 5]).unwrap();
-    hand_over_through(&mut world, 1).unwrap();
-    [1, 2].into_iter().try_for_each(|node| world.vouch_for_node(node)).unwrap();
-    world.complete_move().expect("known issue: the move never ends");
+fn an_unsealed_source_finishes_the_handover_after_vouchers_for_three_lost_disks() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    let get_moved_size = |world: &World| world.get_status(6).unwrap().replicas[2].size;
+    let size = get_moved_size(&world);
+    world.lose_disks(&[3, 4, 5])?;
+    hand_over_through(&mut world, 1)?;
+    [1, 2].into_iter().try_for_each(|node| world.vouch_for_node(node))?;
+    world.complete_move()?;
+    world.wait_until_activated(&NEW_NODES)?;
+    assert_eq!(get_moved_size(&world), size + 3, "expected a seal, an activation and a reset");
+    check_result(&mut world, ALLOWED, Property::Progress)
 }

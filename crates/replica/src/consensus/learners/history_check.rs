@@ -45,6 +45,8 @@ struct Comparison {
     /// The oldest root that the learner has not reached. Under load it may never reach the newest.
     pending: Option<(u64, RootPrefix)>,
     is_different: bool,
+    /// Whether the voter has sent a root from before all of `own_roots`, and none was compared since.
+    is_too_old: bool,
 }
 
 impl HistoryCheck {
@@ -69,7 +71,7 @@ impl HistoryCheck {
             let reached = comparison.pending.take_if(|(voter_index, _)| *voter_index <= index);
             if let Some((_, voter_root)) = reached.filter(|(voter_index, _)| *voter_index == index)
             {
-                comparison.is_different = voter_root != log_root;
+                (comparison.is_different, comparison.is_too_old) = (voter_root != log_root, false);
                 if !comparison.is_different {
                     self.verified_index = index;
                 }
@@ -87,6 +89,7 @@ impl HistoryCheck {
         match self.own_roots.binary_search_by_key(&index, |(own_index, _)| *own_index) {
             Ok(offset) => {
                 comparison.is_different = self.own_roots[offset].1 != log_root;
+                comparison.is_too_old = false;
                 if !comparison.is_different {
                     self.verified_index = self.verified_index.max(index);
                 }
@@ -94,6 +97,7 @@ impl HistoryCheck {
             Err(offset) if offset == self.own_roots.len() => {
                 comparison.pending.get_or_insert((index, log_root));
             }
+            Err(0) => comparison.is_too_old = true,
             Err(_) => {}
         }
     }
@@ -137,6 +141,11 @@ impl HistoryCheck {
     pub(in crate::consensus) fn has_diverged(&self) -> bool {
         self.voters.values().filter(|comparison| comparison.is_different).count() >= QUORUM
     }
+
+    /// Returns whether the roots of three voters differ, or are too old for a comparison.
+    pub(in crate::consensus) fn may_have_diverged(&self) -> bool {
+        self.voters.values().filter(|it| it.is_different || it.is_too_old).count() >= QUORUM
+    }
 }
 
 impl Consensus {
@@ -176,6 +185,19 @@ mod tests {
         assert!(!check.has_diverged() && !check.is_verified());
         check.record_voter_root(NodeId(2), 8, [0; _]);
         assert!(check.has_diverged() && !check.is_verified());
+    }
+
+    #[test]
+    fn three_roots_from_before_the_checkpoint_are_a_possible_divergence_until_one_is_compared() {
+        let mut check = HistoryCheck::new(7, [7; _]);
+        for (voter, expected) in [(1, false), (2, false), (3, true)] {
+            check.record_voter_root(NodeId(voter), 6, [0; _]);
+            assert_eq!(check.may_have_diverged(), expected, "{voter} voters");
+        }
+        check.record_voter_root(NodeId(1), 8, [8; _]);
+        assert!(check.may_have_diverged() && !check.has_diverged());
+        check.record_own_root(8, [8; _]);
+        assert!(!check.may_have_diverged());
     }
 
     #[test]

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    AvoidedShares, Epoch, FormatVersion, NodeId, ShardId, ShardMask, Signature, SignedLearnerList,
-    SignedManifest, SignedSizes, decode, encode,
+    AvoidedShares, Epoch, FormatVersion, NodeId, RecoveryReset, ShardId, ShardMask, Signature,
+    SignedLearnerList, SignedManifest, SignedSizes, decode, encode,
 };
 
 use super::history_check::RootPrefix;
@@ -69,6 +69,19 @@ pub(in crate::consensus) enum LearnerMessage {
     LogRootRequest,
     /// From a fenced voter to a learner, with each report. It has a frame of its own too.
     FencedShards(ShardMask),
+    /// Replaces [`Self::SealStatement`] for a shard that has had a reset or lacks one. It has a frame of
+    /// its own too.
+    SealStatementAfterLoss(ShardId, Signature, RecoveredSeal),
+}
+
+/// What the new cell needs of a source that may have lost entries which it had already sent.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(in crate::consensus) struct RecoveredSeal {
+    pub(in crate::consensus) index: u64,
+    /// The log root after the seal.
+    pub(in crate::consensus) log_root: RootPrefix,
+    /// The resets that the log lacks. The new cell appends them with its activation.
+    pub(in crate::consensus) resets: Vec<RecoveryReset>,
 }
 
 /// Identifies a ping, and tells its sender when it was sent.
@@ -186,6 +199,7 @@ impl LearnerOutbox {
                     LearnerMessage::LogRoots(_)
                         | LearnerMessage::LogRootRequest
                         | LearnerMessage::FencedShards(_)
+                        | LearnerMessage::SealStatementAfterLoss(..)
                 )
             });
             let frames = roots.map(|message| encode(&(FRAME_PREFIX, version, vec![message])));

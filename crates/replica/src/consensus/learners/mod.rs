@@ -17,7 +17,9 @@ mod voters;
 pub(crate) use self::follower::Follower;
 pub(super) use self::history_check::{HistoryCheck, RootPrefix, truncate_root};
 pub use self::message::is_learner_frame;
-pub(super) use self::message::{Cursor, LearnerMessage, SourceReport, Subscription, decode_frame};
+pub(super) use self::message::{
+    Cursor, LearnerMessage, RecoveredSeal, SourceReport, Subscription, decode_frame,
+};
 pub(super) use self::voter_side::LearnerPeers;
 
 /// Totals and gauges of a node's work for learners, or as one.

@@ -142,6 +142,12 @@ impl Consensus {
                 {
                     self.context.learners.send_manifest(from, &self.context.manifest);
                 }
+                LearnerMessage::MovePing { unactivated_shards, .. } => {
+                    self.repeat_statements(from, unactivated_shards);
+                }
+                LearnerMessage::SealStatement(shard, signature) => {
+                    self.handle_repeated_statement(from, shard, signature);
+                }
                 _ if roster.find_learner(from).is_none() => {}
                 LearnerMessage::Ping(ping) => self.answer_ping(from, ping),
                 LearnerMessage::Subscription(subscription) => {

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Manifest, NodeId, ShardMask};
+use freshledger_protocol::{Manifest, NodeId, PublicKey, ShardId, ShardMask, Signature};
 use rand::RngExt;
 
 use crate::BrokenVariant;
 use crate::consensus::configuration::Configuration;
-use crate::consensus::learners::{LearnerMessage, Subscription};
+use crate::consensus::learners::{LearnerMessage, Subscription, truncate_root};
 use crate::consensus::replica::Replica;
 use crate::consensus::tuning::HEARTBEAT_TICKS;
 use crate::consensus::{Consensus, FrameError, MembershipError};
@@ -25,6 +25,7 @@ impl Consensus {
             self.ping_source(index);
             self.send_subscriptions(index);
         }
+        self.request_lost_statements();
     }
 
     pub(in crate::consensus) fn ping_source(&mut self, index: usize) {
@@ -130,19 +131,46 @@ impl Consensus {
                 }
             }
             LearnerMessage::SealStatement(shard, signature) if shards.contains(shard) => {
-                let statement = context.build_epoch_statement(shard, context.cell.first_epoch());
-                let statements = context.moves.statements.entry(shard).or_default();
-                if statements.len() < QUORUM
-                    && !statements.contains_key(&from)
-                    && public_key.verify(&statement, &signature).is_ok()
+                self.record_seal_statement((from, public_key), shard, signature);
+            }
+            LearnerMessage::SealStatementAfterLoss(shard, signature, seal)
+                if shards.contains(shard) =>
+            {
+                let replica = self.replicas.get_mut(shard);
+                // An active cell keeps its log, even if its source has lost that seal and made another.
+                if replica.configuration() >= Configuration::from_cell(&context.cell) {
+                    return Ok(());
+                }
+                replica.compare_log_root(&incoming.source, from, seal.index, seal.log_root);
+                // No leaf lies between the seal and the activation.
+                if truncate_root(&replica.get_applied_head().log_root) == seal.log_root
+                    && self.can_apply_resets()
                 {
-                    statements.insert(from, signature);
-                    self.replicas.mark_dirty(shard.into());
+                    self.context.moves.resets.entry(shard).or_default().extend(seal.resets);
+                    self.record_seal_statement((from, public_key), shard, signature);
                 }
             }
             _ => return Err(FrameError::UnexpectedMessage(from)),
         }
         Ok(())
+    }
+
+    pub(super) fn record_seal_statement(
+        &mut self,
+        (signer, public_key): (NodeId, PublicKey),
+        shard: ShardId,
+        signature: Signature,
+    ) {
+        let context = &mut self.context;
+        let statement = context.build_epoch_statement(shard, context.cell.first_epoch());
+        let statements = context.moves.statements.entry(shard).or_default();
+        if statements.len() < QUORUM
+            && !statements.contains_key(&signer)
+            && public_key.verify(&statement, &signature).is_ok()
+        {
+            statements.insert(signer, signature);
+            self.replicas.mark_dirty(shard.into());
+        }
     }
 
     /// Refuses an operator's `manifest` if its phase would pause the shards for long, lose their
@@ -154,7 +182,7 @@ impl Consensus {
         let (context, moves) = (&self.context, &self.context.moves);
         let is_behind = |replica: &Replica| {
             !replica.has_recovered_log()
-                || replica.has_diverged()
+                || replica.may_hold_lost_entries(&context.cell)
                 || moves.is_copying(replica.shard(), context.now)
         };
         let is_handover = moves.is_destination_in(manifest);

@@ -1,10 +1,10 @@
 //! What a member of a source cell does for the destination: reports, entries and statements.
 
-use freshledger_protocol::{NodeId, ShardId, ShardMask};
+use freshledger_protocol::{DiscardedHistory, NodeId, ShardId, ShardMask};
 
 use crate::BrokenVariant;
 use crate::consensus::clock::ClockReading;
-use crate::consensus::learners::{LearnerMessage, SourceReport};
+use crate::consensus::learners::{LearnerMessage, RecoveredSeal, SourceReport, truncate_root};
 use crate::consensus::{Consensus, FrameError};
 
 impl Consensus {
@@ -37,7 +37,7 @@ impl Consensus {
     }
 
     fn send_source_report(&mut self, to: NodeId, shards: ShardMask, requested_at: ClockReading) {
-        // A shard cannot append a reset once it is handed over, so the destination must wait.
+        // Until its reset, the shard sends no roots, so the destination must not accept the handover.
         let shards: ShardMask = shards.iter().filter(|it| !self.awaits_reset(*it)).collect();
         let context = &mut self.context;
         let get_index = |shard| self.replicas.get(shard).get_committed_log(&context.cell).1;
@@ -62,22 +62,33 @@ impl Consensus {
     /// States that this node has applied the seal of `shard`, if it has.
     ///
     /// Before log recovery, an earlier process of the node may still sign. A fenced shard must not resume
-    /// in another cell, nor one that lacks a reset.
+    /// in another cell, nor one whose disks were put back and not yet compared with the fence's head.
+    /// A reset after a vouched loss needs no comparison, so the statement passes it on.
     fn send_statement(&mut self, shard: ShardId, receivers: &[NodeId]) {
         let is_fenced = self.get_fenced_shards().contains(shard)
             && !BrokenVariant::StatementDespiteFence.is_enabled();
-        let awaits_reset = self.awaits_reset(shard);
+        let pending = self.resets.list_pending().iter().filter(|it| it.shard == shard);
+        let resets = Vec::from_iter(pending.map(|it| it.reset));
+        let was_fenced = self.awaits_reset(shard)
+            && resets.iter().any(|it| it.discarded != DiscardedHistory::default());
         let (replica, context) = (self.replicas.get(shard), &mut self.context);
         let has_recovered =
             replica.has_recovered_log() || BrokenVariant::StatementBeforeRecovery.is_enabled();
-        if !replica.is_sealed(&context.cell) || !has_recovered || is_fenced || awaits_reset {
+        if !replica.is_sealed(&context.cell) || !has_recovered || is_fenced || was_fenced {
             return;
         }
         let statement = context.build_epoch_statement(shard, replica.configuration().epoch);
         let own_entry = context.moves.statements.entry(shard).or_default().entry(context.node);
         let signature = *own_entry.or_insert_with(|| context.signing_key.sign(&statement));
+        let message = if resets.is_empty() && replica.get_resets().ids.is_empty() {
+            LearnerMessage::SealStatement(shard, signature)
+        } else {
+            let (index, log_root) = replica.get_applied_root();
+            let seal = RecoveredSeal { index, log_root: truncate_root(&log_root), resets };
+            LearnerMessage::SealStatementAfterLoss(shard, signature, seal)
+        };
         for &receiver in receivers {
-            context.learners.outbox.send(receiver, LearnerMessage::SealStatement(shard, signature));
+            context.learners.outbox.send(receiver, message.clone());
         }
     }
 }

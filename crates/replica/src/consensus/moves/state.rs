@@ -1,15 +1,18 @@
 //! What a node knows about the move that is in progress.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{
-    Cell, Epoch, Manifest, MovePhase, NodeId, ShardId, ShardMask, ShardMove, Signature,
+    Cell, Epoch, Manifest, MovePhase, NodeId, RecoveryReset, ShardId, ShardMask, ShardMove,
+    Signature,
 };
 
 use super::copying_phase::CopyingWitnesses;
+use super::lost_activation::{CompleteMove, list_complete_moves};
 use crate::consensus::clock::CellClock;
 use crate::consensus::clock_confirmation::ClockRequestId;
+use crate::consensus::configuration::Configuration;
 use crate::consensus::learners::SourceReport;
 use crate::consensus::lease::ShardLease;
 use crate::consensus::tuning::Tuning;
@@ -29,10 +32,15 @@ pub(in crate::consensus) struct Moves {
     pub(super) outgoing: Option<(ShardMask, Epoch)>,
     /// On the destination, one for each source.
     pub(super) incoming: Vec<IncomingMove>,
+    pub(super) complete: Vec<CompleteMove>,
+    /// The shards whose loss of writes an operator has accepted, as of the last heartbeat.
+    pub(super) lossy_shards: ShardMask,
     pub(super) is_copying_phase: bool,
     pub(in crate::consensus) witnesses: CopyingWitnesses,
     /// Verified signatures of each shard's statement for the destination's first epoch.
     pub(super) statements: BTreeMap<ShardId, BTreeMap<NodeId, Signature>>,
+    /// The resets that came with those statements.
+    pub(super) resets: BTreeMap<ShardId, BTreeSet<RecoveryReset>>,
 }
 
 impl Moves {
@@ -52,6 +60,7 @@ impl Moves {
         let takeovers = manifest.moves.iter().filter(|it| it.destination == cell_index);
         let sources = takeovers.filter_map(|it| manifest.find_cell(it.source));
         self.source_members = sources.flat_map(|cell| &cell.members).map(|it| it.id).collect();
+        self.complete = list_complete_moves(manifest, cell_index);
         self.is_copying_phase = matches!(manifest.move_phase, MovePhase::Copying(_));
         self.partners = manifest.list_move_partners(cell_index).map(|member| member.id).collect();
         self.outgoing = (pending.iter().find(|it| it.source == cell_index))
@@ -59,6 +68,7 @@ impl Moves {
         if !self.is_destination_in(manifest) {
             self.incoming.clear();
             self.statements.clear();
+            self.resets.clear();
         }
     }
 
@@ -75,9 +85,32 @@ impl Moves {
         self.outgoing.map(|(_, epoch)| epoch)
     }
 
+    /// Returns the move that brought `shard` to this cell, if it is complete and the shard is lossy.
+    pub(super) fn find_lost_arrival(&self, shard: ShardId) -> Option<&CompleteMove> {
+        self.complete.iter().filter(|_| self.lossy_shards.contains(shard)).find(
+            |CompleteMove { shard_move, .. }| {
+                shard_move.destination == self.cell_index && shard_move.shards.contains(shard)
+            },
+        )
+    }
+
+    /// Returns the configuration that the seal of `shard` follows, if its source has deleted that seal.
+    pub(in crate::consensus) fn find_deleted_seal_base(
+        &self,
+        shard: ShardId,
+    ) -> Option<Configuration> {
+        let epoch = self.find_lost_arrival(shard)?.shard_move.source_epoch;
+        Some(Configuration { epoch, is_activated: true })
+    }
+
     /// Lists the statements for the activation of `shard`, in ascending order of node.
     pub(in crate::consensus) fn list_statements(&self, shard: ShardId) -> Vec<(NodeId, Signature)> {
         self.statements.get(&shard).cloned().into_iter().flatten().collect()
+    }
+
+    /// Lists the resets that the source of `shard` could not append before its seal.
+    pub(in crate::consensus) fn list_resets(&self, shard: ShardId) -> Vec<RecoveryReset> {
+        self.resets.get(&shard).into_iter().flatten().copied().collect()
     }
 
     /// Returns the source member that sends the entries of `shard`.

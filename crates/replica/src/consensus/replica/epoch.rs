@@ -18,6 +18,7 @@ use crate::consensus::configuration::{Configuration, list_voters};
 use crate::consensus::context::Context;
 use crate::consensus::frame::PeerMessage;
 use crate::consensus::log::LogEntry;
+use crate::consensus::resets::encode_reset_command;
 use crate::consensus::tuning::HEARTBEAT_TICKS;
 
 /// The state of one configuration; it is reset when the next one is applied.
@@ -69,7 +70,8 @@ impl Replica {
     pub(super) fn advance_epoch(&mut self, context: &mut Context) {
         let Some(epoch) = self.find_pending_epoch(context) else { return };
         let is_handover = epoch == context.cell.first_epoch();
-        if is_handover && !std::mem::replace(&mut self.epoch.has_started_election, true) {
+        let has_seal = is_handover && !self.is_arriving(&context.cell);
+        if has_seal && !std::mem::replace(&mut self.epoch.has_started_election, true) {
             self.start_first_election(context);
         } else if !is_handover && !self.configuration.is_activated {
             self.send_statement(context);
@@ -93,7 +95,13 @@ impl Replica {
         if context.is_retired && self.transfer_leadership(context) {
             return;
         }
-        self.append_commands(context, vec![encode(&command)], Some(epoch));
+        let mut commands = vec![encode(&command)];
+        let resets = context.moves.list_resets(self.shard());
+        // In the activation's entry, so that no head of this cell lacks them.
+        if is_handover && !resets.is_empty() {
+            commands.push(encode_reset_command(&self.head, context.shard_count, &resets, None));
+        }
+        self.append_commands(context, commands, Some(epoch));
         self.raft.pending_conf_index = self.raft.raft_log.last_index();
     }
 
@@ -103,6 +111,7 @@ impl Replica {
             Ordering::Less if !self.is_arriving(&context.cell) => {
                 Some(self.configuration.compute_successor().epoch)
             }
+            Ordering::Less if self.may_replace_seal(context) => Some(context.cell.first_epoch()),
             Ordering::Equal if self.is_departing(&context.cell) => context.moves.find_seal_epoch(),
             _ => None,
         }

@@ -6,6 +6,7 @@ use raft::INVALID_ID;
 
 use super::Replica;
 use crate::BrokenVariant;
+use crate::consensus::context::Context;
 use crate::consensus::learners::Cursor;
 use crate::consensus::log::{LogEntry, MemoryLog};
 
@@ -23,6 +24,17 @@ impl Replica {
     /// Returns whether the replica has yet to apply the seal that brought the shard to `cell`.
     pub(crate) fn is_arriving(&self, cell: &Cell) -> bool {
         self.configuration.epoch < cell.first_epoch()
+    }
+
+    /// Returns whether the replica lacks only the seal, and no source can send that any longer.
+    pub(super) fn may_replace_seal(&self, context: &Context) -> bool {
+        context.moves.find_deleted_seal_base(self.shard()) == Some(self.configuration)
+    }
+
+    /// Returns whether the copy may hold entries that its source has lost. That includes a copy whose
+    /// oldest log root lies beyond the end of the source's log.
+    pub(crate) fn may_hold_lost_entries(&self, cell: &Cell) -> bool {
+        self.has_diverged || self.is_arriving(cell) && self.history.may_have_diverged()
     }
 
     /// Returns the log, and the last committed index in it that is not after a seal. The source's

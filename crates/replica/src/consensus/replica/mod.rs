@@ -212,6 +212,10 @@ impl Replica {
     ) {
         self.history.retain_voters(|node| cell.find_member(node).is_some());
         self.history.record_voter_root(from, index, root);
+        self.update_divergence();
+    }
+
+    fn update_divergence(&mut self) {
         if self.history.has_diverged() && !std::mem::replace(&mut self.has_diverged, true) {
             tracing::error!(shard = %self.shard(), "three members contradict this replica's log; treat this node's disk as corrupt");
         }
@@ -230,6 +234,7 @@ impl Replica {
         self.raft.raft_log.applied = version.position.index.0;
         (self.head, self.resets) = (version.head, Arc::clone(&version.resets));
         self.history.record_own_root(version.position.index.0, truncate_root(&self.head.log_root));
+        self.update_divergence();
         if self.configuration != Configuration::from_version(version) {
             self.configuration = Configuration::from_version(version);
             self.epoch = EpochProgress::default();
