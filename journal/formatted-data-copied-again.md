@@ -30,6 +30,20 @@ Sixty further seeds with moves passed.
 
 A new cell waits for one answer from three members of each source. No format or message changed. A source of release 0.2.0 answers before its log recovery, so the proof is weaker until the sources are upgraded.
 
+## The `data/` of `init` and `restore`
+
+It has no other cell as a witness. With all five hosts rebooted on a second copy, a restored cluster allowed a revoked grant, and a new one certified an empty ledger.
+
+The witness is now the host. A member writes `node-ID.started` beside its manifest, before the first message that follows its log recovery. If that file exists and the WAL holds only its format record, the disk counts as damaged.
+
+- The file holds the member's public key, because a second `init` or a trial restore can reuse an id on the same host.
+- Writing it at the first start would be wrong. An operator who starts the services before `data/` has arrived could then never found the cluster.
+- It holds no incarnation. That would also make the current disks damaged when they are put back after a rollback.
+- A node that cannot write the file logs a warning and runs, as it does when it cannot update its manifest.
+
+`tests/python/test_formatted_data.py` covers both commands and the early start. It costs one synced file for each member. An existing cluster gets the file at its upgrade.
+
 ## Not closed
 
-The `data/` of `init` and `restore` has no other cell as a witness. If three or more hosts get it again after a reboot, it is an undetected restored disk, unless a surviving peer knows a higher incarnation. A client with a newer head then fences the cell.
+If three or more hosts lose the file together with `data/`, and get the original node directories again, they hold exactly the bytes of their first start. That start must found the cluster, so no node can refuse the second.
+Only a surviving peer's higher incarnation or a client's newer head shows the difference. `test_known_formatted_data.py` is expected to fail for that. The deployment guide has the operator delete the copies of `signing.key` and `data/`, which prevents it.

@@ -14,10 +14,12 @@ use freshledger_storage::mark::{DiskEvidence, MarkFile};
 use freshledger_storage::wal::{self, Wal};
 
 use crate::context::NodeContext;
+use crate::start_file::StartFile;
 use crate::{NodeConfig, NodeError};
 
 /// How long a start waits for a lock. A killed process holds its locks until its memory is freed.
 pub const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const FORMAT_RECORD_SEQUENCE: u64 = 1;
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A WAL with what was recovered from it and from the runtime mark.
@@ -66,7 +68,11 @@ pub(crate) fn lock_data_directory(config: &NodeConfig) -> Result<File, NodeError
     }
 }
 
-pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError> {
+/// A learner has no `start_file`.
+pub(crate) fn recover_wal(
+    config: &NodeConfig,
+    start_file: Option<&StartFile>,
+) -> Result<RecoveredWal, NodeError> {
     crate::shards::release_ballast_if_full(&config.data_directory);
     let (wal, contents) = open_or_reset_wal(config)?;
     let cluster_id = config.root_public_key.to_cluster_id();
@@ -81,12 +87,21 @@ pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError
     {
         drop(wal);
         wal::discard_segments(&get_wal_directory(config), None)?;
-        return recover_wal(config);
+        return recover_wal(config, start_file);
     }
     // Opening the mark and the shards changes them, so a wrong directory is refused first.
     replay
         .check_owner(cluster_id, config.id)
         .map_err(|error| build_directory_error(config, error))?;
+    if let Some(start_file) = start_file
+        && wal.position().sequence == FORMAT_RECORD_SEQUENCE
+        && start_file.has_started()?
+    {
+        tracing::error!(
+            "this node has run before, but data_directory is unused; it counts as damaged"
+        );
+        replay.record_rollback();
+    }
     let (mark_file, evidence) =
         MarkFile::open(&config.runtime_directory, &cluster_id.0, config.id.0.into(), |position| {
             contents.contains(position)

@@ -27,6 +27,7 @@ mod process;
 mod promotion;
 mod shard_moves;
 mod shards;
+mod start_file;
 mod wal_writer;
 
 pub use config::{ClientSettings, ConfigError, NodeConfig, compute_archive_digest};

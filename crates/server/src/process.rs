@@ -34,6 +34,7 @@ use crate::peers::{PeerChannels, PeerDialer, accept_peers};
 use crate::promotion::{find_unverified_origin, record_verification};
 use crate::shard_moves::get_released_shards;
 use crate::shards::{Shards, ShardsConfig};
+use crate::start_file::StartFile;
 use crate::wal_writer::WalWriter;
 use crate::{NodeConfig, NodeError};
 
@@ -76,7 +77,8 @@ fn run_threads(
     let lock = lock_data_directory(&config)?;
     let fence_file = FenceFile::new(&config);
     let fence_record = fence_file.load_record()?;
-    let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config)?;
+    let start_file = public_key.map(|key| StartFile::new(&config, &key));
+    let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config, start_file.as_ref())?;
     let (core, events) = CoreHandle::new();
     let (context, checkpoints) = open_context(&config, &dialer, &core, metrics, connections_max)?;
     let clock = Clock::start();
@@ -99,7 +101,8 @@ fn run_threads(
     let node = create_node(startup, private_key, &context.learners)
         .map_err(|error| FileError::new(&config.manifest_file, error))?;
     let wal =
-        WalWriter { wal, mark_file, core: core.clone(), context: Arc::clone(&context) }.spawn()?;
+        WalWriter { wal, mark_file, start_file, core: core.clone(), context: Arc::clone(&context) }
+            .spawn()?;
     spawn_watcher("tls-reload", &config, &context, watch_tls_identity)?;
     spawn_watcher("disk-space", &config, &context, watch_disk_space)?;
     NodeScrub {

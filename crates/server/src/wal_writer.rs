@@ -12,6 +12,7 @@ use freshledger_storage::wal::{SEGMENT_BYTES, Wal, WalSegment};
 
 use crate::context::NodeContext;
 use crate::events::{CoreHandle, Event};
+use crate::start_file::StartFile;
 
 /// Each time the WAL grows by this much beyond the last truncation, checkpoints are requested.
 /// The regular checkpoint cycle is half as long, so this only happens when it falls behind.
@@ -28,6 +29,8 @@ pub(crate) enum WalCommand {
 pub(crate) struct WalWriter {
     pub(crate) wal: Wal,
     pub(crate) mark_file: MarkFile,
+    /// Present until a shard has completed log recovery in this process.
+    pub(crate) start_file: Option<StartFile>,
     pub(crate) core: CoreHandle,
     pub(crate) context: Arc<NodeContext>,
 }
@@ -106,6 +109,10 @@ impl WalWriter {
                 recovered_shard_mask: recovered_shards.0,
                 wal_position,
             })?;
+            // A node that was started before its formatted data arrived has acknowledged nothing.
+            if let Some(start_file) = self.start_file.take_if(|_| !recovered_shards.is_empty()) {
+                start_file.record_start();
+            }
             self.core.send(Event::WalSynced(wal_position.sequence));
         }
         if self.count_bytes() / CHECKPOINT_TRIGGER_BYTES > previous_bytes / CHECKPOINT_TRIGGER_BYTES

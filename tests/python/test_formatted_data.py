@@ -1,0 +1,69 @@
+"""The `data/` that `cluster init` or `cluster restore` has formatted is valid for one start."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from cluster_operator import FIRST_CELL, Operator
+from local_cluster import PORTS_PER_NODE, Cluster, reserve_ports, run_program
+from test_move_recoveries import assert_unavailable, wait_for_state
+from test_recoveries import reboot_on_disks
+
+
+@contextlib.contextmanager
+def initialize_cluster(directory):
+    with reserve_ports(5 * PORTS_PER_NODE) as base_port:
+        run_program("cluster", "init", "--dir", directory, "--shards", 1, "--base-port", base_port)
+        try:
+            yield Operator(Cluster(directory), shard_count=1)
+        finally:
+            run_program("cluster", "down", "--dir", directory)
+
+
+def copy_disks(operator, name, node_ids):
+    for node_id in node_ids:
+        shutil.copytree(*(operator.get_node_path(node_id, it) for it in ("data", name)))
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_formatted_data_that_is_copied_again_certifies_nothing(tmp_path, is_restored):
+    with initialize_cluster(tmp_path / "cluster") as operator:
+        node_ids = FIRST_CELL
+        if is_restored:
+            operator.run_command("cluster", "up")
+            operator.cluster.run_client("grant", "plan", "user:bob", "editor")
+            operator.make_backup()
+            operator.run_command("cluster", "down")
+            for path in operator.directory.glob("nodes/*/data"):
+                shutil.rmtree(path)
+            operator.run_command("cluster", "restore", "--from", operator.backup_directory, "--yes")
+            node_ids = [node["id"] for node in operator.cluster.list_nodes()]
+        copy_disks(operator, "formatted", node_ids)
+        operator.run_command("cluster", "up")
+        operator.cluster.run_client("revoke", "plan", "user:bob")
+        operator.cluster.run_client("grant", "plan", "user:carol", "editor")
+        operator.stop_nodes(node_ids)
+        copy_disks(operator, "current", node_ids)
+
+        reboot_on_disks(operator, "formatted", node_ids)
+        assert_unavailable(operator.create_client(), "plan", "user:bob")
+        wait_for_state(operator, node_ids, "waiting")
+
+        # Two such disks catch up.
+        reboot_on_disks(operator, "current", node_ids[2:])
+        operator.run_command("cluster", "up")
+        assert operator.get_decision("plan", "user:bob") == "denied"
+        assert operator.get_decision("plan", "user:carol") == "allowed"
+
+
+def test_nodes_that_were_started_before_their_formatted_data_arrived_found_the_cluster(tmp_path):
+    with initialize_cluster(tmp_path / "cluster") as operator:
+        for node_id in FIRST_CELL:
+            path = operator.get_node_path(node_id, "data")
+            path.rename(path.with_name("formatted"))
+        operator.start_nodes(FIRST_CELL)
+        wait_for_state(operator, FIRST_CELL, "waiting")
+        reboot_on_disks(operator, "formatted")
+        operator.run_command("cluster", "up")
+        assert operator.get_decision("plan", "user:bob") == "denied"
