@@ -55,6 +55,7 @@ mod statistics;
 mod variant;
 mod violation;
 pub mod virtual_client;
+mod voucher_run;
 mod vouchers;
 pub mod workload;
 mod world;
@@ -75,4 +76,5 @@ pub use statistics::{Counter, Statistics};
 #[cfg(feature = "broken-variants")]
 pub use variant::Variant;
 pub use violation::{Property, Violation};
+pub use voucher_run::FIRST_VOUCHER_SEED;
 pub use world::World;

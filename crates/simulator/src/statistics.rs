@@ -34,6 +34,12 @@ pub enum Counter {
     Handover,
     /// A move ended before its random run was healed.
     MoveCompletedUnderFaults,
+    /// Three disks of a cell were wiped at once.
+    ThreeLostDisks,
+    /// Those held the only copies of acknowledged writes.
+    LostWrites,
+    /// Those held the only copies of a seal and an activation.
+    LostHandover,
     /// A learner answered with a certificate.
     LearnerAnswer,
     /// A node moved between two hosts that share its key.

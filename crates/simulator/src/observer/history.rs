@@ -11,6 +11,7 @@ use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{CommittedEntry, RaftIndex, ShardVersion};
 
 use super::Timestamp;
+use super::losses::Loss;
 use super::positions::ShardPositions;
 use super::reference::{Effect, Object};
 use super::send_times::find_conflict_start;
@@ -23,13 +24,16 @@ static UNWRITTEN_OBJECT: Object =
 
 #[derive(Default)]
 pub(super) struct ShardHistory {
-    entries: BTreeMap<RaftIndex, CommittedEntry>,
+    pub(super) entries: BTreeMap<RaftIndex, CommittedEntry>,
     /// The head after each Raft entry.
-    entry_heads: BTreeMap<RaftIndex, Head>,
+    pub(super) entry_heads: BTreeMap<RaftIndex, Head>,
     /// The same heads by size.
     pub(super) heads: BTreeMap<u64, CommittedHead>,
     pub(super) positions: ShardPositions,
     pub(super) leaves: Vec<TrueLeaf>,
+    pub(super) loss: Option<Loss>,
+    /// Members of earlier cells. An old disk lets one apply a seal again that a loss has discarded.
+    pub(super) ignored_nodes: Vec<NodeId>,
 }
 
 impl ShardHistory {
@@ -58,6 +62,9 @@ impl ShardHistory {
         node: NodeId,
         entry: &CommittedEntry,
     ) -> Result<(), Violation> {
+        if self.ignored_nodes.contains(&node) {
+            return Ok(());
+        }
         let position = entry.position;
         let first = self.entries.entry(position.index).or_insert_with(|| entry.clone());
         if first != entry {
@@ -79,6 +86,9 @@ impl ShardHistory {
         version: &ShardVersion,
     ) -> Result<bool, Violation> {
         let ShardVersion { position, head, .. } = version;
+        if self.ignored_nodes.contains(&node) {
+            return Ok(false);
+        }
         let is_first = !self.entry_heads.contains_key(&position.index);
         for first in [
             self.entry_heads.entry(position.index).or_insert(*head),

@@ -12,6 +12,7 @@ mod deadlines;
 mod decision;
 mod history;
 mod instants;
+mod losses;
 mod positions;
 mod reference;
 mod send_times;
@@ -161,6 +162,7 @@ impl Observer {
                 LeafContent::Write { credential: CredentialId::RECOVERY, .. }
             );
             if is_reset {
+                self.shards[shard.index()].record_reset();
                 logged_count += 1;
             } else if let LeafContent::Write { write, outcome, .. } = &leaf.content {
                 self.writes.record_leaf(write, *outcome)?;
@@ -202,6 +204,7 @@ impl Observer {
             history.heads.get(&size).map_or(size == 0, |expected| expected.head == *head),
             "{head:?} is not in the true history"
         );
+        history.check_reset(sent_at, head)?;
         self.check_freshness(sent_at, shard, size)
     }
 

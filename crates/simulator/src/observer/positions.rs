@@ -39,6 +39,14 @@ impl ShardPositions {
         self.activation_sizes.entry(epoch).or_insert(size);
     }
 
+    /// Forgets that any node has applied more than `size`.
+    pub(super) fn truncate_sizes(&mut self, size: u64) {
+        self.activation_sizes.retain(|_, activation_size| *activation_size <= size);
+        self.majority_times.truncate(size as usize);
+        let sizes = self.nodes.values_mut().flat_map(|node| node.applied_sizes.values_mut());
+        sizes.for_each(|applied_size| *applied_size = size.min(*applied_size));
+    }
+
     /// Records that `node` has applied `size` on a host, and returns that host's largest size.
     pub(super) fn record_applied_size(&mut self, node: NodeId, host_id: u64, size: u64) -> u64 {
         let size_max =

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use freshledger_simulator::{CallResult, Config, CrashKind, Fault, World};
+use freshledger_simulator::{
+    CallResult, Config, Counter, CrashKind, FIRST_VOUCHER_SEED, Fault, Statistics, World, run_seed,
+};
+use rayon::prelude::*;
 
 use crate::script::*;
 
@@ -40,4 +43,17 @@ fn vouchers_for_a_cold_start_accept_no_later_loss() -> ScriptResult {
     assert_eq!(run_check(&mut world, &NODES)?, CallResult::Unknown);
     [4, 5].into_iter().try_for_each(|node| world.vouch_for_node(node))?;
     assert_denied_after_healing(&mut world)
+}
+
+#[test]
+fn random_runs_with_three_lost_disks_lose_only_what_the_vouched_disks_lack() {
+    let seeds = FIRST_VOUCHER_SEED..FIRST_VOUCHER_SEED + 12;
+    let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run_seed(seed, false))).collect();
+    let mut total = Statistics::default();
+    for (seed, result) in results {
+        total.merge_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    }
+    for counter in [Counter::ThreeLostDisks, Counter::LostWrites, Counter::LostHandover] {
+        assert!(total.get_count(counter) > 0, "no {counter:?}:\n{total}");
+    }
 }
