@@ -127,5 +127,5 @@ Later attempts: [paused filter writes](paused-filter-writes.md), [the record's c
 - A vouched loss with fewer than three detected damaged disks causes no reset.
 - Lost credential revocations and suspension notices are not restored. The runbook says to repeat them.
 - An activation that is paused across a whole recovery can complete the filter again. So can a deletion's marks be lost, if it is paused across a recovery and the next activation.
-- A shard that is in its handover when its source loses three disks cannot append the reset, so it gives no statement, and the move needs a restore. An independent model showed that this blocked moves that had lost nothing, so no reset is required if a surviving disk has applied the seal, and the new cell refuses the handover until three source members have applied their resets. The case in between is an expected failure in the simulator's `moves.rs`.
+- A shard that is in its handover when its source loses three disks cannot append the reset, so it gives no statement, and the move needs a restore. An independent model showed that this blocked moves that had lost nothing, so no reset is required if a surviving disk has applied the seal, and the new cell refuses the handover until three source members have applied their resets. For the case in between, [the new cell appends the reset](source-lost-in-handover.md).
 - A fence of release 0.2.0 has no head to compare. An independent model installed the old disks again after one, and the bound then hid true evidence. Such a record now stores no bound, so the discarded history can still fence those disks.

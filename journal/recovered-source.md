@@ -22,4 +22,28 @@ Each member of a cell that has received shards sends its manifest to the members
 ## Cost and limits
 
 After a move, the two cells keep 25 connections, each with about three manifests a second.
-If no member of the new cell is reachable during the whole recovery, the source has no witness, and serves the shard until one is. An expected failure shows that. Fencing after every lossy recovery would close it, at the price of a restore.
+
+## While the new cell is unreachable
+
+The source then had no witness, and served the shard. Its first manifest had an ordinary origin: commands updated the manifest of the cluster directory and its clients, but not the copies in `nodes/ID/`, from which hosts are installed.
+Each step of a move now saves its manifest there too, unless the node runs from that directory and saves it itself. One node with that file informs the others before any voucher counts.
+
+`test_source_that_is_reinstalled_from_the_cluster_directory_does_not_serve_a_moved_shard` has the steps of the former expected failure. It was `allowed`, and is now unavailable.
+
+## Not closed
+
+All five source hosts can still have an old manifest, if the lost ones are reinstalled from a copy that is older than the move. The source cannot tell these two executions apart:
+
+1. Nodes 1 and 2 stop. Nodes 3 to 5 lose their disks and get the first manifest. The operator vouches for 1 and 2.
+2. The same, but a whole move happens while 1 and 2 are stopped, and the new cell is unreachable afterward.
+
+Every file on the five hosts, every message and the old client are equal, and the runbook promises that the first one serves. Survivors that hold the manifest of the copying phase are in the same position: the new cell may not be installed yet, and the source must then serve everything.
+So a fix must forbid one of the two. These options were designed and not built:
+
+| Option | Why not |
+| --- | --- |
+| The handover needs four source members that know of the move, and a recovered source waits for the new cell | No cell could be added while a zone of a source is down, which `test_recovered_source_does_not_serve_a_moved_shard` does. Four lost disks would still have no witness. |
+| Every lossy recovery waits until a command installs the cluster directory's manifest | Each such recovery, also in a cluster without moves, would need the cluster directory and another step. An old copy of that directory passes too. |
+| Fence after every lossy recovery | It takes a restore of all cells, even if nothing was lost. |
+
+`test_source_that_is_recovered_while_the_new_cell_is_down_does_not_serve_a_moved_shard` now gives all five nodes the first manifest, and is still expected to fail.

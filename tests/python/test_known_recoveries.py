@@ -74,8 +74,9 @@ def test_source_that_is_recovered_while_the_new_cell_is_down_does_not_serve_a_mo
         operator.cluster.run_client("revoke", document, "user:bob")
         operator.stop_nodes(SECOND_CELL)
         operator.power_off_hosts(FIRST_CELL)
-        for node_id in (3, 4, 5):
+        for node_id in FIRST_CELL:
             operator.get_node_path(node_id, "manifest").write_bytes(first_manifest)
+        for node_id in (3, 4, 5):
             shutil.rmtree(operator.get_node_path(node_id, "data"))
         operator.start_nodes(FIRST_CELL)
         for node_id in (1, 2):

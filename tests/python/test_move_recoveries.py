@@ -157,3 +157,20 @@ def test_handover_ends_on_emptied_disks_if_the_source_loses_writes_that_were_cop
         assert operator.get_decision(document, "user:lost-grantee") == "denied"
         assert operator.get_decision(document, "user:kept-grantee") == "allowed"
         operator.create_client().run_client("audit")
+
+
+def test_source_that_is_reinstalled_from_the_cluster_directory_does_not_serve_a_moved_shard():
+    with start_operator() as operator:
+        document, old_client = operator.find_document(1), operator.create_client()
+        first_manifest = operator.get_node_path(3, "manifest").read_bytes()
+        operator.cluster.run_client("grant", document, "user:bob", "editor")
+        stop_current_nodes(operator, [1, 2], document)
+        operator.run_command("cluster", "add-cell")
+        operator.cluster.run_client("revoke", document, "user:bob")
+        operator.stop_nodes(SECOND_CELL)
+        operator.power_off_hosts(FIRST_CELL)
+        # Like the copies for other hosts, the directories of nodes 1 and 2 had no running node.
+        for node_id in (3, 4, 5):
+            operator.get_node_path(node_id, "manifest").write_bytes(first_manifest)
+        recover_source(operator)
+        assert_unavailable(old_client, document, "user:bob")

@@ -207,7 +207,7 @@ def test_recovered_source_does_not_serve_a_moved_shard():
         operator.run_command("cluster", "add-cell")
         operator.cluster.run_client("revoke", document, "user:bob")
         operator.stop_nodes([3, 4, 5])
-        for node_id in (3, 4, 5):
+        for node_id in FIRST_CELL:
             operator.get_node_path(node_id, "manifest").write_bytes(first_manifest)
         operator.power_off_hosts(FIRST_CELL)
         for node_id in (3, 4, 5):

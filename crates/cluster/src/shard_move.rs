@@ -17,7 +17,7 @@ use freshledger_protocol::{
 };
 use freshledger_transport::TextFile;
 
-use crate::directory::{NEXT_MANIFEST_FILE, NODES_DIRECTORY};
+use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::lifecycle::require_loopback;
 use crate::new_cell::describes_newest_cell;
 use crate::quorum::list_member_ids;
@@ -250,7 +250,22 @@ impl ClusterDirectory {
     ) -> Result<(), ClusterError> {
         self.install_on_all_cells(next, timeout)?;
         self.copy_manifest_to_clients(next.signed())?;
+        self.update_node_manifests(next)?;
         self.rename_next_manifest()
+    }
+
+    /// Saves `manifest` in the directory of each member that does not run from it. A source cell that is
+    /// reinstalled from those directories may have no other record of the move.
+    fn update_node_manifests(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
+        for member in manifest.members() {
+            let path = self.node_directory(member.id).join(MANIFEST_FILE);
+            if self.load_manifest_file(&path).is_ok_and(|held| held.version < manifest.version)
+                && self.find_pid(member.id)?.is_none()
+            {
+                manifest.signed().save(&path)?;
+            }
+        }
+        Ok(())
     }
 }
 
