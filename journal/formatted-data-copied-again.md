@@ -34,7 +34,7 @@ A new cell waits for one answer from three members of each source. No format or 
 
 It has no other cell as a witness. With all five hosts rebooted on a second copy, a restored cluster allowed a revoked grant, and a new one certified an empty ledger.
 
-The witness is now the host. A member writes `node-ID.started` beside its manifest, before the first message that follows its log recovery. If that file exists and the WAL holds only its format record, the disk counts as damaged.
+The witness is now the host. A member writes `node-ID.started` beside its manifest and in the [host directory](fence-record-copy.md), before the first message that follows its log recovery. If that file exists and the WAL holds only its format record, the disk counts as damaged.
 
 - The file holds the member's public key, because a second `init` or a trial restore can reuse an id on the same host.
 - Writing it at the first start would be wrong. An operator who starts the services before `data/` has arrived could then never found the cluster.
@@ -45,5 +45,5 @@ The witness is now the host. A member writes `node-ID.started` beside its manife
 
 ## Not closed
 
-If three or more hosts lose the file together with `data/`, and get the original node directories again, they hold exactly the bytes of their first start. That start must found the cluster, so no node can refuse the second.
+If three or more hosts lose both files together with `data/`, and get the original node directories again, they hold exactly the bytes of their first start. That start must found the cluster, so no node can refuse the second.
 Only a surviving peer's higher incarnation or a client's newer head shows the difference. `test_known_formatted_data.py` is expected to fail for that. The deployment guide has the operator delete the copies of `signing.key` and `data/`, which prevents it.

@@ -57,6 +57,18 @@ def test_formatted_data_that_is_copied_again_certifies_nothing(tmp_path, is_rest
         assert operator.get_decision("plan", "user:carol") == "allowed"
 
 
+def test_host_directory_reveals_formatted_data_on_a_new_volume(tmp_path):
+    with initialize_cluster(tmp_path / "cluster") as operator:
+        copy_disks(operator, "formatted", FIRST_CELL)
+        operator.start_nodes(FIRST_CELL, FRESHLEDGER_HOST_DIRECTORY=str(tmp_path))
+        wait_for_state(operator, FIRST_CELL, "active")
+        operator.install_disks("formatted")
+        for node_id in FIRST_CELL:
+            operator.get_node_path(node_id, f"node-{node_id}.started").unlink()
+        operator.start_nodes(FIRST_CELL, FRESHLEDGER_HOST_DIRECTORY=str(tmp_path))
+        assert_unavailable(operator.create_client(), "plan", "user:bob")
+
+
 def test_nodes_that_were_started_before_their_formatted_data_arrived_found_the_cluster(tmp_path):
     with initialize_cluster(tmp_path / "cluster") as operator:
         for node_id in FIRST_CELL:

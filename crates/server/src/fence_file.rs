@@ -15,32 +15,35 @@ use crate::NodeConfig;
 /// It is not in `node.toml`, because that file returns with the volume.
 const HOST_DIRECTORY_VARIABLE: &str = "FRESHLEDGER_HOST_DIRECTORY";
 
+fn find_host_directory() -> Option<PathBuf> {
+    std::env::var_os(HOST_DIRECTORY_VARIABLE).map(PathBuf::from)
+}
+
+/// Lists the copies of `node-ID.EXTENSION`: in any host directory, and beside the manifest.
+pub(crate) fn list_record_paths(config: &NodeConfig, extension: &str) -> Vec<PathBuf> {
+    let name = format!("node-{}.{extension}", config.id);
+    let copy = find_host_directory().map(|directory| directory.join(&name));
+    copy.into_iter().chain([config.manifest_file.with_file_name(name)]).collect()
+}
+
 pub(crate) struct FenceFile {
-    path: PathBuf,
-    host_directory: Option<PathBuf>,
+    paths: Vec<PathBuf>,
     owner: (ClusterId, NodeId),
 }
 
 impl FenceFile {
     pub(crate) fn new(config: &NodeConfig) -> Self {
-        let path = config.manifest_file.with_file_name(format!("node-{}.fences", config.id));
-        let host_directory = std::env::var_os(HOST_DIRECTORY_VARIABLE).map(PathBuf::from);
-        Self { path, host_directory, owner: (config.root_public_key.to_cluster_id(), config.id) }
-    }
-
-    fn list_paths(&self) -> Vec<PathBuf> {
-        let name = self.path.file_name().expect("`new` sets the file name");
-        let copy = self.host_directory.as_ref().map(|directory| directory.join(name));
-        copy.into_iter().chain([self.path.clone()]).collect()
+        let paths = list_record_paths(config, "fences");
+        Self { paths, owner: (config.root_public_key.to_cluster_id(), config.id) }
     }
 
     /// Returns the entries of all copies, and saves them again if a copy lacks any.
     pub(crate) fn load_record(&self) -> Result<FenceRecord, FileError> {
-        if let Some(directory) = self.host_directory.as_ref().filter(|it| !it.is_dir()) {
+        if let Some(directory) = find_host_directory().filter(|it| !it.is_dir()) {
             let reason = format!("{HOST_DIRECTORY_VARIABLE} must name an existing directory");
-            return Err(FileError::new(directory, reason));
+            return Err(FileError::new(&directory, reason));
         }
-        let copies = self.list_paths().into_iter().map(|path| self.load_copy(&path));
+        let copies = self.paths.iter().map(|path| self.load_copy(path));
         let (copies, mut record) = (copies.collect::<Result<Vec<_>, _>>()?, FenceRecord::default());
         copies.iter().for_each(|copy| record.merge_copy(copy));
         if copies.iter().any(|copy| *copy != record)
@@ -71,6 +74,6 @@ impl FenceFile {
         let contents = encode(&(&payload, hash_leaf(&payload)));
         let save_copy =
             |path: &PathBuf| write_file_atomically(path, &contents, FileAccess::WorldReadable);
-        Vec::from_iter(self.list_paths().iter().map(save_copy)).into_iter().collect()
+        Vec::from_iter(self.paths.iter().map(save_copy)).into_iter().collect()
     }
 }
