@@ -17,7 +17,7 @@ The recovery's reset follows the activation. Writes since the survivors stopped 
 
 The first version had no further condition, because Raft lets such a member win only if three disks are bad. By reading, five old disks from the copying phase would then have served an old state after a reboot, where they used to wait. So it also needs a voucher for three damaged disks, or the reset that such a recovery requires.
 
-The first version also answered any node's request. Three of the first 60 random seeds with moves failed, because a third cell got the statement of a shard's earlier move.
+The first version also answered any node's request. Three of 200 random seeds with moves failed, because a third cell got the statement of a shard's earlier move.
 
 ## Tests
 

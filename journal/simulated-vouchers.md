@@ -10,9 +10,9 @@ In about half of the losses, the survivors stop first and miss a write to each s
 
 ## Results
 
-RESULTS
+With the fixes for a [source](source-lost-in-handover.md) and a [new cell](lost-activation.md), 1,500 seeds passed. They had 4,500 losses, of which 1,722 lost writes and 270 a handover. They found no further bug. The test runs 40 seeds.
 
-One seed failed in the harness. A source member with a truncated WAL applied its old seal again, after the observer had discarded it. No node receives that entry, so the observer now ignores earlier cells after a loss.
+Three of the first 1,000 seeds failed in the harness. In two, a power loss had ended a voucher, and the operator repeated it only while all three nodes were still waiting. In the third, a source member with a truncated WAL applied its old seal again, after the observer had discarded it. No node receives that entry, so the observer now ignores earlier cells after a loss.
 
 ## Not covered
 

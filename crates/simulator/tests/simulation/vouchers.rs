@@ -47,7 +47,7 @@ fn vouchers_for_a_cold_start_accept_no_later_loss() -> ScriptResult {
 
 #[test]
 fn random_runs_with_three_lost_disks_lose_only_what_the_vouched_disks_lack() {
-    let seeds = FIRST_VOUCHER_SEED..FIRST_VOUCHER_SEED + 12;
+    let seeds = FIRST_VOUCHER_SEED..FIRST_VOUCHER_SEED + 40;
     let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run_seed(seed, false))).collect();
     let mut total = Statistics::default();
     for (seed, result) in results {
