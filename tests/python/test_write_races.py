@@ -176,6 +176,16 @@ def test_revoke_all_keeps_only_the_exceptions(agent: Agent, document: str) -> No
     assert agent.post("/v1/revoke-all", 409, document=document)["rejection"] == "document_deleted"
 
 
+def test_revoke_all_with_an_effect_is_not_rejected(agent: Agent, document: str) -> None:
+    agent.post("/v1/grant", document=document, principal="anyone", role="viewer")
+    with ThreadPoolExecutor() as executor:
+        call = executor.submit(agent.post, "/v1/revoke-all", document=document)
+        # The second pass begins 650 ms after the first, which this observes.
+        wait_until(lambda: agent.get_decision(document, "anyone") == "denied")
+        agent.post("/v1/delete", document=document)
+    assert call.result() == {"revoked_count": 1, "kept": [], "target": "known"}
+
+
 def test_remove_all_empties_a_group(cluster: Cluster, agent: Agent, document: str) -> None:
     group = f"group:{document}"
     for name in ("user:ann", "user:bob", "service:backup"):

@@ -134,7 +134,10 @@ impl Client {
         match passes.await {
             Ok(()) => Ok(summary),
             Err(error @ Error::OutcomeUnknown(_)) => Err(error),
-            Err(error @ Error::Rejected(Rejection::DocumentDeleted)) => Err(error),
+            // The first fence had an effect, and the deletion has ended all access for good.
+            Err(Error::Rejected(Rejection::DocumentDeleted)) => {
+                Ok(RevocationSummary { kept: Vec::new(), parent: None, ..summary })
+            }
             // Any other variant would state that the call had no effect.
             Err(error) => Err(Error::OutcomeUnknown(Box::new(error))),
         }
