@@ -248,20 +248,28 @@ fn has_open_file(cluster: &TestCluster, node: NodeId, path_part: &str) -> bool {
 
 /// Starts a cluster that has archived a segment of shard 1.
 pub(crate) fn start_with_archived_segment(archive_settings: &str) -> TestCluster {
+    let cluster = start_with_archive(archive_settings);
+    fill_archived_segment(&cluster);
+    cluster
+}
+
+pub(crate) fn start_with_archive(archive_settings: &str) -> TestCluster {
     let settings = format!(
         "[storage]\ncheckpoint_interval_seconds = 1\nlocal_leaves_mib = 0\n{archive_settings}"
     );
     let settings = settings.parse().unwrap();
     let options = InitOptions { shard_count: 2, window: 1024, settings, ..InitOptions::default() };
-    let cluster = TestCluster::start_with_options(options);
+    TestCluster::start_with_options(options)
+}
+
+pub(crate) fn fill_archived_segment(cluster: &TestCluster) {
     let documents = list_last_shard_documents(2);
     let rows = String::from_iter(documents.take(67_000).map(|it| format!("{it},user:a,editor\n")));
     cluster.write_file("table.csv", format!("document,principal,role\n{rows}"));
     cluster.run_successfully("import table.csv");
-    for directory in (1..=5).map(|node| get_data_directory(&cluster, NodeId(node))) {
+    for directory in (1..=5).map(|node| get_data_directory(cluster, NodeId(node))) {
         wait_until(|| !directory.join("shards/01/log/000000000000.leaves").exists());
     }
-    cluster
 }
 
 /// Moves shard 1, and reads its archived segment after the old cell has freed the shard.

@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use crate::add_cell::start_with_archived_segment;
+use serde_json::json;
+
+use crate::add_cell::{fill_archived_segment, start_with_archive, start_with_archived_segment};
+use crate::backup::BACKUP;
 use crate::support::wait_until;
 
 #[test]
@@ -34,4 +37,27 @@ fn replacement_ends_and_keeps_the_retired_data_if_no_member_has_a_segment() {
     );
     let directory = cluster.path().join("nodes/1");
     assert!(!directory.join("signing.key").exists() && directory.join("data").exists());
+}
+
+#[test]
+fn backup_updates_the_shards_whose_leaves_it_can_read() {
+    let archive = tempfile::tempdir().unwrap();
+    let cluster = start_with_archive(&format!("archive.directory = {:?}", archive.path()));
+    cluster.run_successfully(BACKUP);
+    fill_archived_segment(&cluster);
+    let mut documents = (0..).map(|index| format!("grant other-{index} anyone viewer"));
+    documents.find(|grant| cluster.run_successfully(grant)["shard"] == 0);
+    let cluster_id = hex::encode(cluster.root_key().to_cluster_id().0);
+    let path = archive.path().join(cluster_id).join("01/000000000000.leaves");
+    cluster.stop_all_nodes().unwrap();
+    fs::rename(&path, archive.path().join("segment")).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+
+    // A saturated host may also delay shard 0.
+    wait_until(|| {
+        let report = cluster.run_command(&format!("{BACKUP} --json --timeout 3s")).expect_json(3);
+        report["unavailable_shards"] == json!([1]) && report["leaf_count"] == 1
+    });
+    fs::rename(archive.path().join("segment"), &path).unwrap();
+    cluster.run_successfully(&format!("{BACKUP} --verify-all"));
 }

@@ -72,9 +72,9 @@ impl Cut {
     pub(super) async fn fetch_cut(
         client: &Client,
         previous: Option<&SavedHeads>,
-        forked_shards: ShardMask,
+        skipped_shards: StaleShards,
     ) -> Result<Self, ClusterError> {
-        let mut fetcher = HeadFetcher::new(client, previous, forked_shards);
+        let mut fetcher = HeadFetcher::new(client, previous, skipped_shards);
         // This connects the client to every cell, so few leaves lie between two later fetches.
         fetcher.fetch_heads().await?;
         let mut best: Option<(usize, Self)> = None;

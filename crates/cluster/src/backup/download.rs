@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshledger_audit::RangeReader;
-use freshledger_client::{CertifiedHead, Client, ForkEvidence, ForkReport, SavedHeads};
+use freshledger_client::{CertifiedHead, Client, Error, ForkEvidence, ForkReport, SavedHeads};
 use freshledger_protocol::{Head, ShardMask};
 
 use super::cut::{Cut, get_cut_name};
@@ -42,27 +42,50 @@ impl ClusterDirectory {
             (self.load_manifest()?, previous.as_ref().map(|it| &it.heads));
         let trusted = previous_heads.map_or(&[][..], SavedHeads::heads).iter().cloned();
         let client = self.create_client_with_heads(SavedHeads::new(manifest, trusted), timeout)?;
-        let mut cut =
-            store.runtime.block_on(Cut::fetch_cut(&client, previous_heads, forked_shards))?;
-        let stale_shards = cut.stale_shards;
-        if let Some(heads) = previous_heads.filter(|_| stale_shards.to_mask() != ShardMask::EMPTY) {
-            // The previous cut has the same name, and may be that of a complete backup.
-            if get_cut_name(heads) == get_cut_name(&cut.heads) {
-                return Ok(BackupSummary { heads: cut.heads, added_leaf_count: 0, stale_shards });
+        let mut skipped_shards = StaleShards { fenced: forked_shards, ..StaleShards::NONE };
+        // Each repetition skips more shards.
+        let (cut, added_leaf_count) = loop {
+            let mut cut =
+                store.runtime.block_on(Cut::fetch_cut(&client, previous_heads, skipped_shards))?;
+            let stale_shards = cut.stale_shards;
+            if let Some(heads) =
+                previous_heads.filter(|_| stale_shards.to_mask() != ShardMask::EMPTY)
+            {
+                // The previous cut has the same name, and may be that of a complete backup.
+                if get_cut_name(heads) == get_cut_name(&cut.heads) {
+                    return Ok(BackupSummary {
+                        heads: cut.heads,
+                        added_leaf_count: 0,
+                        stale_shards,
+                    });
+                }
+                self.require_current_history(&cut.heads, stale_shards.to_mask())?;
+                cut.inherit_stale_shards(store.load_cut(heads.clone(), &self.root_key)?);
             }
-            self.require_current_history(&cut.heads, stale_shards.to_mask())?;
-            cut.inherit_stale_shards(store.load_cut(heads.clone(), &self.root_key)?);
-        }
-        let leaf_counts = map_in_parallel(cut.heads.heads(), |head| {
-            let stored = previous.as_ref().and_then(|it| it.heads.get_head(head.shard));
-            download_shard(&client, store, stored.map(|it| it.head()), head)
-        })?;
+            let leaf_counts = map_in_parallel(cut.heads.heads(), |head| {
+                let stored = previous_heads.and_then(|it| it.get_head(head.shard));
+                match download_shard(&client, store, stored.map(|it| it.head()), head) {
+                    Err(ClusterError::Client(Error::Unavailable(_))) if stored.is_some() => {
+                        Ok(None)
+                    }
+                    result => result.map(Some),
+                }
+            })?;
+            if let Some(leaf_count) = leaf_counts.iter().copied().sum() {
+                break (cut, leaf_count);
+            }
+            skipped_shards = stale_shards;
+            for (head, _) in
+                cut.heads.heads().iter().zip(leaf_counts).filter(|(_, it)| it.is_none())
+            {
+                skipped_shards.unavailable.insert(head.shard);
+            }
+        };
         cut.complete_heads.iter().try_for_each(|heads| store.save_complete_heads(heads))?;
         store.save_cut(&cut)?;
         store.save_heads(previous.as_ref(), &cut.heads)?;
         self.record_location(store, &cut.heads)?;
-        let added_leaf_count = leaf_counts.iter().sum();
-        Ok(BackupSummary { heads: cut.heads, added_leaf_count, stale_shards })
+        Ok(BackupSummary { heads: cut.heads, added_leaf_count, stale_shards: cut.stale_shards })
     }
 
     /// Gives the `evidence` of a failed [`Self::update_backup`] to its cell, and waits for the decision.

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 pub struct StaleShards {
     /// The shards of each cell that has a fence, or whose rollback the run has proven.
     pub fenced: ShardMask,
-    /// The shards that did not answer before the timeout.
+    /// The shards that did not return a head, or their new leaves, before the timeout.
     pub unavailable: ShardMask,
 }
 
@@ -44,11 +44,11 @@ impl<'a> HeadFetcher<'a> {
     pub(super) fn new(
         client: &'a Client,
         previous: Option<&'a SavedHeads>,
-        forked_shards: ShardMask,
+        skipped_shards: StaleShards,
     ) -> Self {
         let mut stale_shards = StaleShards::NONE;
         if previous.is_some() {
-            stale_shards.fenced = forked_shards;
+            stale_shards = skipped_shards;
             stale_shards.extend_fences_to_cells(&client.manifest());
         }
         Self { client, previous, stale_shards }
