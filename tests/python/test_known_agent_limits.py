@@ -43,7 +43,7 @@ def test_changed_groups_of_a_reconciliation_are_not_held_in_memory():
     with start_cluster(shard_count=1) as cluster:
         with start_agent(cluster.config_path, timeout="10m") as agent:
             since = agent.post("/v1/heads")["cursor"]
-        for start in range(0, 20_000, 10_000):
+        for start in range(0, 100_000, 10_000):
             # JSON escapes each quotation mark, which doubles the response.
             groups = [f"group:{index}" + '"' * 250 for index in range(start, start + 10_000)]
             writes = [{"kind": "group", "group": it, "changes": changes} for it in groups]
@@ -51,7 +51,7 @@ def test_changed_groups_of_a_reconciliation_are_not_held_in_memory():
         text, growth_bytes = fetch_with_memory_growth(
             cluster.config_path, "/v1/reconcile", since=since, documents=[], assume_complete=True
         )
-    assert text.count(b"group:") == 20_000
+    assert text.count(b"group:") == 100_000
     expect_result(growth_bytes < len(text), right=True, known=False)
 
 
