@@ -1,5 +1,7 @@
 # Concurrent reads had no common bound on the agent's memory
 
+[agent-common-bounds.md](agent-common-bounds.md) fixes what remained here, except that a page counts only after its arrival.
+
 Found by an independent model. This continues [check-memory-and-time.md](check-memory-and-time.md).
 
 ## How it showed

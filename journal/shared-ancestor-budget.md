@@ -1,5 +1,7 @@
 # A batch of nested documents timed out on a healthy cluster
 
+[agent-common-bounds.md](agent-common-bounds.md) has two failed attempts at an exact bound.
+
 Found by an independent model. It was a regression of [check-memory-and-time.md](check-memory-and-time.md).
 
 ## How it showed

@@ -350,6 +350,19 @@ def test_reconcile_reports_only_the_listed_principals(agent, document):
         assert agent.send_request("POST", "/v1/reconcile", request | fields).status == 400
 
 
+def test_lists_of_changed_principals_span_several_parts(agent, document):
+    since = agent.post("/v1/heads")["cursor"]
+    groups = [f"group:{document}-{index}" for index in range(600)]
+    changes = [{"action": "add", "principal": "user:ann"}]
+    agent.post(
+        "/v1/writes", writes=[{"kind": "group", "group": it, "changes": changes} for it in groups]
+    )
+    agent.post("/v1/suspend-account", principal=f"user:{document}")
+    result = agent.post("/v1/reconcile", since=since, documents=[], assume_complete=True)
+    assert sorted(result["changed_groups"]) == sorted(groups)
+    assert (result["deleted_accounts"], result["suspended_accounts"]) == ([], [f"user:{document}"])
+
+
 def test_listing_of_several_batches_is_one_json_object(agent, document):
     principals = [f"user:{index:05}" for index in range(66_000)]
     for start in range(0, len(principals), 1_000):

@@ -1,6 +1,9 @@
 """While a cell is paused, only the listings and the checks that need it fail or wait."""
 
 import contextlib
+import json
+import select
+from concurrent.futures import ThreadPoolExecutor
 
 from local_agent import start_agent
 from test_agent_deadlines import find_documents, pause_second_cell
@@ -30,3 +33,49 @@ def test_batches_that_wait_for_a_stopped_cell_block_no_other(cluster, manifest, 
         # The first attempts may overtake those batches. Each fails after 120 s without a response.
         for check_count in [1] * 500 + [2_000]:
             agent.post("/v1/checks", checks=[local] * check_count)
+
+
+def test_full_batches_that_wait_for_a_stopped_cell_block_no_other(cluster, manifest, config_path):
+    local, remote = (
+        {"document": find_documents(cell, "blocked", 1)[0], "principal": "anyone"}
+        for cell in manifest.cells
+    )
+    with contextlib.ExitStack() as stack:
+        agent = stack.enter_context(start_agent(config_path, timeout="10m"))
+        # This uses up the restore class, whose batches wait for the heads of all cells.
+        agent.post("/v1/checks", checks=[local] * 10_000)
+        stack.enter_context(pause_second_cell(cluster))
+        for _ in range(18):
+            send_request(stack, agent, "/v1/checks", {"checks": [remote] * 10_000})
+        # The first attempts may overtake those batches.
+        for _ in range(500):
+            with contextlib.ExitStack() as attempt:
+                connection = send_request(attempt, agent, "/v1/checks", {"checks": [local] * 5_000})
+                is_answered = bool(select.select([connection.sock], [], [], 10)[0])
+            assert is_answered
+
+
+def test_full_batches_with_an_ancestor_in_a_stopped_cell_block_no_other(
+    cluster, manifest, config_path, document
+):
+    local, child = find_documents(manifest.cells[0], document, 2)
+    (parent,) = find_documents(manifest.cells[1], document, 1)
+    healthy, stalled = ({"document": it, "principal": "anyone"} for it in (local, child))
+    with contextlib.ExitStack() as stack:
+        agent = stack.enter_context(start_agent(config_path, timeout="10m"))
+        agent.post("/v1/grant", document=parent, principal="anyone", role="viewer")
+        agent.post("/v1/set-parent", document=child, parent=parent)
+        # This uses up the restore class, whose batches wait for the heads of all cells.
+        agent.post("/v1/checks", checks=[healthy] * 10_000)
+        with pause_second_cell(cluster):
+            body = {"checks": [healthy] * 9_999 + [stalled]}
+            connections = [send_request(stack, agent, "/v1/checks", body) for _ in range(22)]
+            # The first attempts may overtake those. Each fails after 120 s without a response.
+            for _ in range(20):
+                connection = send_request(stack, agent, "/v1/checks", {"checks": [healthy] * 9_000})
+                assert "error" not in json.load(connection.getresponse())
+        # No batch has failed for the stall.
+        with ThreadPoolExecutor(len(connections)) as executor:
+            for output in executor.map(lambda it: json.load(it.getresponse()), connections):
+                decisions = [result["decision"] for result in output["results"]]
+                assert decisions == ["denied"] * 9_999 + ["allowed"]

@@ -50,3 +50,20 @@ def test_many_long_listings_are_complete_and_not_held_in_memory(config_path, doc
     listings = map(json.loads, text.splitlines())
     assert [[it["principal"] for it in line["entries"]] for line in listings] == [users, []] * 200
     assert growth_bytes < len(text)
+
+
+def test_changed_groups_of_a_reconciliation_are_not_held_in_memory():
+    changes = [{"action": "add", "principal": "user:ann"}]
+    with start_cluster(shard_count=1) as cluster:
+        with start_agent(cluster.config_path, timeout="10m") as agent:
+            since = agent.post("/v1/heads")["cursor"]
+        for start in range(0, 100_000, 10_000):
+            # JSON escapes each quotation mark, which doubles the response.
+            groups = [f"group:{index}" + '"' * 250 for index in range(start, start + 10_000)]
+            writes = [{"kind": "group", "group": it, "changes": changes} for it in groups]
+            apply_writes(cluster.config_path, writes)
+        text, growth_bytes = fetch_with_memory_growth(
+            cluster.config_path, "/v1/reconcile", since=since, documents=[], assume_complete=True
+        )
+    assert text.count(b"group:") == 100_000
+    assert growth_bytes < len(text)

@@ -109,3 +109,33 @@ def test_deeply_nested_writes_take_bounded_memory(config_path):
         replies = executor.map(post_bytes, [agent] * 4, ["/v1/write"] * 4, [body] * 4)
         assert [status for status, _ in replies] == [400] * 4
         assert get_peak_memory_bytes(agent) < PARSING_MEMORY_BYTES_MAX
+
+
+def test_concurrent_single_checks_stay_within_the_budget_of_batches(nested_cluster):
+    # The records of these checks take 1.2 GiB.
+    pairs = zip(itertools.cycle(DOCUMENTS), range(900), strict=False)
+    checks = [{"document": document, "principal": f"user:{index}"} for document, index in pairs]
+    with start_agent(nested_cluster.config_path, timeout="10m") as agent:
+        # In one round, the first checks may end before the last have begun.
+        for _ in range(5):
+            with contextlib.ExitStack() as stack:
+                with pause_nodes(nested_cluster.list_nodes()):
+                    connections = [send_request(stack, agent, "/v1/check", it) for it in checks]
+                for connection in connections:
+                    assert json.load(connection.getresponse())["decision"] == "denied"
+            is_bounded = get_peak_memory_bytes(agent) < CHECK_MEMORY_BYTES_MAX
+            assert is_bounded
+
+
+def test_single_checks_that_wait_for_memory_are_allowed(nested_cluster):
+    # They reserve over 256 MiB together, so some restart.
+    checks = [{"document": document, "principal": "user:admin"} for document in DOCUMENTS[:150]]
+    with (
+        start_agent(nested_cluster.config_path, timeout="10m") as agent,
+        contextlib.ExitStack() as stack,
+    ):
+        agent.post("/v1/checks", checks=checks)
+        with pause_nodes(nested_cluster.list_nodes()):
+            connections = [send_request(stack, agent, "/v1/check", it) for it in checks]
+        decisions = {json.load(it.getresponse())["decision"] for it in connections}
+    assert decisions == {"allowed"}

@@ -25,6 +25,8 @@ pub(crate) const SMALL_BATCH_CHECKS_MAX: usize = 256;
 pub(crate) const SMALL_BATCHES_BYTES_MAX: usize = 64 << 20;
 /// The same for the other batches: about 160,000 checks.
 pub(crate) const LARGE_BATCHES_BYTES_MAX: usize = 256 << 20;
+/// The same for batches that bypass those limits during a stall. Any one batch fits.
+pub(crate) const BYPASS_BATCHES_BYTES_MAX: usize = 32 << 20;
 /// Bytes for all listings, histories and proofs in progress, beyond each one's [`UNMETERED_READ_BYTES`].
 pub(crate) const READ_BYTES_MAX: usize = 1 << 30;
 /// A short listing or history fits in this, so long ones cannot cause its refusal.

@@ -1,7 +1,8 @@
 //! Bounds the memory of all listings, histories and proofs, until their responses have been sent.
 //!
 //! Their size is unknown in advance, so each page counts when it has arrived. A request that does not
-//! fit is refused. Waiting with its earlier pages could deadlock.
+//! fit is refused. Waiting with its earlier pages could deadlock. A read ahead is optional, so it
+//! counts in advance, and is postponed if it does not fit.
 
 use std::sync::Arc;
 
@@ -29,6 +30,20 @@ impl ReadMemory {
     pub(crate) fn begin_read(&self) -> ReadReservation {
         let permit = Arc::clone(&self.0).try_acquire_many_owned(0);
         ReadReservation { permit: permit.expect("the semaphore is never closed"), byte_count: 0 }
+    }
+
+    /// Reserves `byte_count` for a read ahead of a request that has `read_count` such reads. Half of
+    /// the memory remains for reads that would be refused, and a request leaves as much as it takes.
+    pub(crate) fn try_reserve_read_ahead(
+        &self,
+        byte_count: usize,
+        read_count: usize,
+    ) -> Option<OwnedSemaphorePermit> {
+        let free_bytes = self.0.available_permits().saturating_sub(READ_BYTES_MAX / 2);
+        if free_bytes < read_count * byte_count {
+            return None;
+        }
+        Arc::clone(&self.0).try_acquire_many_owned(byte_count as u32).ok()
     }
 }
 

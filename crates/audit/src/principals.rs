@@ -118,7 +118,10 @@ impl PrincipalReader {
 
     /// Returns the next changes, which may be none, or `None` after the last.
     pub(crate) async fn read_changes(&mut self) -> Result<Option<PrincipalChanges>, Error> {
-        let principals = if let Some(principals) = self.read_leaves().await? {
+        // A full batch goes first, so that deferred accounts do not accumulate.
+        let principals = if self.listed.len() >= Reconciliation::BATCH_DOCUMENT_COUNT {
+            self.read_listed().await?
+        } else if let Some(principals) = self.read_leaves().await? {
             self.defer_accounts(principals)
         } else if !self.unread_versions.is_empty() {
             let principals = self.read_index_pages().await?;

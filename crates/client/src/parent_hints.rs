@@ -21,17 +21,17 @@ const GROUP_ENTRIES_MAX: usize = 3_584;
 /// A value for the digests of some documents. An entry that is not set for a whole generation of
 /// `ENTRIES_MAX` is dropped.
 #[derive(Default)]
-struct HintTable<Value, const ENTRIES_MAX: usize> {
+pub(crate) struct HintTable<Value, const ENTRIES_MAX: usize> {
     current: HashMap<Hash, Value>,
     previous: HashMap<Hash, Value>,
 }
 
 impl<Value, const ENTRIES_MAX: usize> HintTable<Value, ENTRIES_MAX> {
-    fn find_value(&self, document: &Hash) -> Option<&Value> {
+    pub(crate) fn find_value(&self, document: &Hash) -> Option<&Value> {
         self.current.get(document).or_else(|| self.previous.get(document))
     }
 
-    fn set_value(&mut self, document: Hash, value: Option<Value>) {
+    pub(crate) fn set_value(&mut self, document: Hash, value: Option<Value>) {
         let Some(value) = value else {
             self.current.remove(&document);
             self.previous.remove(&document);

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshledger_client::{Error, TargetStatus, Unavailable};
+use freshledger_client::{Error, ListedEntry, TargetStatus, Unavailable};
+use freshledger_protocol::limits::IDENTIFIER_BYTES_MAX;
 use freshledger_protocol::{Identifier, InputError, ObjectKey, ShardId};
 use futures_util::future::{Either, ready};
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use hyper::body::Frame;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::State;
@@ -22,6 +25,10 @@ use crate::response::{ApiResult, FrameStream, append_line, start_stream_response
 
 /// Listings of one page in progress for one request. They share requests to the nodes.
 const SHORT_LISTINGS_MAX: usize = 256;
+/// An entry with the longest id.
+const ENTRY_BYTES: usize = size_of::<ListedEntry>() + IDENTIFIER_BYTES_MAX;
+/// A listing of one page in progress: 256 entries, each in a response and decoded.
+const SHORT_LISTING_BYTES: usize = 2 * 256 * ENTRY_BYTES;
 /// Longer listings in progress for one request. Each takes as much memory as one `/v1/acl`.
 const LONG_LISTINGS_MAX: usize = 4;
 
@@ -40,9 +47,11 @@ struct Lister {
 
 impl Lister {
     /// Returns the listing of `document`, or else `document` if that has more than one page.
+    /// The listing keeps the part of `permit` that its entries need.
     async fn list_short(
         self: Arc<Self>,
         document: Identifier,
+        mut permit: OwnedSemaphorePermit,
     ) -> Result<Either<ListingOutput, Identifier>, ApiError> {
         let client = &self.state.client;
         let shard = ObjectKey::for_document(&document).compute_shard(client.manifest().shard_count);
@@ -51,13 +60,31 @@ impl Lister {
         }
         let listing = client.list_short_acl(&document).await.map_err(|it| self.record_error(it))?;
         Ok(listing.map_or(Either::Right(document), |listing| {
-            let version = listing.version;
+            let (version, byte_count) = (listing.version, listing.entries.capacity() * ENTRY_BYTES);
+            drop(permit.split(permit.num_permits().saturating_sub(byte_count)));
             let output = TargetOutput::new(listing, version, TargetStatus::UnknownDocument);
-            Either::Left(ListingOutput::Complete(
-                output,
-                self.state.read_memory.begin_read().permit,
-            ))
+            Either::Left(ListingOutput::Complete(output, permit))
         }))
+    }
+
+    /// Applies [`Self::list_short`] to `documents` in order, and reads ahead as far as memory allows.
+    fn list_all_short(
+        self: Arc<Self>,
+        documents: Vec<Document>,
+    ) -> impl Stream<Item = Result<Either<ListingOutput, Identifier>, ApiError>> + Unpin {
+        let (mut documents, mut listings) = (documents.into_iter(), FuturesOrdered::new());
+        stream::poll_fn(move |context| {
+            while listings.len() < SHORT_LISTINGS_MAX && documents.len() > 0 {
+                let permit = match (&self.state.read_memory, listings.len()) {
+                    (memory, 0) => Some(memory.begin_read().permit),
+                    (memory, count) => memory.try_reserve_read_ahead(SHORT_LISTING_BYTES, count),
+                };
+                let Some(permit) = permit else { break };
+                let Document(document) = documents.next().expect("a document remains");
+                listings.push_back(spawn_listing(Arc::clone(&self).list_short(document, permit)));
+            }
+            listings.poll_next_unpin(context)
+        })
     }
 
     async fn list_long(self: Arc<Self>, document: Identifier) -> Result<ListingOutput, ApiError> {
@@ -94,12 +121,8 @@ pub(crate) async fn handle_acls(state: &Arc<State>, input: AclsInput) -> ApiResu
     InputError::check_limit("documents", document_count, "items", BATCH_ITEMS_MAX)?;
     let lister =
         Arc::new(Lister { state: Arc::clone(state), unavailable_shards: Mutex::default() });
-    let short_lister = Arc::clone(&lister);
-    let mut listings = stream::iter(input.documents)
-        .map(move |Document(document)| {
-            spawn_listing(Arc::clone(&short_lister).list_short(document))
-        })
-        .buffered(SHORT_LISTINGS_MAX)
+    let mut listings = Arc::clone(&lister)
+        .list_all_short(input.documents)
         .map(move |result| match result {
             Ok(Either::Right(document)) => {
                 spawn_listing(Arc::clone(&lister).list_long(document)).left_future()

@@ -8,6 +8,7 @@ pub(crate) mod checks;
 mod cursor;
 mod history;
 mod listings;
+mod principal_lists;
 pub(crate) mod reads;
 pub(crate) mod restore;
 pub(crate) mod revoke_all;

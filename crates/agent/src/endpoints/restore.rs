@@ -1,12 +1,13 @@
 //! `/v1/heads`, which gives a backup its cursor, and `/v1/reconcile`, which a restore sends it to.
 
-use freshledger_audit::{DocumentChanges, PrincipalChanges, Reconciliation};
+use freshledger_audit::{DocumentChanges, Reconciliation};
 use freshledger_protocol::InputError;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::State;
 use super::cursor::Cursor;
+use super::principal_lists::PrincipalLists;
 use crate::input::{Document, Grantee};
 use crate::response::{ApiResult, build_success};
 
@@ -35,8 +36,6 @@ struct ReconcileOutput {
     #[serde(flatten)]
     documents: DocumentChanges,
     document_count: usize,
-    #[serde(flatten)]
-    principals: Option<PrincipalChanges>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cursor: Option<Cursor>,
     /// Why `cursor` is still `since`. With `documents_only`, why the caller must keep `since`.
@@ -76,20 +75,20 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
     let mut output = ReconcileOutput {
         documents,
         document_count: identifiers.len(),
-        principals: None,
         cursor: None,
         cursor_not_advanced: None,
     };
     // A later request gets no cursor, because it would skip changes to the earlier ones' documents.
     if let Some(since) = since.as_ref().filter(|_| !input.documents_only) {
-        let principals = output.principals.insert(PrincipalChanges::default());
+        let mut principals = PrincipalLists::new(&state.read_memory);
         while let Some(page) = reconciliation.read_principal_changes().await? {
-            principals.append_page(page);
+            principals.append_page(&page)?;
         }
         output.cursor =
             Some((&state.split_lists.limit_cursor(since, reconciliation.cursor())).into());
         output.cursor_not_advanced =
             reconciliation.check_completeness().err().map(|cause| cause.to_string());
+        return principals.build_response(&output);
     } else if since.is_some() {
         // The unlisted document may be in another request, so this list is not invalid input.
         output.cursor_not_advanced =

@@ -39,17 +39,24 @@ pub(crate) struct State {
 
 impl State {
     /// Returns a result for each of `checks`, in order, and a permit to attach to their response. The
-    /// wait for earlier batches is a part of the timeout. A single check never waits.
+    /// wait for earlier batches is a part of the timeout.
     pub(crate) async fn check_batch(
         &self,
         checks: &[(Identifier, Principal)],
         versions: Versions,
     ) -> Result<(Vec<Result<CheckResult, Error>>, OwnedSemaphorePermit), ApiError> {
         let deadline = Instant::now() + self.client.timeout();
-        let permit = self.check_limiter.acquire_permit(checks, deadline).await?;
-        let client = self.client.with_deadline(deadline);
-        let results =
-            self.restore.check_many(&client, Some(&self.check_budget), checks, versions).await;
+        let (client, budget) = (self.client.with_deadline(deadline), Some(&self.check_budget));
+        let limiter = &self.check_limiter;
+        let bypass = limiter.bypass_stalled_batches(client.with_check_budget(budget), checks);
+        let (results, permit) = tokio::select! {
+            biased;
+            permit = limiter.acquire_permit(checks, deadline) => {
+                let permit = permit?;
+                (self.restore.check_many(&client, budget, checks, versions).await, permit)
+            }
+            output = bypass => output,
+        };
         self.readiness.record_checks(&results);
         Ok((results, permit))
     }
@@ -60,8 +67,8 @@ impl State {
         principal: Principal,
         versions: Versions,
     ) -> Result<CheckResult, Error> {
-        let mut results =
-            self.restore.check_many(&self.client, None, &[(document, principal)], versions).await;
+        let (budget, checks) = (Some(&self.check_budget), [(document, principal)]);
+        let mut results = self.restore.check_many(&self.client, budget, &checks, versions).await;
         self.readiness.record_checks(&results);
         results.pop().expect("one check has one result")
     }

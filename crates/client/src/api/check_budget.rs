@@ -9,11 +9,14 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, IDENTIFIER_BYTES_MAX, SHARD_COUNT_MAX};
-use freshledger_protocol::{Entry, ObjectKey, Principal, Read};
+use freshledger_protocol::{Entry, ObjectKey, Principal, Read, ShardId};
 use freshledger_verifier::{Check, ProvenRead};
+use tokio::sync::Notify;
 
+use super::single_check_budget::{SingleCheckBudget, SingleCheckShare};
 use crate::Client;
 use crate::call::CallContext;
 
@@ -33,19 +36,27 @@ const ANCESTOR_SLACK_BYTES: usize = ACCESS_READ_BYTES / 32;
 const ANCESTOR_SIZES_MAX: usize = 4_096;
 /// Any other read of a check, with its proof.
 const OTHER_READ_BYTES: usize = 2 << 10;
+/// A cell with pending reads is stalled if none of its heads is younger than this.
+const STALLED_HEAD_AGE: Duration = Duration::from_secs(1);
 
-/// A bound of 576 MiB on the reads of all batches that share it. See [`Client::with_check_budget`].
+/// A bound of 576 MiB on the reads of all batches that share it. Batches of one check instead share
+/// 256 MiB beyond the first 256 KiB of each. See [`Client::with_check_budget`].
 #[derive(Debug)]
 pub struct CheckBudget {
     /// Indexed by cell.
     pending_bytes: [AtomicUsize; SHARD_COUNT_MAX as usize],
     held_bytes: AtomicUsize,
+    single_checks: SingleCheckBudget,
 }
 
 impl Default for CheckBudget {
     fn default() -> Self {
         let pending_bytes = std::array::from_fn(|_| AtomicUsize::new(0));
-        Self { pending_bytes, held_bytes: AtomicUsize::new(0) }
+        Self {
+            pending_bytes,
+            held_bytes: AtomicUsize::new(0),
+            single_checks: SingleCheckBudget::default(),
+        }
     }
 }
 
@@ -61,6 +72,40 @@ impl Client {
     /// `None`, they equal those of `self`, which bound only the number of reads in each round.
     pub fn with_check_budget<'a>(&'a self, budget: Option<&'a CheckBudget>) -> BudgetedClient<'a> {
         BudgetedClient { client: self, budget }
+    }
+}
+
+impl BudgetedClient<'_> {
+    /// Lists the cells for which the budget's batches wait, and that have certified no recent nonce.
+    pub(super) fn list_stalled_cells(self) -> Vec<usize> {
+        let Some(budget) = self.budget else { return Vec::new() };
+        let is_recent = |shard: ShardId| {
+            self.client.get_head_age(shard).is_some_and(|it| it < STALLED_HEAD_AGE)
+        };
+        let manifest = self.client.manifest();
+        let stalled = (0..manifest.cells.len()).filter(|&index| {
+            budget.pending_bytes[index].load(Ordering::Relaxed) > 0
+                && !manifest.cells[index].shards.iter().any(is_recent)
+        });
+        stalled.collect()
+    }
+
+    /// Returns whether batches wait for a cell that has not answered for a second.
+    pub fn has_stalled_cell(self) -> bool {
+        !self.list_stalled_cells().is_empty()
+    }
+}
+
+/// Cells to which a call sends no read.
+pub(super) struct AvoidedCells {
+    pub(super) indexes: Vec<usize>,
+    /// Notified if a check cannot continue without one of them.
+    pub(super) needed: Notify,
+}
+
+impl AvoidedCells {
+    pub(super) fn contains_read(&self, context: CallContext<'_>, read: &Read) -> bool {
+        self.indexes.contains(&context.state.get_cell_index(context.compute_shard(read)))
     }
 }
 
@@ -127,6 +172,9 @@ pub(super) struct BudgetShare<'a> {
     held: Option<PoolShare<'a>>,
     /// What a further read of each ancestor counts.
     ancestor_bytes: HashMap<ObjectKey, u32>,
+    /// Replaces the pools in a call of one check.
+    pub(super) single: Option<SingleCheckShare<'a>>,
+    pub(super) avoided_cells: Option<&'a AvoidedCells>,
 }
 
 impl<'a> BudgetShare<'a> {
@@ -136,8 +184,37 @@ impl<'a> BudgetShare<'a> {
         Self {
             pending: budget.pending_bytes.iter().map(|it| PoolShare::new(it, capacity)).collect(),
             held: Some(PoolShare::new(&budget.held_bytes, HELD_BYTES_MAX)),
-            ancestor_bytes: HashMap::new(),
+            ..Self::default()
         }
+    }
+
+    pub(super) fn for_single_check(budget: Option<&'a CheckBudget>) -> Self {
+        let single = budget.map(|budget| SingleCheckShare::new(&budget.single_checks));
+        Self { single, ..Self::default() }
+    }
+
+    /// Reserves a single check's step of `reads` beside its `held_bytes`, and clears `hinted_reads`
+    /// unless they fit too. Returns whether the step may start.
+    pub(super) fn reserve_single_step(
+        &mut self,
+        held_bytes: usize,
+        reads: &[Read],
+        hinted_reads: &mut Vec<Read>,
+    ) -> bool {
+        let Some(share) = &mut self.single else { return true };
+        let estimate_read_bytes = |read: &Read| match read {
+            Read::Access { object, .. } => share
+                .find_ancestor_bytes(object)
+                .map_or(ACCESS_READ_BYTES, |it| OTHER_READ_BYTES + 2 * it),
+            _ => OTHER_READ_BYTES,
+        };
+        let [step_bytes, hint_bytes]: [usize; 2] =
+            [reads, hinted_reads].map(|reads| reads.iter().map(estimate_read_bytes).sum());
+        let admits_hints = share.reserve_step(held_bytes + step_bytes, hint_bytes);
+        if admits_hints == Some(false) {
+            hinted_reads.clear();
+        }
+        admits_hints.is_some()
     }
 
     /// Returns what `read` counts while it is pending.
@@ -150,6 +227,9 @@ impl<'a> BudgetShare<'a> {
 
     /// Records the size of `record`, if it holds the grants of a document.
     pub(super) fn record_ancestor_size(&mut self, record: &ProvenRead) {
+        if let (Some(share), Read::Access { object, .. }) = (&self.single, record.read()) {
+            share.record_ancestor_bytes(object, estimate_record_bytes(record));
+        }
         if let (Some(_), Read::Access { object, .. }) = (&self.held, record.read())
             && (self.ancestor_bytes.len() < ANCESTOR_SIZES_MAX
                 || self.ancestor_bytes.contains_key(object))
@@ -161,12 +241,24 @@ impl<'a> BudgetShare<'a> {
 
     /// Returns whether the cell of each of `reads` may get further reads.
     pub(super) fn admits_reads(&mut self, context: CallContext<'_>, reads: &[Read]) -> bool {
+        if self.find_avoided_cells(context, reads).is_some() {
+            return false;
+        }
         self.held.is_none()
             || reads.iter().all(|read| {
                 let cell_index = usize::from(ReadCharge::new(context, read).cell_index);
                 let share = self.pending.get_mut(cell_index);
                 share.is_none_or(|share| share.own_bytes < share.count_free_bytes())
             })
+    }
+
+    /// Returns the call's avoided cells if one of `reads` needs one.
+    pub(super) fn find_avoided_cells(
+        &self,
+        context: CallContext<'_>,
+        reads: &[Read],
+    ) -> Option<&'a AvoidedCells> {
+        self.avoided_cells.filter(|cells| reads.iter().any(|it| cells.contains_read(context, it)))
     }
 
     pub(super) fn add_read(&mut self, charge: ReadCharge) {

@@ -14,9 +14,10 @@ use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{Identifier, Principal, Read};
 use freshledger_verifier::{Check, CheckResult, ProvenRead};
+use tokio::sync::Notify;
 
 use super::check_budget::{
-    BudgetShare, BudgetedClient, CheckBudget, ReadCharge, estimate_check_bytes,
+    AvoidedCells, BudgetShare, BudgetedClient, CheckBudget, ReadCharge, estimate_check_bytes,
     estimate_record_bytes,
 };
 use super::hinted_reads::HintedReads;
@@ -133,12 +134,13 @@ pub(super) struct CheckCall<'a> {
 
 impl<'a> CheckCall<'a> {
     pub(super) fn new(context: CallContext<'a>, checks: impl IntoIterator<Item = Check>) -> Self {
-        Self::with_budget(context, None, checks)
+        Self::with_budget(context, None, None, checks)
     }
 
     pub(super) fn with_budget(
         context: CallContext<'a>,
         budget: Option<&'a CheckBudget>,
+        avoided_cells: Option<&'a AvoidedCells>,
         checks: impl IntoIterator<Item = Check>,
     ) -> Self {
         let checks = Vec::from_iter(checks.into_iter().map(|check| {
@@ -157,11 +159,16 @@ impl<'a> CheckCall<'a> {
             count => (count, (count / SAMPLE_CHECK_COUNT) | 1),
         };
         let sample_count = check_count.div_ceil(sample_stride);
+        let mut share = match check_count {
+            1 => BudgetShare::for_single_check(budget),
+            _ => BudgetShare::new(context, budget),
+        };
+        share.avoided_cells = avoided_cells;
         let mut call = Self {
             reads: ReadCall::new(context, FIRST_STEP_READS_MAX * sample_count),
             checks,
             started_at: context.runtime.get_time(),
-            share: BudgetShare::new(context, budget),
+            share,
             unstarted_indexes: VecDeque::new(),
             waiting_indexes: VecDeque::new(),
             first_step_count: 0,
@@ -187,6 +194,7 @@ impl<'a> CheckCall<'a> {
     fn with_account_filter(
         context: CallContext<'a>,
         budget: Option<&'a CheckBudget>,
+        avoided_cells: Option<&'a AvoidedCells>,
         checks: impl IntoIterator<Item = Check>,
     ) -> Self {
         let is_complete = context.state.is_filter_complete() == Some(true);
@@ -194,6 +202,7 @@ impl<'a> CheckCall<'a> {
         Self::with_budget(
             context,
             budget,
+            avoided_cells,
             checks.into_iter().map(|mut check| {
                 if is_complete || !has_probe {
                     has_probe = check.use_account_filter(!is_complete);
@@ -294,6 +303,10 @@ impl<'a> CheckCall<'a> {
     /// and `false` after the start or at the deadline.
     async fn wait_for_budget(&mut self) -> bool {
         let context @ CallContext { runtime, deadline, .. } = self.reads.call.context;
+        if self.share.single.is_some() {
+            self.wait_for_single_step().await;
+            return false;
+        }
         let (blocked_at, mut stalled_at) = (runtime.get_time(), context.compute_hold_deadline());
         loop {
             let now = runtime.get_time();
@@ -315,6 +328,20 @@ impl<'a> CheckCall<'a> {
             if self.start_round() {
                 return false;
             }
+        }
+    }
+
+    /// Restarts the only check, and waits until its refused step is reserved, at most until the deadline.
+    async fn wait_for_single_step(&mut self) {
+        if let Some(check_index) = self.waiting_indexes.pop_back() {
+            self.restart_check(check_index);
+        }
+        let CallContext { runtime, deadline, .. } = self.reads.call.context;
+        let share = self.share.single.as_mut().expect("the call has one check");
+        tokio::select! {
+            biased;
+            () = share.wait_for_bytes() => {}
+            () = runtime.sleep_until(deadline) => {}
         }
     }
 
@@ -358,10 +385,11 @@ impl<'a> CheckCall<'a> {
             running.check.use_only_document_filter();
         }
         if !self.share.admits_reads(context, running.check.reads()) {
+            if let Some(cells) = self.share.find_avoided_cells(context, running.check.reads()) {
+                cells.needed.notify_one();
+            }
             return None;
         }
-        running.missing_count = running.check.reads().len();
-        running.reads = vec![None; running.missing_count];
         // A restore's follow-ups add the ancestors to its first step.
         let mut hinted_reads = match (context.class, running.step_index) {
             (Class::Restore, 0) => Vec::new(),
@@ -370,6 +398,12 @@ impl<'a> CheckCall<'a> {
         if !self.share.admits_reads(context, &hinted_reads) {
             hinted_reads.clear();
         }
+        let reads = running.check.reads();
+        if !self.share.reserve_single_step(running.held_bytes, reads, &mut hinted_reads) {
+            return None;
+        }
+        running.missing_count = reads.len();
+        running.reads = vec![None; running.missing_count];
         running.hinted_reads = HintedReads::new(running.missing_count, &hinted_reads);
         for (read_index, read) in (0..).zip(running.check.reads().iter().chain(&hinted_reads)) {
             let charge = self.share.compute_charge(context, read);
@@ -600,7 +634,9 @@ impl Client {
     ) -> Result<CheckResult, Error> {
         let check = Check::new(document, principal.clone());
         unwrap_single(
-            CheckCall::with_account_filter(self.begin_call(), None, [check]).run_steps().await,
+            CheckCall::with_account_filter(self.begin_call(), None, None, [check])
+                .run_steps()
+                .await,
         )
     }
 
@@ -625,8 +661,30 @@ impl BudgetedClient<'_> {
     ) -> Vec<Result<CheckResult, Error>> {
         let checks =
             checks.iter().map(|(document, principal)| Check::new(document, principal.clone()));
-        CheckCall::with_account_filter(self.client.begin_call(), self.budget, checks)
+        CheckCall::with_account_filter(self.client.begin_call(), self.budget, None, checks)
             .run_steps()
             .await
+    }
+
+    /// Like [`Self::check_many`], but returns `None` as soon as a check needs a cell that was
+    /// [stalled](Self::has_stalled_cell) when the call began.
+    pub async fn try_check_many(
+        self,
+        checks: &[(Identifier, Principal)],
+    ) -> Option<Vec<Result<CheckResult, Error>>> {
+        let context = self.client.begin_call();
+        let cells = AvoidedCells { indexes: self.list_stalled_cells(), needed: Notify::new() };
+        let start_checks =
+            || checks.iter().map(|(document, principal)| Check::new(document, principal.clone()));
+        if start_checks().any(|check| cells.contains_read(context, &check.reads()[0])) {
+            return None;
+        }
+        let call =
+            CheckCall::with_account_filter(context, self.budget, Some(&cells), start_checks());
+        tokio::select! {
+            biased;
+            () = cells.needed.notified() => None,
+            results = call.run_steps() => Some(results),
+        }
     }
 }

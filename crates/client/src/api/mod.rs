@@ -15,6 +15,7 @@ mod proofs;
 mod reads;
 mod restore;
 mod revoke_all;
+mod single_check_budget;
 mod stray_ids;
 mod summaries;
 mod target;

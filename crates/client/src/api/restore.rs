@@ -61,7 +61,7 @@ impl<'a> Restore<'a> {
         if FILTERED_CHECK_COUNTS.contains(&checks.len()) && expects_complete_filter(context).await {
             accounts = read_marks_together(&mut checks, context.state.shard_count);
         }
-        let checks = CheckCall::with_budget(context, budget, checks);
+        let checks = CheckCall::with_budget(context, budget, None, checks);
         let mut restore = Self { checks, head_call: context.build_head_call(), heads: Vec::new() };
         restore.run_first_step(budget, hold_deadline, &accounts).await;
         restore

@@ -1,8 +1,7 @@
-"""A known issue of the agent's memory for listings."""
+"""The short listings of `/v1/acls` share the agent's memory for listings."""
 
 import contextlib
 
-from known_issue import expect_result, known_issue
 from local_agent import build_grant, build_write, start_agent
 from local_cluster import start_cluster
 from test_agent_bounds import get_peak_memory_bytes
@@ -13,7 +12,6 @@ from test_agent_memory import send_request
 LISTING_MEMORY_BYTES_MAX = (1 << 30) + (128 << 20)
 
 
-@known_issue
 def test_short_listings_of_unread_responses_share_the_memory_limit():
     # The first page of a listing holds 256 entries.
     grants = [build_grant(f"user:{index:0256}") for index in range(255)]
@@ -28,4 +26,7 @@ def test_short_listings_of_unread_responses_share_the_memory_limit():
                 connection = send_request(stack, agent, "/v1/acls", {"documents": ["plan"] * 300})
                 assert stack.enter_context(connection.getresponse()).status in (200, 503)
                 is_within_limit = get_peak_memory_bytes(agent) < LISTING_MEMORY_BYTES_MAX
-                expect_result(is_within_limit, right=True, known=False)
+                assert is_within_limit
+            # Those responses hold all memory for reads ahead, so this request has little or none.
+            lines = agent.post("/v1/acls", documents=["plan", "unknown"] * 20)
+            assert [len(line["entries"]) for line in lines] == [255, 0] * 20
