@@ -33,11 +33,14 @@ impl LearnerStore {
             Err(error) if error.kind() == ErrorKind::NotFound && !is_required => Vec::new(),
             result => result.map_err(|error| FileError::new(&path, error))?,
         };
-        let result =
-            SignedLearnerList::from_text(&String::from_utf8_lossy(&bytes)).and_then(|signed| {
-                let list = signed.open(root_key).map_err(|error| error.to_string())?.clone();
-                Ok((signed, list))
-            });
+        let text = String::from_utf8_lossy(&bytes);
+        if SignedLearnerList::has_newer_format(&text) {
+            return Err(FileError::new(&path, "it has a newer format than this program reads"));
+        }
+        let result = SignedLearnerList::from_text(&text).and_then(|signed| {
+            let list = signed.open(root_key).map_err(|error| error.to_string())?.clone();
+            Ok((signed, list))
+        });
         let result = result.map_err(|reason| FileError::new(&path, reason));
         let newest = if is_required { Some(result?) } else { result.ok() };
         Ok(Self { newest: RwLock::new(newest), path, saved_version: Mutex::default() })
@@ -108,6 +111,8 @@ mod tests {
         assert_eq!(load_store().unwrap().get_signed(), None);
         std::fs::write(&path, b"\xff").unwrap();
         assert_eq!(load_store().unwrap().get_signed(), None);
+        std::fs::write(&path, format!("{} v2 00 new-field\n", SignedLearnerList::LABEL)).unwrap();
+        assert!(load_store().unwrap_err().to_string().contains("newer format"));
         std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
         load_store().unwrap_err();
     }

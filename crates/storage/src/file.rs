@@ -51,6 +51,18 @@ impl FileFormat {
         Ok(&bytes[HEADER_BYTES..])
     }
 
+    /// Fails if `bytes` start with an intact header of a newer version. No repair may overwrite them.
+    pub(crate) fn require_not_newer(self, bytes: &[u8], path: &Path) -> Result<(), StorageError> {
+        match self.strip_header(bytes, path) {
+            Err(error @ StorageError::UnsupportedVersion { version, .. })
+                if version > self.version =>
+            {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn encode_record(self, record: &impl BorshSerialize) -> Vec<u8> {
         let mut bytes = self.encode_header();
         record.serialize(&mut bytes).expect("writing to a Vec cannot fail");

@@ -111,6 +111,14 @@ pub trait TextFile: BorshSerialize + BorshDeserialize {
         }
     }
 
+    /// Returns whether `text` has this type's label and a later format version than this program's.
+    fn has_newer_format(text: &str) -> bool {
+        let parse_version = |word: &str| word.strip_prefix('v')?.parse::<u32>().ok();
+        let mut words = text.split_whitespace();
+        words.next() == Some(Self::LABEL)
+            && words.next().and_then(parse_version) > parse_version(FORMAT_VERSION)
+    }
+
     /// Reads the file at `path`.
     fn load(path: &Path) -> Result<Self, FileError> {
         Self::from_text(&read_text_file(path)?).map_err(|reason| FileError::new(path, reason))

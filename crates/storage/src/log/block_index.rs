@@ -10,7 +10,7 @@ use freshledger_merkle::log::MemoryTree;
 use super::SEGMENT_LEAF_COUNT;
 use crate::file::{CHECKSUM_BYTES, FileFormat, HEADER_BYTES, format_file_name};
 
-const FORMAT: FileFormat = FileFormat { magic: *b"FLDGBLKS", version: 2 };
+pub(super) const INDEX_FORMAT: FileFormat = FileFormat { magic: *b"FLDGBLKS", version: 2 };
 /// A prefix of their own keeps the indexes out of the listing of a shard's segments.
 pub(super) const INDEX_PREFIX: &str = "index";
 /// The level of a block's root in the log tree; see `journal/archive-reads.md`.
@@ -38,7 +38,7 @@ pub(super) fn get_backfill_marker_name(segment: u64) -> String {
 }
 
 pub(super) fn encode_index(entries: &[BlockEntry]) -> Vec<u8> {
-    FORMAT.encode_record(&entries)
+    INDEX_FORMAT.encode_record(&entries)
 }
 
 /// An index whose hashes have the segment's root. A wrong offset makes its block fail verification.
@@ -51,7 +51,8 @@ pub(super) struct BlockIndex {
 impl BlockIndex {
     /// Returns `None` unless `bytes` are an intact index of the segment with `root`.
     pub(super) fn decode(bytes: &[u8], root: &Hash) -> Option<Self> {
-        let entries: Vec<BlockEntry> = FORMAT.decode_record(bytes, Path::new(INDEX_PREFIX)).ok()?;
+        let entries: Vec<BlockEntry> =
+            INDEX_FORMAT.decode_record(bytes, Path::new(INDEX_PREFIX)).ok()?;
         let tree = MemoryTree::from_leaf_hashes(entries.iter().map(|entry| entry.root).collect());
         let index = Self { entries, tree };
         let is_valid = index.entries.len() == BLOCK_COUNT

@@ -42,8 +42,10 @@ impl Log {
             }
             return Ok(encoder.leaves_bytes);
         }
-        let build_error =
-            |cause: StorageError| StorageError::corrupt(&self.shared.directory, cause.to_string());
+        let build_error = |cause| match cause {
+            StorageError::UnsupportedVersion { .. } => cause,
+            _ => StorageError::corrupt(&self.shared.directory, cause.to_string()),
+        };
         match self.verify_local_leaves(segment) {
             Ok(encoder) => {
                 self.store_hashes(&encoder).map(|()| encoder.leaves_bytes).map_err(build_error)

@@ -68,12 +68,15 @@ impl TileGroup {
 }
 
 impl Log {
-    /// Packs the hashes file of the sealed `segment`, unless it is packed, absent or damaged. Programs
-    /// before format version 3 take a packed file for a damaged one.
+    /// Packs the hashes file of the sealed `segment`, unless it is packed, absent, damaged or newer.
+    /// Programs before format version 3 take a packed file for a damaged one.
     pub fn pack_hashes(&self, segment: u64) -> Result<(), StorageError> {
         let _guard = self.shared.restore_lock.lock();
         let path = self.get_path(FileKind::Hashes, segment);
         let Ok(bytes) = std::fs::read(&path) else { return Ok(()) };
+        if FileKind::Hashes.format().strip_header(&bytes, &path).is_err() {
+            return Ok(());
+        }
         let Some(packed) = pack_file(&bytes, segment).ok().filter(|packed| *packed != bytes) else {
             return Ok(());
         };

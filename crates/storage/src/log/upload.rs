@@ -5,7 +5,9 @@
 //! uploader creates it first, with a conditional write, and writes leaves only if the stored index
 //! is its own. So all uploaders that write one name write the same bytes, even if they race.
 
-use super::block_index::{INDEX_PREFIX, encode_index, get_backfill_marker_name, get_index_name};
+use super::block_index::{
+    INDEX_FORMAT, INDEX_PREFIX, encode_index, get_backfill_marker_name, get_index_name,
+};
 use super::format::{FileKind, TileEncoder};
 use super::repair::open_for_scan;
 use super::{Log, SEGMENT_LEAF_COUNT};
@@ -91,7 +93,10 @@ impl Log {
         let result = indexes.read_small_object(&name).and_then(|stored| match stored {
             None => indexes.create_object(&name, &expected[..]),
             Some(stored) if stored == expected => Ok(()),
-            Some(_) => indexes.repair_object(&name, &expected[..]),
+            Some(stored) => {
+                INDEX_FORMAT.require_not_newer(&stored, &indexes.get_location(&name))?;
+                indexes.repair_object(&name, &expected[..])
+            }
         });
         if let Err(error) = result {
             tracing::warn!(%error, "cannot store the index of an archived segment");

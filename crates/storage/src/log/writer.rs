@@ -13,7 +13,9 @@ use super::tile_group::has_expected_hashes;
 use super::{LEAF_BYTES_MAX, SEGMENT_LEAF_COUNT};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::{BLOCK_BYTES, open_for_writing, restore_unlinked_file, sync_parent_directory};
+use crate::file::{
+    BLOCK_BYTES, HEADER_BYTES, open_for_writing, restore_unlinked_file, sync_parent_directory,
+};
 
 /// The buffers are written at each multiple of this leaf count, or at [`FLUSH_BYTES`].
 pub(super) const FLUSH_LEAF_COUNT: u64 = 512;
@@ -26,8 +28,14 @@ pub(super) struct OutputFile {
 }
 
 impl OutputFile {
-    fn open(path: PathBuf) -> Result<Arc<Self>, StorageError> {
-        Ok(Arc::new(Self { file: open_for_writing(&path)?, path }))
+    /// Refuses a file of a newer format. One whose header is unreadable may be overwritten.
+    fn open(kind: FileKind, directory: &Path, segment: u64) -> Result<Arc<Self>, StorageError> {
+        let path = kind.get_path(directory, segment);
+        let (file, mut header) = (open_for_writing(&path)?, [0; HEADER_BYTES]);
+        if file.read_exact_at(&mut header, 0).is_ok() {
+            kind.format().require_not_newer(&header, &path)?;
+        }
+        Ok(Arc::new(Self { file, path }))
     }
 
     pub(super) fn sync(&self) -> Result<(), StorageError> {
@@ -78,8 +86,8 @@ impl SegmentWriter {
     pub(super) fn create(directory: &Path, segment: u64) -> Result<Self, StorageError> {
         Ok(Self {
             encoder: TileEncoder::new(segment),
-            leaves_file: OutputFile::open(FileKind::Leaves.get_path(directory, segment))?,
-            hashes_file: OutputFile::open(FileKind::Hashes.get_path(directory, segment))?,
+            leaves_file: OutputFile::open(FileKind::Leaves, directory, segment)?,
+            hashes_file: OutputFile::open(FileKind::Hashes, directory, segment)?,
             leaves_buffer: FileKind::Leaves.format().encode_header(),
             keeps_equal_blocks: false,
             hashes_bytes: 0,
@@ -204,7 +212,7 @@ pub(super) fn repair_hashes_file(
     {
         return Ok(None);
     }
-    let output = OutputFile::open(path)?;
+    let output = OutputFile::open(FileKind::Hashes, directory, encoder.segment)?;
     output.file.write_all_at(&encoder.output, 0).with_path(&output.path)?;
     Ok(Some(output))
 }
