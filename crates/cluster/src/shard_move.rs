@@ -92,7 +92,14 @@ impl ClusterDirectory {
         let MovePhase::Copying(cell) = &current.move_phase else { return Ok(()) };
         self.install_on_all_cells(&current, timeout)?;
         let wait_until_copied = || {
-            self.wait_until_nodes_active(&list_member_ids(cell), timeout)?;
+            wait_until_resolved(timeout, || {
+                let reports = self.query_nodes(&current, &list_member_ids(cell))?;
+                let inactive = self.describe_inactive(&reports)?;
+                if inactive.is_none() {
+                    require_disk_space(&reports)?;
+                }
+                Ok(inactive)
+            })?;
             self.wait_for_fence_reports(&current, timeout)
         };
         let next = self.sign_next_manifest(current.hand_over_shards()?, wait_until_copied)?;
@@ -277,6 +284,19 @@ fn require_unfenced(reports: &[NodeReport]) -> Result<(), ClusterError> {
         }
         None => Ok(()),
     }
+}
+
+/// A handover is final, and a nearly full member would refuse every grant on the moved shards.
+fn require_disk_space(reports: &[NodeReport]) -> Result<(), ClusterError> {
+    let Some(node) = reports.iter().find(|node| node.details.is_disk_nearly_full) else {
+        return Ok(());
+    };
+    let reason = format!(
+        "the disk of node {} is nearly full, so no shard was handed over; give it more free space \
+         than storage.disk_reserve_mib, or end the move with --cancel",
+        node.id
+    );
+    Err(ClusterError::Unavailable { reason })
 }
 
 fn build_state_error(reason: &str) -> ClusterError {

@@ -105,6 +105,8 @@ pub struct StatusDetails {
     pub slow_members: Vec<SlowMember>,
     /// The recent age of its oldest unfinished sync or read.
     pub disk_wait_ms: u64,
+    /// Whether its disk has less free space than its reserve, so that it takes only revocations.
+    pub is_disk_nearly_full: bool,
     /// The shards that it no longer certifies, because a client has proven a rollback or fork.
     pub fenced_shards: Vec<ShardId>,
     /// Whether it cannot keep its runtime mark, so that a restart needs answers from three peers.

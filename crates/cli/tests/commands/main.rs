@@ -28,6 +28,7 @@ mod expiry_units;
 mod fencing;
 mod first_release_checks;
 mod fixtures;
+mod full_new_cell;
 mod idle_connections;
 mod import;
 mod import_failures;

@@ -228,6 +228,7 @@ impl NodeBackend {
             Query::DetailedStatus => {
                 let mut status = self.get_status().await?;
                 self.context.shards.describe_archive(&mut status.details);
+                status.details.is_disk_nearly_full = self.context.shards.is_disk_nearly_full();
                 let details = status.details.to_json();
                 Ok(Response::DetailedStatus(status, details))
             }

@@ -282,6 +282,10 @@ impl Shards {
         })
     }
 
+    pub(crate) fn is_disk_nearly_full(&self) -> bool {
+        self.context.disk_space.is_nearly_full()
+    }
+
     /// Refuses a write that can add records while this node, or its cell, is short of disk space.
     pub(crate) fn check_growth(&self) -> Result<(), Refusal> {
         if self.context.full_members.is_growth_stopped() {
