@@ -15,6 +15,7 @@ use crate::directory::NODES_DIRECTORY;
 use crate::error::WithPath;
 use crate::ports::probe_address;
 use crate::process::{NodeProcess, is_paused, kill_processes, stop_processes};
+use crate::status::require_accepted_credential;
 use crate::wait::wait_until_resolved;
 use crate::{Address, ClusterDirectory, ClusterError, Launcher, NodeState};
 
@@ -45,11 +46,12 @@ impl ClusterDirectory {
         wait_until_resolved(timeout, || {
             loop {
                 // Repeated, because a node that was just killed holds its lock for a moment.
-                let reports = self.query_nodes(&manifest, &nodes)?;
+                let reports = self.collect_reports(&manifest, &nodes)?;
                 let stopped = reports.iter().filter(|node| node.state == NodeState::Stopped);
                 let unstarted: Vec<_> =
                     stopped.map(|node| node.id).filter(|node| started.insert(*node)).collect();
                 if unstarted.is_empty() {
+                    require_accepted_credential(&reports)?;
                     return self.describe_inactive(&reports);
                 }
                 self.start_nodes(&unstarted, launcher, |_| {})?;

@@ -87,9 +87,9 @@ impl ClusterDirectory {
     /// Fails if one of `nodes`, which have no process here, answers. This finds an original that
     /// was moved while it ran, and one that records no owner.
     fn require_no_answer(&self, nodes: &[NodeId]) -> Result<(), ClusterError> {
-        for report in self.query_nodes(&self.load_manifest()?, nodes)? {
+        for report in self.collect_reports(&self.load_manifest()?, nodes)? {
             // Checked again, because another command may have started the node here meanwhile.
-            if !report.replicas.is_empty() && self.find_pid(report.id)?.is_none() {
+            if report.has_answered() && self.find_pid(report.id)?.is_none() {
                 return Err(ClusterError::RunsElsewhere { node: report.id });
             }
         }

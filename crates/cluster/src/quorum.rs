@@ -136,7 +136,8 @@ impl ClusterDirectory {
 
     /// Calls `send_request` for `nodes` of `manifest`, until it has succeeded for three members of
     /// each of `cells`. It is repeated after a [`ClusterError::Client`], and for a minority with
-    /// another manifest. Any other error is final.
+    /// another manifest. Any other error is final, as is a refusal of the credential by three members
+    /// of one of `cells`.
     fn wait_for_quorums(
         &self,
         manifest: &TrustedManifest,
@@ -169,6 +170,17 @@ impl ClusterDirectory {
                 });
                 if let Some((node, _)) = conflicts.nth(QUORUM - 1) {
                     return Err(self.build_outdated_error(*node, MANIFEST_FILE));
+                }
+            }
+            for cell in cells {
+                let mut refusals = errors.iter().filter_map(|(node, error)| match error {
+                    ClusterError::Client(error @ ClientError::Unauthorized(_)) => {
+                        cell.find_member(*node).map(|_| error)
+                    }
+                    _ => None,
+                });
+                if let Some(error) = refusals.nth(QUORUM - 1) {
+                    return Err(error.clone().into());
                 }
             }
             Ok(cells.iter().find_map(|cell| {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use freshledger_client::TrustedManifest;
+use freshledger_client::{Error as ClientError, TrustedManifest};
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
     Cell, Epoch, Manifest, MovePhase, NodeId, NodeLocation, NodeRole, NodeStatus, ReplicaState,
@@ -119,6 +119,9 @@ pub struct NodeReport {
     /// Whether its cell is new, and owns no shard yet.
     #[serde(skip)]
     pub is_copying: bool,
+    /// Why it refused the admin credential, if it did. This proves that it is running.
+    #[serde(skip)]
+    pub credential_refusal: Option<String>,
 }
 
 /// The status of one cell.
@@ -156,6 +159,11 @@ impl NodeReport {
     pub(crate) fn describe_state(&self) -> String {
         let detail = self.detail.as_ref().map(|detail| format!(" ({detail})")).unwrap_or_default();
         format!("node {} is {}{detail}", self.id, self.state)
+    }
+
+    /// Returns whether the node answered, even if with a refusal of the credential.
+    pub(crate) fn has_answered(&self) -> bool {
+        !self.replicas.is_empty() || self.credential_refusal.is_some()
     }
 
     /// Returns whether the node is active, or has copied all that it can before a handover.
@@ -227,7 +235,7 @@ impl ClusterDirectory {
         let next = self.load_next_manifest().ok().flatten();
         let mut manifest = self.load_manifest()?;
         let ids = Vec::from_iter(self.list_nodes(&manifest)?.iter().map(|node| node.id));
-        let mut nodes = self.query_nodes(&manifest, &ids)?;
+        let mut nodes = self.collect_reports(&manifest, &ids)?;
         for index in 0..nodes.len() {
             let observers = std::iter::once(&nodes[index]).chain(&nodes);
             let mut slow_members = observers.flat_map(|observer| &observer.details.slow_members);
@@ -276,7 +284,18 @@ impl ClusterDirectory {
         Ok(inactive.map(NodeReport::describe_state).reduce(|all, next| format!("{all}; {next}")))
     }
 
+    /// Like [`Self::collect_reports`], but fails if a cell refuses the admin credential.
     pub(crate) fn query_nodes(
+        &self,
+        manifest: &TrustedManifest,
+        nodes: &[NodeId],
+    ) -> Result<Vec<NodeReport>, ClusterError> {
+        let reports = self.collect_reports(manifest, nodes)?;
+        require_accepted_credential(&reports).map(|()| reports)
+    }
+
+    /// Asks `nodes` for their status in parallel.
+    pub(crate) fn collect_reports(
         &self,
         manifest: &TrustedManifest,
         nodes: &[NodeId],
@@ -297,6 +316,9 @@ impl ClusterDirectory {
             })?;
         let queried = reports.iter_mut().filter(|report| report.state != NodeState::Paused);
         for (report, response) in queried.zip(responses) {
+            if let Err(ClientError::Unauthorized(reason)) = &response {
+                report.credential_refusal = Some(reason.clone());
+            }
             match response {
                 // A member's incarnation is at least 1.
                 Ok(status) if status.incarnation == 0 && report.role == NodeRole::Voter => {
@@ -347,7 +369,18 @@ impl ClusterDirectory {
                 .map(|config| address.with_port(config.metrics_listen_address.port()).to_string()),
             replicas: Vec::new(),
             is_copying: member.cell >= manifest.cells.len(),
+            credential_refusal: None,
         })
+    }
+}
+
+/// Fails if three nodes of one cell have refused the admin credential. Fewer may be faulty.
+pub(crate) fn require_accepted_credential(reports: &[NodeReport]) -> Result<(), ClusterError> {
+    let refusals =
+        || reports.iter().filter_map(|node| Some((node.cell, node.credential_refusal.as_ref()?)));
+    match refusals().find(|(cell, _)| refusals().filter(|it| it.0 == *cell).count() >= QUORUM) {
+        Some((_, reason)) => Err(ClientError::Unauthorized(reason.clone()).into()),
+        None => Ok(()),
     }
 }
 

@@ -64,6 +64,7 @@ mod reconcile_omissions;
 mod reconcile_principals;
 mod reconcile_records;
 mod records;
+mod refused_credential;
 mod removed_nodes;
 mod replace;
 mod restore_guards;

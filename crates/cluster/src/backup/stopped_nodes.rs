@@ -33,8 +33,10 @@ impl ClusterDirectory {
                 None => get_node(&nodes, *node)?.address.clone(),
             });
         }
-        for report in self.query_nodes(manifest, &Vec::from_iter(nodes.iter().map(|it| it.id)))? {
-            if !report.replicas.is_empty() || self.find_pid(report.id)?.is_some() {
+        for report in
+            self.collect_reports(manifest, &Vec::from_iter(nodes.iter().map(|it| it.id)))?
+        {
+            if report.has_answered() || self.find_pid(report.id)?.is_some() {
                 let reason = format!("node {} is running; stop every node first", report.id);
                 return Err(InputError::new("cluster state", reason).into());
             }
