@@ -4,29 +4,26 @@ import shutil
 
 from cluster_operator import FIRST_CELL, start_operator
 from known_issue import expect_result, known_issue
-from local_cluster import PORTS_PER_NODE, reserve_ports, run_program, wait_until
+from local_cluster import wait_until
 from test_archive_locations import begin_archive, restart_with_archive, restore_with_archive
 
 
 @known_issue
-def test_founding_member_writes_nothing_to_an_archive_directory_that_awaits_its_mount(tmp_path):
-    """`mount_point` stands for an unmounted mount point that /etc/fstab omits."""
-    directory, mount_point = tmp_path / "cluster", tmp_path / "mount"
-    mount_point.mkdir()
-    with reserve_ports(len(FIRST_CELL) * PORTS_PER_NODE) as base_port:
-        run_program("cluster", "init", "--dir", directory, "--shards", 1, "--base-port", base_port)
-        with (directory / "nodes/1/node.toml").open("a") as config:
-            config.write(f'\n[storage.archive]\ndirectory = "{mount_point}"\n')
+def test_new_node_writes_nothing_to_an_archive_directory_that_awaits_its_mount(tmp_path):
+    """`tmp_path` stands for an unmounted mount point that /etc/fstab omits."""
+    with start_operator(shard_count=1) as operator:
+        operator.power_off_hosts([1])
+        shutil.rmtree(operator.get_node_path(1, "data"))
+        with operator.get_node_path(1, "node.toml").open("a") as config:
+            config.write(f'\n[storage.archive]\ndirectory = "{tmp_path}"\n')
+        log_path = operator.get_node_path(1, "node.log")
+        log_path.write_text("")
+        operator.run_command("cluster", "up")
 
         def has_identity():
-            return any(mount_point.glob("*/identity"))
+            return any(tmp_path.glob("*/identity"))
 
-        try:
-            run_program("cluster", "up", "--dir", directory)
-            log_path = directory / "nodes/1/node.log"
-            wait_until(lambda: has_identity() or "cannot use the archive" in log_path.read_text())
-        finally:
-            run_program("cluster", "down", "--dir", directory)
+        wait_until(lambda: has_identity() or "cannot use the archive" in log_path.read_text())
         expect_result(has_identity(), right=False, known=True)
 
 

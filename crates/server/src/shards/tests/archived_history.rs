@@ -23,7 +23,6 @@ const NO_LOCAL_FILES: Retention = Retention {
 
 fn create_disk(archive_directory: &Path) -> Disk {
     let mut disk = Disk::new();
-    disk.mark_founding_member();
     disk.settings.archive = Some(ArchiveSettings::Directory(archive_directory.to_owned()));
     // Within the horizon, a node reads an archived segment to compute its hashes.
     disk.settings.backup_horizon_days = 0;
@@ -194,27 +193,4 @@ fn missing_directory_is_not_created_below_a_directory_that_is_no_mount_point() {
     let disk = create_disk(&generation_directory);
     let _node = disk.start_node(0);
     wait_until(|| get_cluster_directory(&generation_directory).join("identity").exists());
-}
-
-#[test]
-fn joining_node_creates_an_archive_only_in_an_existing_directory_of_its_cluster() {
-    let (mount_point, source_disk) = (tempfile::tempdir().unwrap(), Disk::new());
-    let disk = create_disk(mount_point.path());
-    fs::remove_file(disk.get_founding_member_path()).unwrap();
-    assert_eq!(rebuild_from_source(&disk, &source_disk.start_node(LAST_INDEX)), 2);
-    assert_eq!(mount_point.path().read_dir().unwrap().count(), 0);
-    fs::create_dir(get_cluster_directory(mount_point.path())).unwrap();
-    archive_segments(&disk.start_node(0));
-    assert!(get_archived_path(mount_point.path(), 0).exists());
-}
-
-#[test]
-fn generation_is_not_created_beside_a_stray_file() {
-    let mount_point = tempfile::tempdir().unwrap();
-    fs::write(mount_point.path().join("NOT_MOUNTED"), "").unwrap();
-    let directory = mount_point.path().join("generation-6");
-    let disk = create_disk(&directory);
-    let node = disk.start_node(0);
-    wait_until(|| directory.exists() || node.shards.count_archive_errors() > 0);
-    assert!(!directory.exists());
 }

@@ -93,14 +93,6 @@ impl Disk {
         Self { manifest, settings, directory: tempfile::tempdir().unwrap() }
     }
 
-    pub(super) fn get_founding_member_path(&self) -> PathBuf {
-        self.directory.path().join(freshledger_storage::archive::FOUNDING_MEMBER_FILE)
-    }
-
-    pub(super) fn mark_founding_member(&self) {
-        std::fs::write(self.get_founding_member_path(), "").unwrap();
-    }
-
     pub(super) fn open_node(&self) -> Result<TestNode, ShardError> {
         let config = ShardsConfig {
             learners: &[],

@@ -46,7 +46,6 @@ impl Volume {
 
     fn create_disk(&self, subdirectory: &str) -> Disk {
         let mut disk = Disk::new();
-        disk.mark_founding_member();
         disk.settings.local_leaves_mib = 0;
         disk.settings.archive =
             Some(ArchiveSettings::Directory(self.get_mount_point().join(subdirectory)));
