@@ -1,6 +1,6 @@
 # A segment counts as held only by its hash
 
-[unmounted-archive-directory](unmounted-archive-directory.md) replaces the rule for an existing directory.
+[unmounted-archive-directory](unmounted-archive-directory.md) records a stricter rule for an existing directory, which was undone.
 
 ## How it showed
 

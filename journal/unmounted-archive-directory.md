@@ -1,40 +1,30 @@
-# A new node archived into an unmounted mount point
+# A new node archives into an unmounted mount point
 
-Found by an independent model. It is the case that [segments-by-hash](segments-by-hash.md) left open, and it is **fixed only in part**.
+Found by an independent model. It is the case that [segments-by-hash](segments-by-hash.md) left open. **It is still open: a fix was built and undone.**
 
-## How it showed
+## How it shows
 
-An emptied node's `storage.archive.directory` was a mount point that `/etc/fstab` omits, and nothing was mounted. The node created a new archive
-on the volume below, so it could remove its local segments for copies that the mount would hide.
+An emptied node's `storage.archive.directory` is a mount point that `/etc/fstab` omits, and nothing is mounted. The node creates a new archive
+on the volume below, so it can remove its local segments for copies that the mount will hide. The manual says to name a path below the mount point.
 
 ## Cause
 
-Any existing directory counted as the operator's choice. By reading, a stray file in such a mount point also let a restored node create its generation there.
+Any existing directory counts as the operator's choice. By reading, a stray file in such a mount point also lets a restored node create its generation there.
 
-## Fix
+## The attempt
 
-A node creates an archive in an existing directory only if a volume is mounted on it, or it has the subdirectory `CLUSTER_ID`. That covers replacements,
-learners and emptied members. A generation needs that subdirectory beside it.
+A replacement, a learner or an emptied member needed a volume mounted on the directory, or the subdirectory `CLUSTER_ID` in it. The first members of a cell had a marker file
+and accepted a plain directory, but not one on the root file system if their data was on another.
 
-The members that `init`, `add-cell` and a restore create have the file `archive-founder`, and accept a plain directory. They still refuse one on the root
-file system if their data is on another, which is how a forgotten mount usually looks, also in a container.
+Another independent model then showed two layouts of the manual that no longer archived. A replacement refused `/mnt/archive`, which the operator had created on the volume at `/mnt`,
+and `replace` still exited with 0. A new cluster with its data on a volume refused a directory on the root file system. In both, the disk fills in plain use, which is worse than the bug.
+Accepting a directory directly below a mount point would have repaired only the first.
 
-I first designed the rule without that exemption. It would have stopped archiving in every new cluster whose operator had created the directory, as
-the manual of 0.2.0 allows, and as most of this project's own tests of an archive do.
+## Why no rule works
 
-## Tests
+A node cannot tell two executions apart. In one, the operator has created an empty directory for the archive, as the manual of 0.2.0 allows anywhere. In the other, that directory is a
+mount point, `/etc/fstab` omits it, and the mount comes later. Its files, the mount tables and its peers are the same until then.
 
-`test_new_node_writes_nothing_to_an_archive_directory_that_awaits_its_mount` in `tests/python/test_archive_locations.py` failed before the fix. The server's
-`joining_node_creates_an_archive_only_in_an_existing_directory_of_its_cluster`, `generation_is_not_created_beside_a_stray_file` and
-`founding_member_with_a_data_volume_creates_no_archive_on_the_root_file_system` cover the other rules.
+## Test
 
-## Cost
-
-One empty file. A joining node with a new archive of its own keeps its segments local, and reports an error with the path, until the operator creates `CLUSTER_ID`
-there. A node that joins a shared archive needs nothing.
-
-## What remains
-
-A founding member cannot tell these two executions apart. In one, the operator has created an empty directory for the archive. In the other, that directory is a
-mount point, `/etc/fstab` omits it, and the mount comes later. Its files, the mount tables and its peers are the same until then. Only refusing the first is safe for
-the second. `test_founding_member_writes_nothing_to_an_archive_directory_that_awaits_its_mount` is expected to fail.
+`test_new_node_writes_nothing_to_an_archive_directory_that_awaits_its_mount` in `tests/python/test_known_storage.py` is expected to fail.

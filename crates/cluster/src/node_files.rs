@@ -6,10 +6,8 @@ use std::time::Duration;
 
 use freshledger_protocol::{InputError, Member, NodeId, NodeLocation, SignedManifest};
 use freshledger_server::NodeConfig;
-use freshledger_storage::archive::FOUNDING_MEMBER_FILE;
 use freshledger_transport::{
-    CERTIFICATE_VALIDITY_DEFAULT, FileAccess, LEARNERS_FILE, PrivateKey, TextFile, TlsIdentity,
-    write_file_atomically,
+    CERTIFICATE_VALIDITY_DEFAULT, LEARNERS_FILE, PrivateKey, TextFile, TlsIdentity,
 };
 
 use crate::directory::{MANIFEST_FILE, get_node};
@@ -62,9 +60,7 @@ impl NewNode {
 
 /// Formats the data directory of a first member of a cell or a generation.
 pub(crate) fn format_founding_member(config: &NodeConfig) -> Result<(), ClusterError> {
-    freshledger_server::format_node(config)?;
-    let path = config.data_directory.join(FOUNDING_MEMBER_FILE);
-    Ok(write_file_atomically(&path, &[], FileAccess::Private)?)
+    Ok(freshledger_server::format_node(config)?)
 }
 
 impl ClusterDirectory {

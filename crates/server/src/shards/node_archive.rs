@@ -8,34 +8,29 @@
 //! serving.
 //!
 //! A node without a copy, such as a new member or one with an empty disk, adopts the identity that
-//! it finds. If there is none, it creates one, except in five cases:
+//! it finds. If there is none, it creates one, except in four cases:
 //!
 //! - `/etc/fstab` lists a volume at or above the directory, and it is not mounted. Mount it.
 //! - The directory does not exist, and no volume is mounted on its nearest existing ancestor, which
 //!   may therefore be an unmounted mount point. Mount the volume, or create the directory.
-//! - The directory exists without a subdirectory `CLUSTER_ID`, and no volume is mounted on it, so it
-//!   may be such a mount point itself. Mount the volume, or create the subdirectory.
 //! - The node lacks old segments, and the configured location holds none of those shards. This
 //!   protects an archive from before identities existed. Mount it; if it is gone, empty the node's
 //!   data directory.
 //! - The location is a restore's generation in an archive that has moved; see [`super::archive_moves`].
 //!
-//! The founding members of a cell are exempt from the third case, because every new archive begins
-//! as such a directory, unless it is on the root file system and their data is not. If it is an
-//! unmounted mount point after all, they archive there, and report a missing or different identity
-//! once a mount hides those files. They are then recovered by moving the archive.
+//! Such a node cannot tell an unmounted mount point that `/etc/fstab` omits from a new, empty
+//! directory. If `directory` is that mount point itself, it archives there, and reports a missing
+//! or different identity once a mount hides those files. They are then recovered by moving the
+//! archive.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
 use freshledger_protocol::ShardId;
 use freshledger_storage::StorageError;
-use freshledger_storage::archive::{
-    Archive, ArchiveIdentity, DIRECTORY_MODE, FOUNDING_MEMBER_FILE,
-};
+use freshledger_storage::archive::{Archive, ArchiveIdentity};
 use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::log::list_archived_segments;
 use parking_lot::Mutex;
@@ -200,34 +195,9 @@ impl NodeArchive {
             if let Some(mount_point) = MountTables::load()?.find_missing_volume(directory) {
                 return Err(CheckError::MissingVolume { mount_point });
             }
-            self.create_directory(directory)?;
+            create_directory(directory, &self.data_directory)?;
         }
         Ok(self.identity.initialize_archive()?)
-    }
-
-    /// Durably creates the cluster's subdirectory of the configured `directory`, unless it may be
-    /// missing because of a missing volume.
-    fn create_directory(&self, directory: &Path) -> Result<(), CheckError> {
-        let convert_error = |error| StorageError::Io { path: directory.to_owned(), error };
-        let cluster_directory =
-            std::path::absolute(self.objects.location()).map_err(convert_error)?;
-        let missing_paths =
-            Vec::from_iter(cluster_directory.ancestors().take_while(|path| !path.exists()));
-        let Some(first_missing) = missing_paths.last() else { return Ok(()) };
-        let is_intended = match missing_paths.len() {
-            1 => is_intended_directory(directory, &self.data_directory),
-            _ => is_on_intended_volume(first_missing, &cluster_directory, &self.data_directory),
-        };
-        if !is_intended.map_err(convert_error)? {
-            let ancestor = first_missing.parent().expect("the root directory exists").to_owned();
-            return Err(CheckError::Unmounted { ancestor, directory: cluster_directory });
-        }
-        fs::create_dir_all(directory).map_err(convert_error)?;
-        // At once, because `directory` alone would look unmounted to the next check.
-        let mut builder = DirBuilder::new();
-        builder.recursive(true).mode(DIRECTORY_MODE);
-        builder.create(&cluster_directory).map_err(convert_error)?;
-        Ok(missing_paths.into_iter().try_for_each(sync_parent_directory)?)
     }
 
     fn has_archived_segments(&self) -> Result<bool, StorageError> {
@@ -240,47 +210,29 @@ impl NodeArchive {
     }
 }
 
-fn is_mounted(directory: &Path) -> io::Result<bool> {
-    Ok(directory.metadata()?.dev() != directory.join("..").metadata()?.dev())
+/// Durably creates `directory` if it is missing, unless that may be because of a missing volume.
+fn create_directory(directory: &Path, data_directory: &Path) -> Result<(), CheckError> {
+    let convert_error = |error| StorageError::Io { path: directory.to_owned(), error };
+    let directory = std::path::absolute(directory).map_err(convert_error)?;
+    let missing_paths = Vec::from_iter(directory.ancestors().take_while(|path| !path.exists()));
+    if let Some(first_missing) = missing_paths.last()
+        && let Some(ancestor) = first_missing.parent()
+        && !is_on_intended_volume(ancestor, first_missing, data_directory).map_err(convert_error)?
+    {
+        return Err(CheckError::Unmounted { ancestor: ancestor.to_owned(), directory });
+    }
+    fs::create_dir_all(&directory).map_err(convert_error)?;
+    Ok(missing_paths.into_iter().try_for_each(sync_parent_directory)?)
 }
 
-/// Returns whether the existing `directory` may hold a new archive.
-fn is_intended_directory(directory: &Path, data_directory: &Path) -> io::Result<bool> {
-    let read_device = |path: &Path| path.metadata().map(|metadata| metadata.dev());
-    let device = read_device(directory)?;
-    let is_misplaced =
-        device == read_device(Path::new("/"))? && device != read_device(data_directory)?;
-    Ok(is_mounted(directory)?
-        || directory == data_directory.join(DEFAULT_DIRECTORY)
-        || (!is_misplaced && data_directory.join(FOUNDING_MEMBER_FILE).try_exists()?))
-}
-
-/// Returns whether the existing parent of `path`, which is a missing ancestor of `cluster_directory`,
-/// is known to await no mount. Other files in it prove nothing, because a mount hides them.
-fn is_on_intended_volume(
-    path: &Path,
-    cluster_directory: &Path,
-    data_directory: &Path,
-) -> io::Result<bool> {
-    let parent = path.parent().expect("the root directory exists");
-    let cluster_name = cluster_directory.file_name().expect("the name is the cluster's id");
+/// Returns whether the existing `parent` of the missing `path` is known to await no mount. Its
+/// contents prove nothing, because a mount hides them.
+fn is_on_intended_volume(parent: &Path, path: &Path, data_directory: &Path) -> io::Result<bool> {
+    let is_mounted = parent.metadata()?.dev() != parent.join("..").metadata()?.dev();
+    // Its parent is the configured directory, which exists.
     let is_generation =
         path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(GENERATION_PREFIX));
-    Ok(is_mounted(parent)?
+    Ok(is_mounted
         || parent.canonicalize()? == data_directory.canonicalize()?
-        || (is_generation && parent.join(cluster_name).try_exists()?))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn founding_member_with_a_data_volume_creates_no_archive_on_the_root_file_system() {
-        let [directory, data_directory] =
-            [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
-        fs::write(data_directory.path().join(FOUNDING_MEMBER_FILE), "").unwrap();
-        assert!(is_intended_directory(directory.path(), data_directory.path()).unwrap());
-        assert!(!is_intended_directory(Path::new("/"), data_directory.path()).unwrap());
-    }
+        || (is_generation && parent.read_dir()?.next().is_some()))
 }

@@ -12,7 +12,7 @@ use object_store::path::Path as ObjectPath;
 use super::store::{Store, WriteMode};
 
 /// The log is confidential, so only the owner and, if the umask allows it, the group have access.
-pub const DIRECTORY_MODE: u32 = 0o770;
+const DIRECTORY_MODE: u32 = 0o770;
 const FILE_MODE: u32 = 0o660;
 
 #[derive(Debug)]

@@ -17,10 +17,6 @@ use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{FileFormat, HEADER_BYTES, LEAVES_EXTENSION, format_file_name};
 
-/// An empty file in the data directory of a node that begins a cell or a generation, and therefore
-/// expects a new archive.
-pub const FOUNDING_MEMBER_FILE: &str = "archive-founder";
-
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGARCH", version: 2 };
 const OBJECT_NAME: &str = "identity";
 const PROBE_OBJECT_NAME: &str = "conditional-write-probe";

@@ -27,9 +27,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::cache::{VerifiedCache, create_cache};
-pub use self::directory::DIRECTORY_MODE;
 use self::directory::DirectoryStore;
-pub use self::identity::{ArchiveIdentity, FOUNDING_MEMBER_FILE};
+pub use self::identity::ArchiveIdentity;
 use self::s3::S3Store;
 use self::store::{Store, WriteMode};
 use self::watermarks::Watermark;
