@@ -80,3 +80,22 @@ def test_restored_nodes_use_an_archive_that_has_moved_back(tmp_path):
         restart_with_archive(operator, new_archive)
         restart_with_archive(operator, old_archive)
         assert restore_with_archive(operator, old_archive)
+
+
+def test_archive_that_moves_back_after_a_restore_loses_its_marker(tmp_path):
+    old_archive, new_archive = tmp_path / "old", tmp_path / "new"
+    with start_operator(shard_count=1) as operator:
+        begin_archive(operator, old_archive)
+        shutil.copytree(old_archive, new_archive)
+        restart_with_archive(operator, new_archive)
+        assert restore_with_archive(operator, new_archive)
+        paths = [operator.get_node_path(it, "data/archive-identity") for it in range(6, 11)]
+        wait_until(lambda: all(path.exists() for path in paths))
+        operator.run_command("cluster", "down")
+        shutil.copytree(new_archive, old_archive, dirs_exist_ok=True)
+        (marker,) = old_archive.glob("*/moved")
+        assert marker.read_bytes()
+        for path in operator.directory.glob("nodes/*/node.toml"):
+            path.write_text(path.read_text().replace(str(new_archive), str(old_archive)))
+        operator.run_command("cluster", "up")
+        wait_until(lambda: not marker.read_bytes())

@@ -4,6 +4,7 @@ mod account_filter;
 mod add_cell;
 mod archive;
 mod archive_generation;
+mod archive_secrets;
 mod audit;
 mod audit_archive;
 mod audit_forks;

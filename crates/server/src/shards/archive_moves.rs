@@ -20,7 +20,7 @@ use crate::compute_archive_digest;
 /// Holds the digest of the location, so that a copy at the new location means nothing.
 const MARKER_OBJECT: &str = "moved";
 const MARKER_BYTES_MAX: u64 = 1 << 10;
-/// Holds the settings of the node's last start.
+/// Holds the directory or the URL of the node's last start. The S3 options may be secret.
 const LOCATION_FILE: &str = "archive-location";
 
 /// One cluster's part of an archive.
@@ -51,17 +51,23 @@ impl ArchiveLocation {
     ) -> Result<(), StorageError> {
         let path = data_directory.join(LOCATION_FILE);
         let stored = fs::read_to_string(&path).unwrap_or_default();
-        let previous = toml::from_str(&stored).ok().map(|it| Self { settings: it, ..self.clone() });
         let mut result = Ok(());
-        if let Some((previous, archive_id)) = previous.zip(archive_id) {
+        if let Some((previous, archive_id)) = toml::from_str(&stored).ok().zip(archive_id) {
             // The node may have returned, or others may have left without it.
-            result = self.remove_marker();
-            if previous.compute_digest() != self.compute_digest() {
+            result = std::iter::successors(Some(self.clone()), Self::find_parent)
+                .try_for_each(|location| location.remove_marker());
+            if let Some(previous) = self.locate_previous(previous)
+                && previous.compute_digest() != self.compute_digest()
+            {
                 result = result.and(previous.write_marker(&archive_id));
             }
         }
         let save_settings = || {
-            let text = toml::to_string(&self.resolve_settings()).map_err(io::Error::other)?;
+            let mut settings = self.resolve_settings();
+            if let ArchiveSettings::S3 { options, .. } = &mut settings {
+                options.clear();
+            }
+            let text = toml::to_string(&settings).map_err(io::Error::other)?;
             if text != stored {
                 write_file_atomically(&path, text.as_bytes(), FileAccess::Private)
                     .map_err(io::Error::other)?;
@@ -69,6 +75,16 @@ impl ArchiveLocation {
             Ok(())
         };
         result.and(save_settings().map_err(|error| StorageError::Io { path, error }))
+    }
+
+    /// Completes the stored `settings`. An old URL is looked up only in the current store, so that no
+    /// request goes to an endpoint for which the node has no credentials.
+    fn locate_previous(&self, mut settings: ArchiveSettings) -> Option<Self> {
+        if let ArchiveSettings::S3 { options, .. } = &mut settings {
+            let ArchiveSettings::S3 { options: current, .. } = &self.settings else { return None };
+            options.clone_from(current);
+        }
+        Some(Self { settings, ..self.clone() })
     }
 
     /// Returns the marker of an earlier generation of this location, if a node has left one.

@@ -271,6 +271,12 @@ impl Shards {
         self.spawn_thread("segments", segment_maintenance::run_maintenance)?;
         self.spawn_thread("segment-scrub", segment_scrub::run_scrub)?;
         self.spawn_thread("archive-listing", segment_scrub::run_listing)?;
+        if self.context.settings.archive.is_some() {
+            self.spawn_thread("archive-move", |context| {
+                context.archive.record_location();
+                Ok(())
+            })?;
+        }
         self.spawn_thread("page-warmup", page_warmup::run_page_warmup)?;
         self.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
         self.spawn_thread("file-scrub", file_scrub::run_shard_file_scrub)?;

@@ -126,16 +126,14 @@ impl NodeArchive {
                 }
             }
         }
-        if config.settings.archive.is_some() {
-            let (location, archive_id) = (self.location.clone(), self.identity.get_id());
-            let data_directory = self.data_directory.clone();
-            self.location.runtime.spawn_blocking(move || {
-                if let Err(error) = location.record_use(&data_directory, archive_id) {
-                    tracing::warn!(%error, "cannot record which archive this node uses");
-                }
-            });
-        }
         Ok(())
+    }
+
+    /// Records the configured location, and marks the previous one. It blocks while either hangs.
+    pub(super) fn record_location(&self) {
+        if let Err(error) = self.location.record_use(&self.data_directory, self.identity.get_id()) {
+            tracing::warn!(%error, "cannot record which archive this node uses");
+        }
     }
 
     pub(super) fn get_state(&self) -> ArchiveState {
