@@ -2,7 +2,7 @@
 
 import shutil
 
-from cluster_operator import FIRST_CELL, start_operator
+from cluster_operator import start_operator
 from known_issue import expect_result, known_issue
 from local_cluster import wait_until
 from test_archive_locations import begin_archive, restart_with_archive, restore_with_archive
