@@ -16,12 +16,12 @@ With a writer's or a revoked credential in `admin.toml`, `replace`, `add-cell`, 
 Both fail once three nodes of one cell have refused the credential. Fewer do not end a command, so a faulty minority cannot block one.
 
 - Steps that need no answer still ignore refusals, because `credential issue` must be able to replace the credential.
-- `cluster up` starts the stopped nodes before it reports the refusal. `cluster status` shows it for each node, as before.
+- `cluster up` starts the stopped nodes before it reports the refusal.
 - A single refusal proves that a node is running, to `restore` and to the check for a copied directory.
 
 ## Tests
 
-`crates/cli/tests/commands/refused_credential.rs`.
+Both tests in `crates/cli/tests/commands/refused_credential.rs` failed with the earlier program.
 
 ## Cost
 

@@ -235,7 +235,7 @@ impl ClusterDirectory {
         let next = self.load_next_manifest().ok().flatten();
         let mut manifest = self.load_manifest()?;
         let ids = Vec::from_iter(self.list_nodes(&manifest)?.iter().map(|node| node.id));
-        let mut nodes = self.collect_reports(&manifest, &ids)?;
+        let mut nodes = self.query_nodes(&manifest, &ids)?;
         for index in 0..nodes.len() {
             let observers = std::iter::once(&nodes[index]).chain(&nodes);
             let mut slow_members = observers.flat_map(|observer| &observer.details.slow_members);

@@ -35,6 +35,7 @@ fn commands_refuse_a_revoked_credential_which_can_still_be_replaced() {
     for command in CHANGES.iter().chain(&["restart"]) {
         expect_refusal(&cluster, command, "is revoked");
     }
+    cluster.run_command("cluster status --dir . --json").expect_error(2, "is revoked");
 
     cluster.stop_node(NodeId(5)).unwrap();
     expect_refusal(&cluster, "up", "is revoked");
