@@ -1,5 +1,7 @@
 # A diverged member that led, and was copied
 
+[A later fix](diverged-source.md) keeps such a log out of a new cell.
+
 Found by an independent model. **It is fixed only in part.**
 
 ## How it showed

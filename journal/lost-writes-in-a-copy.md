@@ -1,5 +1,7 @@
 # A new cell kept writes that its source had lost
 
+Since [a later fix](diverged-source.md), every source sends its log roots.
+
 An independent model suspected it by reading.
 
 ## How it showed

@@ -252,6 +252,7 @@ impl Consensus {
     /// Notes that a shard's state machine has reached `version`.
     pub fn handle_applied(&mut self, version: &ShardVersion) {
         self.replicas.get_mut(version.head.shard).handle_applied(&self.context, version);
+        self.confirm_seal_statements(version.head.shard);
     }
 
     /// Notes that a checkpoint of `shard` at `position` is durable.

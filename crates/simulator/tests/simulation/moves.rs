@@ -503,3 +503,40 @@ fn an_unsealed_source_finishes_the_handover_after_vouchers_for_three_lost_disks(
     assert_eq!(get_moved_size(&world), size + 3, "expected a seal, an activation and a reset");
     check_result(&mut world, ALLOWED, Property::Progress)
 }
+
+fn corrupt_log_roots(world: &mut World, nodes: &[u32]) -> ScriptResult {
+    nodes.iter().try_for_each(|node| world.inject_fault(Fault::CorruptLogRoots(*node)))
+}
+
+fn get_moved_state(world: &World, node: u32) -> ReplicaState {
+    let replicas = &world.get_status(node).expect("the node is running").replicas;
+    replicas.iter().find(|it| it.shard == MOVED_SHARD).expect("the node has the shard").state
+}
+
+/// Node 5 gives its root to nodes 6 to 8, and too few members answer to contradict any of them.
+#[test]
+fn a_copy_that_fewer_than_three_source_members_confirm_is_not_ready() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    corrupt_log_roots(&mut world, &[5, 6, 7, 8])?;
+    world.inject_fault(Fault::SetLinks(vec![3, 4], vec![5, 6, 7, 8], LinkState::Cut))?;
+    revoke_access(&mut world, &[1])?;
+    world.run_for(2 * SECOND)?;
+    let states = NEW_NODES.map(|node| get_moved_state(&world, node));
+    assert_eq!(states[..3], [ReplicaState::Recovering; 3]);
+    assert_eq!(states[3..], [ReplicaState::CatchingUp; 2]);
+    Ok(())
+}
+
+/// The roots differ only from the seal on, so every member accepts the handover.
+#[test]
+fn a_copy_whose_root_differs_from_that_of_the_seal_never_activates() -> ScriptResult {
+    for (corrupt_nodes, expected) in [(&[6, 7, 8][..], &[][..]), (&[6, 7], &[8, 9, 10])] {
+        let mut world = start_with_copy()?;
+        corrupt_log_roots(&mut world, corrupt_nodes)?;
+        hand_over_through(&mut world, 6)?;
+        world.run_for(5 * SECOND)?;
+        let is_active = |node: &u32| get_moved_state(&world, *node) == ReplicaState::Active;
+        assert_eq!(Vec::from_iter(NEW_NODES.into_iter().filter(is_active)), expected);
+    }
+    Ok(())
+}

@@ -89,11 +89,12 @@ impl Feed {
         cursors.map(|(cursor, _)| cursor.last_index).min().unwrap_or(u64::MAX)
     }
 
-    /// Sends what is new. `get_log` returns a shard's log, and the last committed index in it.
+    /// Sends what is new. `get_log` returns a shard's log, and the last committed index in it,
+    /// unless that log must not be copied.
     pub(super) fn send_entries<'a>(
         &mut self,
         outbox: &mut LearnerOutbox,
-        get_log: impl Fn(ShardId) -> (&'a MemoryLog, u64),
+        get_log: impl Fn(ShardId) -> Option<(&'a MemoryLog, u64)>,
     ) {
         for (&node, subscriber) in &mut self.subscribers {
             let Some(stream_id) = subscriber.stream_id else { continue };
@@ -101,7 +102,8 @@ impl Feed {
             let window_bytes = WINDOW_BYTES / subscriber.cursors.len().max(1) as u64;
             let sent_bytes_max = self.sent_bytes + FLUSH_BYTES_MAX;
             for (&shard, (cursor, sent_index)) in &mut subscriber.cursors {
-                let ((log, commit_index), previous_index) = (get_log(shard), *sent_index);
+                let Some((log, commit_index)) = get_log(shard) else { continue };
+                let previous_index = *sent_index;
                 let base_index = log.base().index.0;
                 if previous_index < base_index {
                     if is_probe_due {
@@ -148,7 +150,7 @@ mod tests {
         for tick in 0..100 {
             let mut outbox = LearnerOutbox::default();
             feed.handle_subscription(NodeId(6), &subscription, shard.into(), tick);
-            feed.send_entries(&mut outbox, |_| (&log, 100));
+            feed.send_entries(&mut outbox, |_| Some((&log, 100)));
             outbox.emit_frames(FormatVersion::NEWEST, &mut Vec::new());
         }
         assert_eq!((feed.sent_bytes, feed.find_received_index(shard)), (WINDOW_BYTES, 0));

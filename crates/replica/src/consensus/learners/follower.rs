@@ -371,7 +371,10 @@ impl Follower {
             outputs.push(Output::StoreManifest(Box::new(self.manifest.clone())));
         }
         let Self { feed, outbox, shards, sources, tick, .. } = self;
-        feed.send_entries(outbox, |id| (&shards[&id].log, shards[&id].get_cursor().last_index));
+        feed.send_entries(outbox, |id| {
+            let shard = &shards[&id];
+            (!shard.has_diverged).then(|| (&shard.log, shard.get_cursor().last_index))
+        });
         outbox.emit_frames(FormatVersion::V3, outputs);
         outputs
             .extend(shards.values_mut().filter_map(|it| it.poll_output(sources.delegate, *tick)));

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Hash, NodeId};
+use freshledger_protocol::{Hash, NodeId, ShardMask};
 
 use super::message::LearnerMessage;
 use crate::consensus::Consensus;
@@ -44,9 +44,16 @@ pub(in crate::consensus) struct HistoryCheck {
 struct Comparison {
     /// The oldest root that the learner has not reached. Under load it may never reach the newest.
     pending: Option<(u64, RootPrefix)>,
-    is_different: bool,
+    /// The result of the last comparison, if there was one.
+    is_equal: Option<bool>,
     /// Whether the voter has sent a root from before all of `own_roots`, and none was compared since.
     is_too_old: bool,
+}
+
+impl Comparison {
+    fn is_different(&self) -> bool {
+        self.is_equal == Some(false)
+    }
 }
 
 impl HistoryCheck {
@@ -71,8 +78,9 @@ impl HistoryCheck {
             let reached = comparison.pending.take_if(|(voter_index, _)| *voter_index <= index);
             if let Some((_, voter_root)) = reached.filter(|(voter_index, _)| *voter_index == index)
             {
-                (comparison.is_different, comparison.is_too_old) = (voter_root != log_root, false);
-                if !comparison.is_different {
+                (comparison.is_equal, comparison.is_too_old) =
+                    (Some(voter_root == log_root), false);
+                if voter_root == log_root {
                     self.verified_index = index;
                 }
             }
@@ -88,9 +96,9 @@ impl HistoryCheck {
         let comparison = self.voters.entry(voter).or_default();
         match self.own_roots.binary_search_by_key(&index, |(own_index, _)| *own_index) {
             Ok(offset) => {
-                comparison.is_different = self.own_roots[offset].1 != log_root;
+                comparison.is_equal = Some(self.own_roots[offset].1 == log_root);
                 comparison.is_too_old = false;
-                if !comparison.is_different {
+                if !comparison.is_different() {
                     self.verified_index = self.verified_index.max(index);
                 }
             }
@@ -139,12 +147,23 @@ impl HistoryCheck {
 
     /// One faulty voter must not stop every learner, so this needs a quorum.
     pub(in crate::consensus) fn has_diverged(&self) -> bool {
-        self.voters.values().filter(|comparison| comparison.is_different).count() >= QUORUM
+        self.voters.values().filter(|comparison| comparison.is_different()).count() >= QUORUM
     }
 
     /// Returns whether the roots of three voters differ, or are too old for a comparison.
     pub(in crate::consensus) fn may_have_diverged(&self) -> bool {
-        self.voters.values().filter(|it| it.is_different || it.is_too_old).count() >= QUORUM
+        self.voters.values().filter(|it| it.is_different() || it.is_too_old).count() >= QUORUM
+    }
+
+    /// Returns whether the last compared root of `voter` was equal, or `None` if none was compared.
+    pub(in crate::consensus) fn has_equal_root(&self, voter: NodeId) -> Option<bool> {
+        self.voters.get(&voter)?.is_equal
+    }
+
+    /// Returns whether the root of a voter differs, and fewer than three are equal.
+    pub(in crate::consensus) fn is_disputed(&self) -> bool {
+        self.voters.values().any(Comparison::is_different)
+            && self.voters.values().filter(|it| it.is_equal == Some(true)).count() < QUORUM
     }
 }
 
@@ -160,10 +179,14 @@ impl Consensus {
     }
 
     pub(in crate::consensus) fn build_log_roots(&self) -> LearnerMessage {
-        let replicas = self.replicas.iter().filter(|replica| self.is_active(replica.shard()));
-        let roots = replicas.map(|replica| {
-            let (index, log_root) = replica.get_applied_root();
-            (replica.shard(), (index, truncate_root(&log_root)))
+        let shards = self.replicas.shards().iter().filter(|shard| self.is_active(*shard));
+        self.build_shard_roots(shards.collect())
+    }
+
+    pub(in crate::consensus) fn build_shard_roots(&self, shards: ShardMask) -> LearnerMessage {
+        let roots = shards.iter().map(|shard| {
+            let (index, log_root) = self.replicas.get(shard).get_applied_root();
+            (shard, (index, truncate_root(&log_root)))
         });
         LearnerMessage::LogRoots(roots.collect())
     }

@@ -69,12 +69,12 @@ pub(in crate::consensus) enum LearnerMessage {
     LogRootRequest,
     /// From a fenced voter to a learner, with each report. It has a frame of its own too.
     FencedShards(ShardMask),
-    /// Replaces [`Self::SealStatement`] for a shard that has had a reset or lacks one. It has a frame of
-    /// its own too.
+    /// Precedes [`Self::SealStatement`], and replaces it for a shard that has had a reset or lacks one.
+    /// It has a frame of its own too.
     SealStatementAfterLoss(ShardId, Signature, RecoveredSeal),
 }
 
-/// What the new cell needs of a source that may have lost entries which it had already sent.
+/// What the new cell needs because its copy may come from a lost or diverged log.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(in crate::consensus) struct RecoveredSeal {
     pub(in crate::consensus) index: u64,
@@ -105,7 +105,7 @@ pub(in crate::consensus) struct SourceReport {
     pub(in crate::consensus) requested_at: ClockReading,
     pub(in crate::consensus) unix_ms: u64,
     /// The last index that it can send of each moving shard that has completed log recovery,
-    /// and any reset.
+    /// and any reset, and has not diverged.
     pub(in crate::consensus) commit_indexes: BTreeMap<ShardId, u64>,
 }
 

@@ -223,7 +223,8 @@ impl Consensus {
         let LearnerPeers { roster, feed, outbox, .. } = &mut self.context.learners;
         outputs.extend(roster.poll_output());
         feed.send_entries(outbox, |shard| {
-            self.replicas.get(shard).get_committed_log(&self.context.cell)
+            let replica = self.replicas.get(shard);
+            replica.can_serve_log().then(|| replica.get_committed_log(&self.context.cell))
         });
         outbox.emit_frames(self.context.format_version, outputs);
     }

@@ -7,6 +7,7 @@ use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{Manifest, NodeId, PublicKey, ShardId, ShardMask, Signature};
 use rand::RngExt;
 
+use super::state::UnconfirmedStatement;
 use crate::BrokenVariant;
 use crate::consensus::configuration::Configuration;
 use crate::consensus::learners::{LearnerMessage, Subscription, truncate_root};
@@ -47,11 +48,18 @@ impl Consensus {
         incoming.reports.retain(|_, (_, report_tick)| tick < *report_tick + SILENCE_TICKS);
         let mut has_failed = !incoming.reports.contains_key(&incoming.get_sender());
         for (shard, progress) in &mut incoming.shards {
-            let reports = incoming.reports.values();
-            let indexes = reports.filter_map(|(report, _)| report.commit_indexes.get(shard));
-            let report_count = indexes.clone().count();
-            let commit_index = indexes.copied().max().unwrap_or(0);
             let replica = self.replicas.get_mut(*shard);
+            let (mut report_count, mut commit_index) = (0, 0);
+            for (member, (report, _)) in &incoming.reports {
+                let Some(&index) = report.commit_indexes.get(shard) else { continue };
+                let has_equal_root = replica.has_equal_root(*member);
+                if has_equal_root != Some(false) {
+                    commit_index = commit_index.max(index);
+                }
+                let is_confirmed =
+                    has_equal_root.unwrap_or(!incoming.root_senders.contains(member));
+                report_count += usize::from(is_confirmed);
+            }
             replica.commit_copied_entries(commit_index);
             let cursor = replica.get_cursor();
             if report_count >= QUORUM {
@@ -118,6 +126,7 @@ impl Consensus {
                 self.replicas.get_mut(shard).handle_compacted_source(base_index);
             }
             LearnerMessage::LogRoots(roots) => {
+                incoming.root_senders.insert(from);
                 for (shard, (index, root)) in roots {
                     if shards.contains(shard) && self.replicas.get(shard).is_arriving(&context.cell)
                     {
@@ -131,28 +140,48 @@ impl Consensus {
                 }
             }
             LearnerMessage::SealStatement(shard, signature) if shards.contains(shard) => {
-                self.record_seal_statement((from, public_key), shard, signature);
+                // Only a member of release 0.2.0 cannot state its log root.
+                if !incoming.root_senders.contains(&from) {
+                    self.record_seal_statement((from, public_key), shard, signature);
+                }
             }
             LearnerMessage::SealStatementAfterLoss(shard, signature, seal)
                 if shards.contains(shard) =>
             {
+                incoming.root_senders.insert(from);
                 let replica = self.replicas.get_mut(shard);
                 // An active cell keeps its log, even if its source has lost that seal and made another.
                 if replica.configuration() >= Configuration::from_cell(&context.cell) {
                     return Ok(());
                 }
                 replica.compare_log_root(&incoming.source, from, seal.index, seal.log_root);
-                // No leaf lies between the seal and the activation.
-                if truncate_root(&replica.get_applied_head().log_root) == seal.log_root
-                    && self.can_apply_resets()
-                {
-                    self.context.moves.resets.entry(shard).or_default().extend(seal.resets);
-                    self.record_seal_statement((from, public_key), shard, signature);
-                }
+                let statement = UnconfirmedStatement { public_key, signature, seal };
+                context.moves.unconfirmed.entry(shard).or_default().insert(from, statement);
+                self.confirm_seal_statements(shard);
             }
             _ => return Err(FrameError::UnexpectedMessage(from)),
         }
         Ok(())
+    }
+
+    /// Records the statements of `shard` that name the log root which its replica has applied.
+    pub(in crate::consensus) fn confirm_seal_statements(&mut self, shard: ShardId) {
+        let Some(statements) = self.context.moves.unconfirmed.remove(&shard) else { return };
+        let replica = self.replicas.get(shard);
+        let (applied_index, log_root) = replica.get_applied_root();
+        let has_applied_resets = !replica.get_resets().ids.is_empty();
+        for (signer, statement) in statements {
+            let UnconfirmedStatement { public_key, signature, seal } = &statement;
+            let has_resets = has_applied_resets || !seal.resets.is_empty();
+            // No leaf lies between the seal and the activation.
+            if truncate_root(&log_root) == seal.log_root && (!has_resets || self.can_apply_resets())
+            {
+                self.context.moves.resets.entry(shard).or_default().extend(&seal.resets);
+                self.record_seal_statement((signer, *public_key), shard, *signature);
+            } else if applied_index < seal.index {
+                self.context.moves.unconfirmed.entry(shard).or_default().insert(signer, statement);
+            }
+        }
     }
 
     pub(super) fn record_seal_statement(

@@ -22,11 +22,6 @@ impl Consensus {
             }
             LearnerMessage::MovePing { requested_at, unactivated_shards } => {
                 self.send_source_report(from, shards, requested_at);
-                // After a loss of writes, the destination may hold other entries at the same indexes.
-                if shards.iter().any(|it| !self.replicas.get(it).get_resets().ids.is_empty()) {
-                    let roots = self.build_log_roots();
-                    self.context.learners.outbox.send(from, roots);
-                }
                 for shard in (shards & unactivated_shards).iter() {
                     self.send_statement(shard, &[from]);
                 }
@@ -38,14 +33,18 @@ impl Consensus {
 
     fn send_source_report(&mut self, to: NodeId, shards: ShardMask, requested_at: ClockReading) {
         // Until its reset, the shard sends no roots, so the destination must not accept the handover.
-        let shards: ShardMask = shards.iter().filter(|it| !self.awaits_reset(*it)).collect();
-        let context = &mut self.context;
-        let get_index = |shard| self.replicas.get(shard).get_committed_log(&context.cell).1;
         // Before log recovery, the node may have lost the manifest of the handover.
-        let shards = shards.iter().filter(|shard| self.replicas.get(*shard).has_recovered_log());
+        let is_reported = |shard: &ShardId| {
+            !self.awaits_reset(*shard) && self.replicas.get(*shard).can_serve_log()
+        };
+        let shards: ShardMask = shards.iter().filter(is_reported).collect();
+        let roots = self.build_shard_roots(shards);
+        let (context, shards) = (&mut self.context, shards.iter());
+        let get_index = |shard| self.replicas.get(shard).get_committed_log(&context.cell).1;
         let commit_indexes = shards.map(|shard| (shard, get_index(shard))).collect();
         let report = SourceReport { requested_at, unix_ms: context.now.unix_ms, commit_indexes };
         let outbox = &mut context.learners.outbox;
+        outbox.send(to, roots);
         outbox.send(to, LearnerMessage::ManifestVersion(self.manifest_stamp.version));
         outbox.send(to, LearnerMessage::SourceReport(report));
     }
@@ -73,22 +72,26 @@ impl Consensus {
             && resets.iter().any(|it| it.discarded != DiscardedHistory::default());
         let (replica, context) = (self.replicas.get(shard), &mut self.context);
         let has_recovered =
-            replica.has_recovered_log() || BrokenVariant::StatementBeforeRecovery.is_enabled();
+            replica.can_serve_log() || BrokenVariant::StatementBeforeRecovery.is_enabled();
         if !replica.is_sealed(&context.cell) || !has_recovered || is_fenced || was_fenced {
             return;
         }
         let statement = context.build_epoch_statement(shard, replica.configuration().epoch);
         let own_entry = context.moves.statements.entry(shard).or_default().entry(context.node);
         let signature = *own_entry.or_insert_with(|| context.signing_key.sign(&statement));
-        let message = if resets.is_empty() && replica.get_resets().ids.is_empty() {
-            LearnerMessage::SealStatement(shard, signature)
-        } else {
-            let (index, log_root) = replica.get_applied_root();
-            let seal = RecoveredSeal { index, log_root: truncate_root(&log_root), resets };
-            LearnerMessage::SealStatementAfterLoss(shard, signature, seal)
-        };
+        // A member of release 0.2.0 reads only the plain statement, and cannot apply a reset.
+        let has_plain_statement = resets.is_empty() && replica.get_resets().ids.is_empty();
+        let (index, log_root) = replica.get_applied_root();
+        let seal = RecoveredSeal { index, log_root: truncate_root(&log_root), resets };
+        let outbox = &mut context.learners.outbox;
         for &receiver in receivers {
-            context.learners.outbox.send(receiver, message.clone());
+            outbox.send(
+                receiver,
+                LearnerMessage::SealStatementAfterLoss(shard, signature, seal.clone()),
+            );
+            if has_plain_statement {
+                outbox.send(receiver, LearnerMessage::SealStatement(shard, signature));
+            }
         }
     }
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{
-    Cell, Epoch, Manifest, MovePhase, NodeId, RecoveryReset, ShardId, ShardMask, ShardMove,
-    Signature,
+    Cell, Epoch, Manifest, MovePhase, NodeId, PublicKey, RecoveryReset, ShardId, ShardMask,
+    ShardMove, Signature,
 };
 
 use super::copying_phase::CopyingWitnesses;
@@ -13,7 +13,7 @@ use super::lost_activation::{CompleteMove, list_complete_moves};
 use crate::consensus::clock::CellClock;
 use crate::consensus::clock_confirmation::ClockRequestId;
 use crate::consensus::configuration::Configuration;
-use crate::consensus::learners::SourceReport;
+use crate::consensus::learners::{RecoveredSeal, SourceReport};
 use crate::consensus::lease::ShardLease;
 use crate::consensus::tuning::Tuning;
 use crate::{BrokenVariant, Time};
@@ -41,6 +41,15 @@ pub(in crate::consensus) struct Moves {
     pub(super) statements: BTreeMap<ShardId, BTreeMap<NodeId, Signature>>,
     /// The resets that came with those statements.
     pub(super) resets: BTreeMap<ShardId, BTreeSet<RecoveryReset>>,
+    /// The statements whose seal the replica has yet to apply.
+    pub(super) unconfirmed: BTreeMap<ShardId, BTreeMap<NodeId, UnconfirmedStatement>>,
+}
+
+/// A source member's statement, which counts only for a log with the root of `seal`.
+pub(super) struct UnconfirmedStatement {
+    pub(super) public_key: PublicKey,
+    pub(super) signature: Signature,
+    pub(super) seal: RecoveredSeal,
 }
 
 impl Moves {
@@ -69,6 +78,7 @@ impl Moves {
             self.incoming.clear();
             self.statements.clear();
             self.resets.clear();
+            self.unconfirmed.clear();
         }
     }
 
@@ -157,6 +167,8 @@ pub(super) struct IncomingMove {
     pub(super) clock: CellClock,
     /// Each source member's last report, with the tick of its arrival.
     pub(super) reports: BTreeMap<NodeId, (SourceReport, u64)>,
+    /// The members that have sent a log root, which release 0.2.0 never does.
+    pub(super) root_senders: BTreeSet<NodeId>,
     /// The index in `source.members` of the member that sends the entries.
     sender_index: usize,
     /// Changes whenever that member must start again at this node's cursors.
@@ -180,6 +192,7 @@ impl IncomingMove {
             shards: shard_move.shards.iter().map(|it| (it, CopyProgress::default())).collect(),
             clock: CellClock::default(),
             reports: BTreeMap::new(),
+            root_senders: BTreeSet::new(),
             // Each source member serves one copy, usually within its zone.
             sender_index: members.position(|member| member.id == node).unwrap_or(0),
             stream_id: None,

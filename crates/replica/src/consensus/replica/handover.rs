@@ -1,11 +1,12 @@
 //! A shard's side of a [move](crate::consensus::moves): the log ends at the seal in the source cell,
 //! and is copied up to the seal in the destination.
 
-use freshledger_protocol::Cell;
+use freshledger_protocol::{Cell, NodeId};
 use raft::INVALID_ID;
 
 use super::Replica;
 use crate::BrokenVariant;
+use crate::consensus::configuration::Configuration;
 use crate::consensus::context::Context;
 use crate::consensus::learners::Cursor;
 use crate::consensus::log::{LogEntry, MemoryLog};
@@ -37,6 +38,25 @@ impl Replica {
         self.has_diverged || self.is_arriving(cell) && self.history.may_have_diverged()
     }
 
+    /// Returns whether the last compared log root of `member` was equal, or `None` if none was compared.
+    pub(crate) fn has_equal_root(&self, member: NodeId) -> Option<bool> {
+        self.history.has_equal_root(member)
+    }
+
+    /// Returns whether the copy awaits its activation, and a source member contradicts it while fewer than
+    /// three confirm it. Raft compares only indexes and terms, so the copy must not follow a leader.
+    pub(super) fn is_disputed_copy(&self, context: &Context) -> bool {
+        self.configuration < Configuration::from_cell(&context.cell)
+            && context.moves.find_sender(self.shard()).is_some()
+            && self.history.is_disputed()
+    }
+
+    /// Returns whether a learner or a new cell may copy the log. One from a discarded history may never
+    /// complete log recovery.
+    pub(crate) fn can_serve_log(&self) -> bool {
+        self.has_recovered_log() && !self.has_diverged
+    }
+
     /// Returns the log, and the last committed index in it that is not after a seal. The source's
     /// leaders still append their empty entries, at indexes that the destination uses too.
     pub(crate) fn get_committed_log(&self, cell: &Cell) -> (&MemoryLog, u64) {
@@ -61,7 +81,7 @@ impl Replica {
     /// Appends and commits the source's `entries`. Returns `false` if earlier ones are missing.
     ///
     /// Up to the seal, no log of the destination holds another entry than the source's, unless that
-    /// has lost writes. It then sends its log roots, which stop this replica.
+    /// has lost writes or the sender has diverged. The source's log roots then stop this replica.
     pub(crate) fn append_committed(&mut self, previous_index: u64, entries: Vec<LogEntry>) -> bool {
         if previous_index > self.raft.raft_log.last_index() {
             return false;

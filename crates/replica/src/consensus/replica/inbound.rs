@@ -16,7 +16,7 @@ impl Replica {
         from: NodeId,
         mut message: RaftMessage,
     ) {
-        if !self.accepts_message(context, from, &message.body) {
+        if !self.accepts_message(context, from, &message.body) || self.is_disputed_copy(context) {
             return;
         }
         let term = message.term;
