@@ -1,6 +1,6 @@
 # A diverged member that led, and was copied
 
-[A later fix](diverged-source.md) keeps such a log out of a new cell.
+[A later fix](diverged-source.md) keeps such a log out of a new cell, and has a stopped member refuse snapshots.
 
 Found by an independent model. **It is fixed only in part.**
 

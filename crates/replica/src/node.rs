@@ -382,6 +382,14 @@ impl Node {
         }
     }
 
+    /// Returns the shards of a voter whose logs three members contradict. No peer may copy them.
+    pub fn get_diverged_shards(&self) -> ShardMask {
+        match &self.role {
+            Role::Voter(voter) => voter.consensus.get_diverged_shards(),
+            Role::Learner(..) => ShardMask::EMPTY,
+        }
+    }
+
     /// Returns the node's counters and gauges.
     pub fn metrics(&self) -> NodeMetrics {
         let (consensus, delegated_round_count) = match &self.role {

@@ -117,6 +117,7 @@ impl CoreLoop {
             self.execute_outputs(&mut outputs);
             self.evidence.send_replies(&mut self.node, &self.context);
             self.context.shards.set_format_version(self.node.get_format_version());
+            self.context.shards.set_diverged_shards(self.node.get_diverged_shards());
             *self.context.greeting.lock() = self.node.build_greeting();
             self.publish_leases();
             self.context.service.handle_peer_round_trip(self.node.get_peer_round_trip());

@@ -3,9 +3,10 @@
 //! Raft takes entries with one index and term for equal, which fails for a disk from a discarded history.
 //! Such a replica signs nothing that others sign, but as a leader it gives its history to every rebuilt node.
 //!
-//! A node asks all members to exchange their log roots when a replica becomes active after a restart, and
-//! when it sees two heads of one size. A replica that three contradict stops counting as active and hands
-//! over its leadership, until its process ends.
+//! A node asks all members to exchange their log roots when a replica becomes active after a restart, a
+//! replacement or a move, when it has installed a snapshot, and when it sees two heads of one size. A replica
+//! that three contradict stops counting as active, hands over its leadership and serves no copy, until its
+//! process ends.
 
 use freshledger_protocol::{NodeId, ShardMask};
 
@@ -23,6 +24,8 @@ pub(super) struct RootExchange {
     divergence_count: u64,
     /// As of the last heartbeat.
     active_shards: ShardMask,
+    diverged_shards: ShardMask,
+    snapshot_count: u64,
     /// The request is repeated until this tick, because a frame may be lost.
     request_end_tick: u64,
     end_tick: u64,
@@ -33,17 +36,30 @@ impl Consensus {
         self.root_exchange.divergence_count = count;
     }
 
+    /// Returns the shards whose replicas had diverged at the last heartbeat.
+    pub(crate) fn get_diverged_shards(&self) -> ShardMask {
+        self.root_exchange.diverged_shards
+    }
+
     /// Runs once in each heartbeat interval.
     pub(super) fn exchange_log_roots(&mut self) {
         let shards = self.context.cell.shards.iter();
         let active_shards: ShardMask = shards.filter(|shard| self.is_active(*shard)).collect();
-        // A node's first process has no earlier history.
-        let has_restarted = self.get_incarnation().counter() > 1;
+        // The first process of a member from `init` has no earlier history, and has copied none.
+        let may_have_history = self.get_incarnation().counter() > 1
+            || !self.context.cell.replacements.is_empty()
+            || self.context.moves.count_sources() > 0;
         let (exchange, tick) = (&mut self.root_exchange, self.context.tick);
+        let diverged = self.replicas.iter().filter(|replica| replica.has_diverged());
+        exchange.diverged_shards = diverged.map(|replica| replica.shard()).collect();
+        let snapshot_count = self.context.counters.snapshot_count;
+        let has_new_snapshot =
+            std::mem::replace(&mut exchange.snapshot_count, snapshot_count) != snapshot_count;
         let activated_shards =
             active_shards - std::mem::replace(&mut exchange.active_shards, active_shards);
         if exchange.requested_count != exchange.divergence_count
-            || has_restarted && !activated_shards.is_empty()
+            || has_new_snapshot
+            || may_have_history && !activated_shards.is_empty()
         {
             exchange.requested_count = exchange.divergence_count;
             exchange.request_end_tick = tick + EXCHANGE_TICKS;
@@ -80,7 +96,11 @@ impl Consensus {
                 for (&shard, &(index, root)) in
                     roots.iter().filter(|(it, _)| cell.shards.contains(**it))
                 {
-                    self.replicas.get_mut(shard).compare_log_root(cell, from, index, root);
+                    let replica = self.replicas.get_mut(shard);
+                    // A comparison with this cell would discard those with the source.
+                    if !replica.is_unactivated_copy(&self.context) {
+                        replica.compare_log_root(cell, from, index, root);
+                    }
                 }
             }
             _ => return Ok(false),

@@ -26,3 +26,18 @@ fn members_that_three_others_contradict_stop_leading_and_counting_as_active() ->
     }
     Ok(())
 }
+
+/// No process has restarted and no request arrives, so only the change of members starts a comparison.
+#[test]
+fn a_replacement_ends_with_a_comparison_of_log_roots() -> ScriptResult {
+    let mut world = start_with_grant(Config::default())?;
+    world.run_for(Duration::from_secs(3))?;
+    world.inject_fault(Fault::CorruptLogRoots(3))?;
+    let successor = world.sign_replacement(1);
+    world.inject_fault(Fault::Start(successor))?;
+    world.install_manifest(2)?;
+    world.run_for(Duration::from_secs(5))?;
+    let get_state = |node| world.get_status(node).expect("the node is running").replicas[0].state;
+    assert_eq!([2, 3].map(get_state), [ReplicaState::Active, ReplicaState::CatchingUp]);
+    Ok(())
+}

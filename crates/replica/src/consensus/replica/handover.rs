@@ -43,12 +43,16 @@ impl Replica {
         self.history.has_equal_root(member)
     }
 
-    /// Returns whether the copy awaits its activation, and a source member contradicts it while fewer than
-    /// three confirm it. Raft compares only indexes and terms, so the copy must not follow a leader.
-    pub(super) fn is_disputed_copy(&self, context: &Context) -> bool {
+    /// Returns whether the shard's move to this cell is in progress, and the replica lacks the activation.
+    pub(crate) fn is_unactivated_copy(&self, context: &Context) -> bool {
         self.configuration < Configuration::from_cell(&context.cell)
             && context.moves.find_sender(self.shard()).is_some()
-            && self.history.is_disputed()
+    }
+
+    /// Returns whether a source member contradicts an unactivated copy while fewer than three confirm it.
+    /// Raft compares only indexes and terms, so the copy must not follow a leader.
+    pub(super) fn is_disputed_copy(&self, context: &Context) -> bool {
+        self.is_unactivated_copy(context) && self.history.is_disputed()
     }
 
     /// Returns whether a learner or a new cell may copy the log. One from a discarded history may never

@@ -40,6 +40,15 @@ fn rebuild_resumes_after_disconnections_then_backfills_and_refills_the_archive()
 }
 
 #[test]
+fn diverged_replica_serves_no_snapshot() {
+    let disks = [Disk::new(), Disk::new()];
+    let (source, mut node) = (disks[0].start_node(30), disks[1].start_node(0));
+    node.add_peer(&source, Link::Intact);
+    source.shards.set_diverged_shards(SHARD.into());
+    assert!(!node.fetch_snapshot(RaftIndex(30)));
+}
+
+#[test]
 fn small_gap_is_replayed_instead_of_copied() {
     let disks = [Disk::new(), Disk::new()];
     let (source, mut node) = (disks[0].start_node(100), disks[1].start_node(99));

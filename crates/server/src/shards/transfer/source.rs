@@ -3,12 +3,14 @@
 use std::collections::HashMap;
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use freshledger_merkle::log::{LeafReader, prove_consistency, prove_leaves};
 use freshledger_merkle::state::{PageAccess, Query};
-use freshledger_protocol::{NodeRole, ShardId, encode};
+use freshledger_protocol::{NodeRole, ShardId, ShardMask, encode};
 use freshledger_replica::{RaftIndex, ShardVersion};
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use freshledger_transport::{FrameReader, FrameWriter};
@@ -17,6 +19,7 @@ use tokio::time::timeout;
 
 use super::TransferStream;
 use super::messages::*;
+use crate::shards::Shards;
 use crate::shards::context::StorageContext;
 
 /// A pin outlives its connection, so that a receiver can reconnect and resume. It holds replaced
@@ -33,22 +36,33 @@ struct Pin {
 
 /// The versions that peers are copying, by shard and Raft index.
 #[derive(Default)]
-pub(in crate::shards) struct PinnedVersions(Mutex<HashMap<(ShardId, RaftIndex), Pin>>);
+pub(in crate::shards) struct PinnedVersions {
+    pins: Mutex<HashMap<(ShardId, RaftIndex), Pin>>,
+    /// The [`ShardMask`] of the shards whose versions no peer may copy.
+    diverged_shards: AtomicU64,
+}
+
+impl Shards {
+    /// Refuses every later snapshot request for `shards`, whose logs three members contradict.
+    pub(crate) fn set_diverged_shards(&self, shards: ShardMask) {
+        self.context.pinned_versions.diverged_shards.store(shards.0, Relaxed);
+    }
+}
 
 impl PinnedVersions {
     pub(in crate::shards) fn remove_expired(&self) {
-        self.0.lock().retain(|_, pin| pin.last_used.elapsed() < PIN_TIMEOUT);
+        self.pins.lock().retain(|_, pin| pin.last_used.elapsed() < PIN_TIMEOUT);
     }
 
     fn insert(&self, version: Arc<ShardVersion>) {
-        self.0.lock().insert(
+        self.pins.lock().insert(
             (version.head.shard, version.position.index),
             Pin { version, last_used: Instant::now() },
         );
     }
 
     fn get(&self, shard: ShardId, index: RaftIndex) -> Option<Arc<ShardVersion>> {
-        let mut pins = self.0.lock();
+        let mut pins = self.pins.lock();
         let pin = pins.get_mut(&(shard, index))?;
         pin.last_used = Instant::now();
         Some(pin.version.clone())
@@ -89,6 +103,9 @@ fn answer_request(
     let reader = shard.log.blocking_reader();
     match request.operation {
         Operation::PinVersion { index_min, known_size } => {
+            if ShardMask(context.pinned_versions.diverged_shards.load(Relaxed)).contains(shard.id) {
+                return Err("the replica has diverged from its cell".into());
+            }
             let version = shard.get_version();
             let (position, head, record_count) =
                 (version.position, version.head, version.state.record_count());
