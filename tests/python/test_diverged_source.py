@@ -11,14 +11,14 @@ from test_move_recoveries import has_stored_text, wait_for_state
 from test_recoveries import SECOND_CELL, reboot_on_disks, stop_current_nodes
 
 
-def get_term(cluster, shard, node_id):
+def get_replica_status(cluster, shard, node_id):
     manifest_path = cluster.directory / cluster.config["manifest_file"]
     manifest = verify_manifest(read_hex_file(manifest_path, "manifest"), cluster.root_key)
     credential = read_hex_file(cluster.directory / cluster.config["credential_file"], "credential")
     member = next(it for it in get_cell(manifest, shard).members if it.id == node_id)
     with contextlib.closing(Connection(member, cluster.root_key, credential, 1)) as connection:
         connection.send_request(messages.StatusRequest())
-        return next(it.term for it in connection.receive_response().replicas if it.shard == shard)
+        return next(it for it in connection.receive_response().replicas if it.shard == shard)
 
 
 def write_repeatedly(operator, endpoint, count, **fields):
@@ -35,12 +35,12 @@ def test_new_cell_copies_nothing_from_a_member_with_a_discarded_history():
         write_repeatedly(operator, "/v1/grant", 60, **fields)
         stop_current_nodes(operator, [5], document)
         operator.save_disks("discarded", [5])
-        discarded_term = get_term(operator.cluster, 1, 5)
+        discarded_term = get_replica_status(operator.cluster, 1, 5).term
 
         # With later terms and a longer log, node 5 can neither lead nor complete log recovery.
         reboot_on_disks(operator, "old")
         wait_for_state(operator, FIRST_CELL, "active")
-        while get_term(operator.cluster, 1, 1) <= discarded_term:
+        while get_replica_status(operator.cluster, 1, 1).term <= discarded_term:
             operator.stop_nodes(FIRST_CELL)
             operator.run_command("cluster", "up")
         write_repeatedly(operator, "/v1/revoke", 120, document=document, principal="user:other")
