@@ -25,3 +25,8 @@ The model's script passes.
 
 No format or protocol changes. Some files that 0.2.0 read correctly are refused with their line: those whose rows, but not their header, end with a separator, and short rows beside an ignored column.
 A second table whose header has none of the default names is still not recognized by that header.
+
+## A regression
+
+Another independent model showed that a valid row, such as `2,document,Status,1` below `id,type,title,folder_id`, was taken for a header, because any two fields sufficed.
+The row's document must now have a column's name too. `row_whose_values_may_be_in_other_columns_is_refused` has two such rows.

@@ -36,6 +36,11 @@ at the top level, mostly for a cycle, and the rows for its descendants applied. 
 
 ## Cost
 
-No format or protocol changes. Up to 16 documents named `import-placeholder-N-DEPTH` remain in the ledger, and 15 of them appear once in `changes`. An import that detaches needs their cells.
+No format or protocol changes. Up to 16 documents named `import-placeholder-N-DEPTH` remain in the ledger, and 15 of them appear once in `changes`.
 A document that moves into a shared folder, within a folder that moves deeper, lacks its inherited access until its move. Nested moves take one more read for each new ancestor.
 A file with a rejected row and `--since` is withheld in more cases.
+
+## A regression
+
+Another independent model showed an import that failed because a placeholder was in a stopped cell, which held none of its documents. The ids now get a suffix that puts them into the cell
+of a detached document, so each cell can have a chain. `dependent_moves_need_no_cell_besides_those_of_their_documents` follows that model's script, which failed before.

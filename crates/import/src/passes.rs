@@ -268,8 +268,12 @@ impl<'a, C: ShardClient> Passes<'a, C> {
             TemporaryParent::Placeholder(index) => index + 1,
         };
         let count = parents.values().map(count_placeholders).max().unwrap_or(0);
+        let is_detached =
+            |it: &Effect| matches!(it, Effect::Change(node) if parents.contains_key(node));
+        let shard = plan.folders.effects.iter().position(|effects| effects.iter().any(is_detached));
+        let shard = ShardId(shard.unwrap_or(0) as u8);
         let (reader, actor) = (self.client.get_reader(), self.context.actor.as_deref());
-        let placeholders = prepare_placeholders(&reader, count, actor).await?;
+        let placeholders = prepare_placeholders(&reader, shard, count, actor).await?;
         let (mut runs, mut file) = (Vec::new(), None);
         for (run, effects) in rows.iter().zip(&plan.folders.effects) {
             let (mut run, mut writer) = (run.clone(), RunWriter::new(file)?);

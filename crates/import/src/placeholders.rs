@@ -5,7 +5,8 @@
 
 use freshledger_client::{Client, ProvenRead, WriteRequest};
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, Identifier, ObjectKey, ObjectStatus, Principal, Read, WriteBody,
+    DocumentChange, EntryPosition, Identifier, ObjectKey, ObjectStatus, Principal, Read, ShardId,
+    WriteBody,
 };
 
 use crate::ImportError;
@@ -13,18 +14,28 @@ use crate::folders::find_ledger_parent;
 use crate::reads::read_all;
 
 /// Returns `count` placeholders. The first is at the top level, and each is the parent of the next.
+/// They are in the cell of `shard`, so that an import needs no cell besides those of its file.
 /// All imports share them, and skip a chain that another writer has changed.
 pub(crate) async fn prepare_placeholders(
     client: &Client,
+    shard: ShardId,
     count: usize,
     actor: Option<&Principal>,
 ) -> Result<Vec<Identifier>, ImportError> {
+    let manifest = client.manifest();
+    let find_cell = |id: &Identifier| {
+        manifest.find_shard_cell(ObjectKey::for_document(id).compute_shard(manifest.shard_count))
+    };
     let mut chain_number = 0;
     loop {
         chain_number += 1;
         let ids = Vec::from_iter((1..=count).map(|depth| {
-            let id = format!("import-placeholder-{chain_number}-{depth}");
-            Identifier::parse("document", &id).expect("the id is valid")
+            let prefix = format!("import-placeholder-{chain_number}-{depth}");
+            let ids =
+                std::iter::once(prefix.clone()).chain((1..).map(|it| format!("{prefix}-{it}")));
+            let mut ids = ids.map(|id| Identifier::parse("document", id).expect("the id is valid"));
+            ids.find(|id| find_cell(id) == manifest.find_shard_cell(shard))
+                .expect("the ids have no end")
         }));
         let reads = Vec::from_iter(ids.iter().map(|id| Read::List {
             object: ObjectKey::for_document(id),

@@ -73,3 +73,26 @@ fn stopped_cell_fails_only_its_own_rows() {
         cluster.check_access(&format!("{second} anyone")) == "trashed"
     });
 }
+
+#[test]
+fn dependent_moves_need_no_cell_besides_those_of_their_documents() {
+    let options = InitOptions { node_count: 10, shard_count: 2, ..InitOptions::default() };
+    let cluster = TestCluster::start_with_options(options);
+    let compute_shard = |id: &str| {
+        ObjectKey::for_document(&Identifier::parse("document", id).unwrap()).compute_shard(2)
+    };
+    let stopped_shard = compute_shard("import-placeholder-1-1");
+    let mut ids =
+        (0..).map(|index| format!("d{index}")).filter(|id| compute_shard(id) != stopped_shard);
+    let [root, team, child, other] = [(); 4].map(|()| ids.next().unwrap());
+    cluster.run_script(&format!(
+        "set-parent {child} {team}; set-parent {other} {child}; grant {root} anyone viewer; \
+         heads --save cursor"
+    ));
+    let manifest = cluster.load_manifest().unwrap();
+    let cell = &manifest.cells[manifest.find_shard_cell(stopped_shard).unwrap()];
+    cluster.kill_nodes(&Vec::from_iter(cell.members.iter().map(|member| member.id))).unwrap();
+    cluster.write_file("rows", format!("document,parent\n{team},{root}\n{other},{team}\n"));
+    wait_until(|| cluster.run_command("import rows --since cursor --timeout 1s").code == Some(0));
+    assert_eq!(cluster.run_successfully(&format!("acl {other}"))["parent"], team);
+}

@@ -110,10 +110,10 @@ async fn fence_rejects_an_unexpired_reissue_and_other_removals_do_not() {
     }
 }
 
-/// Narrows the group before the first batch, runs `remove-all` before the batch with the given index,
-/// and renews each expiry. So no wait of `remove-all` protects it, as none may in release 0.2.0.
+/// Narrows the group before the first batch and before the one with the given index, and renews each
+/// expiry. The flag makes the latter a `remove-all`. So no wait of `remove-all` protects it, as none may in release 0.2.0.
 #[derive(Clone)]
-struct UnexpiringClient(Client, usize, Arc<AtomicUsize>);
+struct UnexpiringClient(Client, usize, Arc<AtomicUsize>, bool);
 
 impl ShardClient for UnexpiringClient {
     fn get_reader(&self) -> Client {
@@ -122,7 +122,7 @@ impl ShardClient for UnexpiringClient {
 
     async fn submit_writes(&self, mut writes: Vec<Write>) -> Vec<Result<Receipt, Error>> {
         let batch_index = self.2.fetch_add(1, Ordering::Relaxed);
-        if batch_index == 0 {
+        if batch_index == 0 || (batch_index == self.1 && !self.3) {
             remove_other_member(&self.0).await.unwrap();
         } else if batch_index == self.1 {
             self.0.remove_all_members(&build_group_id(), &[]).await.unwrap();
@@ -141,9 +141,22 @@ async fn unexpired_reissue_does_not_survive_remove_all() {
     for batch_index in 1..=3 {
         let cluster = TestCluster::start_one_shard();
         cluster.write_file("tree", MEMBERS);
-        let client = UnexpiringClient(cluster.open_client().await, batch_index, Arc::default());
+        let client =
+            UnexpiringClient(cluster.open_client().await, batch_index, Arc::default(), true);
         import_with_client(&cluster, &client).await.unwrap();
         assert_eq!(list_members(&cluster), [""; 0], "batch_index={batch_index}");
+    }
+}
+
+#[tokio::test]
+async fn unexpired_reissue_survives_the_removal_of_another_member() {
+    for batch_index in 1..=3 {
+        let cluster = TestCluster::start_one_shard();
+        cluster.write_file("tree", MEMBERS);
+        let client =
+            UnexpiringClient(cluster.open_client().await, batch_index, Arc::default(), false);
+        import_with_client(&cluster, &client).await.unwrap();
+        assert_eq!(list_members(&cluster), ["user:ann", "user:bob"], "batch_index={batch_index}");
     }
 }
 
@@ -200,7 +213,7 @@ async fn repetition_leaves_only_the_rows_of_the_file_and_a_dry_run_removes_nothi
 async fn contended_import_writes_no_principal_of_a_fence() {
     let cluster = TestCluster::start_one_shard();
     cluster.write_file("tree", MEMBERS);
-    let client = UnexpiringClient(cluster.open_client().await, usize::MAX, Arc::default());
+    let client = UnexpiringClient(cluster.open_client().await, usize::MAX, Arc::default(), true);
     import_with_client(&cluster, &client).await.unwrap();
     assert_eq!(list_members(&cluster), ["user:ann", "user:bob"]);
     let history = cluster.run_successfully("group history group:staff").to_string();

@@ -104,6 +104,8 @@ fn row_whose_values_may_be_in_other_columns_is_refused() {
     }
     for text in [
         "document,parent,status\na,b\n",
+        "document,note,note,parent,status\na,document,Status,b,\n",
+        "note,document,note,parent,status\ndocument,a,parent,b,\n",
         "document,note,parent,status,,\na,Status,b,,,\n",
         "document,note,parent,status,\na,\"x,y\",b,\n",
     ] {

@@ -234,7 +234,14 @@ impl<'a> Table<'a> {
             let reason = "this header differs from the first one; import each table by itself";
             return if is_same { Ok(None) } else { Err(reason.to_owned()) };
         }
-        if self.header.has_documents() && !self.rules.has_verbatim_ids && is_default_header(fields)
+        // Titles and types can have the names of columns, but then the row's document has none.
+        let document_field = column_indexes[DOCUMENT].and_then(|index| fields.get(index));
+        if self.header.has_documents()
+            && !self.rules.has_verbatim_ids
+            && document_field.is_some_and(|field| {
+                COLUMN_NAMES.iter().any(|name| is_column_name(field.text, name))
+            })
+            && is_default_header(fields)
         {
             return Err("the row looks like the header of another table; import each table by \
                         itself, or pass --verbatim-ids if it is a row"
