@@ -332,6 +332,7 @@ def test_reconcile_of_a_wrong_list_keeps_the_cursor(agent, document):
         assert "cursor_not_advanced" not in result
         lines = agent.post("/v1/changes", since=result["cursor"])
         assert [line["kind"] for line in lines] == ["cursor"]
+        assert list_changed(result) == [document]
 
 
 def test_reconcile_reports_only_the_listed_principals(agent, document):

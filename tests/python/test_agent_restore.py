@@ -142,8 +142,10 @@ def test_checks_leave_the_restore_class(cluster: Cluster, config_path: Path) -> 
         # The nodes may count the last requests of the restore after the agent has answered.
         has_only_reads()
         # A request that was retried elsewhere can be counted at any later time.
+        miss_count = 0
         while not has_only_reads():
-            assert agent.fetch_samples()["node_retries_total"] > 0
+            miss_count += 1
+            assert miss_count <= agent.fetch_samples()["node_retries_total"]
             assert time.monotonic() < deadline
 
 

@@ -106,7 +106,8 @@ def test_new_cell_whose_survivors_missed_the_handover_activates_after_vouchers()
         # These disks equal those of nodes that stop just before the handover.
         operator.stop_nodes(SECOND_CELL)
         for node_id in SECOND_CELL:
-            shutil.copytree(*(operator.get_node_path(node_id, it) for it in ("data", "copied")))
+            source, destination = (operator.get_node_path(node_id, it) for it in ("data", "copied"))
+            shutil.copytree(source, destination)
         operator.run_command("cluster", "add-cell")
 
         # Without an accepted loss, old disks do not start again.

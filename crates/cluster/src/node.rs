@@ -127,6 +127,7 @@ mod tests {
         for (voucher, expected) in [(own, true), (other_process, false), (reused_pid, false)] {
             fs::write(&file, voucher).unwrap();
             assert_eq!(read_own_voucher(file.path()).is_some(), expected);
+            assert!(read_own_voucher(file.path()).is_none_or(|it| it == Voucher::default()));
         }
     }
 }

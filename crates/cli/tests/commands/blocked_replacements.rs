@@ -1,5 +1,6 @@
 //! Replacements during which other nodes are lost or down.
 
+use freshledger_client::{SavedHeads, TrustedManifest, save_cursor};
 use freshledger_protocol::{Manifest, Member, NodeId, SignedManifest};
 use freshledger_transport::{PrivateKey, TextFile};
 
@@ -118,16 +119,25 @@ fn status_names_a_learner_with_another_history_and_the_current_one_repairs_it() 
 fn client_with_an_abandoned_manifest_follows_the_current_one() {
     let cluster = abandon_replacement();
     cluster.write_file("clients/reader/manifest", cluster.read_file("abandoned"));
-    // The first call stores that manifest in the head file too.
     cluster.kill_nodes(&[NodeId(8), NodeId(9)]).unwrap();
     let command = "check plan user:alice --config reader.toml";
     cluster.run_command(&format!("{command} --json --timeout 2s")).expect_error(3, "");
+    let abandoned = SignedManifest::load(&cluster.path().join("abandoned")).unwrap();
+    let heads = SavedHeads::new(TrustedManifest::open(&cluster.root_key(), abandoned).unwrap(), []);
+    save_cursor(&cluster.path().join("clients/reader/heads"), &heads).unwrap();
 
     cluster.start_node(NodeId(8)).unwrap();
     for _ in 0..2 {
         assert_eq!(cluster.run_successfully(command)["role"], "editor");
     }
     assert_eq!(cluster.read_file("clients/reader/manifest"), cluster.read_file("manifest"));
+}
+
+#[test]
+fn first_call_with_an_abandoned_manifest_finds_the_current_one() {
+    let cluster = abandon_replacement();
+    cluster.write_file("clients/reader/manifest", cluster.read_file("abandoned"));
+    assert_eq!(cluster.check_access("plan user:alice --config reader.toml"), "editor");
 }
 
 #[test]

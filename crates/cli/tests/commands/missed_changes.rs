@@ -52,7 +52,13 @@ fn learner_gets_no_id_that_only_a_stopped_cell_knows() {
     cluster.write_file("manifest", old_manifest);
     fs::remove_dir_all(cluster.node_directory(NodeId(11))).unwrap();
 
-    cluster.run_command("cluster add-learner --dir . --cell 0 --timeout 5s").expect_code(3);
+    // A saturated host may also delay the first cell.
+    wait_until(|| {
+        let output =
+            cluster.run_command("cluster add-learner --dir . --cell 0 --timeout 5s").expect_code(3);
+        output.stderr.contains("0 members of a cell have confirmed")
+            && output.stderr.contains("node 7: unavailable")
+    });
     assert!(!cluster.node_directory(NodeId(11)).exists());
     start_nodes(&cluster, 7..=10);
     cluster.run_json("cluster add-learner --dir . --cell 0").expect_error(2, "newer manifest");

@@ -168,6 +168,9 @@ fn restore_names_the_shards_whose_writes_it_discards_and_undoes_no_credential_re
 fn backup_that_proves_a_rollback_fences_and_the_next_one_updates_the_other_cell() {
     let cluster = start_two_cells();
     let [healthy, rolled_back] = find_documents(&cluster);
+    let shards = cluster.load_manifest().unwrap().cells[1].shards;
+    let sibling = crate::raw_connection::find_document(shards.iter().nth(1).unwrap());
+    cluster.run_successfully(&format!("grant {sibling} user:bob viewer"));
     cluster.run_successfully(&format!("grant {rolled_back} user:eve editor"));
     copy_disks(&cluster, &SECOND_CELL, "data", "old");
     let receipt = cluster.run_successfully(&format!("revoke {rolled_back} user:eve"));
@@ -191,6 +194,7 @@ fn backup_that_proves_a_rollback_fences_and_the_next_one_updates_the_other_cell(
     assert_eq!(json!(list_field(&restored["fenced_shards"], "shard")), report["fenced_shards"]);
     assert_eq!(cluster.check_access(&format!("{healthy} user:bob")), "owner");
     assert_eq!(cluster.check_access(&format!("{rolled_back} user:eve")), "denied");
+    assert_eq!(cluster.check_access(&format!("{sibling} user:bob")), "viewer");
     cluster.run_successfully(BACKUP);
     assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["fenced_shards"], json!([]));
 }

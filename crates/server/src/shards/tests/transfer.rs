@@ -147,6 +147,7 @@ fn corrupt_leaf_in_the_window_discards_the_state_but_keeps_the_log() {
     let expected = read_leaves_files();
     let mut node = disks[1].start_node(0);
     assert!(node.version.head.size == 0 && read_leaves_files() == expected);
+    assert_eq!(node.shards.find_log(SHARD).unwrap().size(), 0);
     node.add_peer(&source, Link::Intact);
     assert!(node.fetch_snapshot(RaftIndex(660)) && node.is_log_complete());
 }
