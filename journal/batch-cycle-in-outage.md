@@ -32,3 +32,7 @@ A batch that takes a folder out of a stopped cell's folder, and then moves a doc
 The same model showed a revocation that failed behind a deferred move: the batch cleared the parent of a folder in the stopped cell, moved `inner` into it,
 moved `outer` into `inner` and revoked on `outer`. The hidden error let the first two moves pass, so the third and the revocation waited for the stopped cell.
 Its script passes with this fix, and so does `test_revocation_waits_for_no_move_below_an_unread_folder`, which fails without it.
+
+I took that for the whole cause. Another model then showed a move that is rightly deferred, and whose old ancestors include a folder of the stopped cell that the batch also writes.
+Every later write to the document was deferred with it. Now a change of entries is deferred only behind a write that is more than a move, or if either has an `if_version`.
+Those are different records, whose order no batch promises. `test_revocation_waits_for_no_deferred_move_of_its_document` fails without that.

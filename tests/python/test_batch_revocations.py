@@ -66,6 +66,24 @@ def test_revocation_waits_for_no_move_below_an_unread_folder(
     assert decision == "denied"
 
 
+def test_revocation_waits_for_no_deferred_move_of_its_document(
+    cluster, manifest, agent, config_path, document
+):
+    outer, inner = find_documents(manifest.cells[0], document, 2)
+    (remote,) = find_documents(manifest.cells[1], document, 1)
+    agent.post("/v1/set-parent", document=outer, parent=remote)
+    agent.post("/v1/set-parent", document=inner, parent=outer)
+    moves = [
+        build_write(remote, {"action": "clear_parent"}),
+        build_write(inner, {"action": "clear_parent"}),
+        build_write(outer, {"action": "set_parent", "parent": inner}),
+    ]
+    decision = revoke_beside_stopped_cell(
+        cluster, agent, config_path, outer, lambda revocation: [*moves, revocation]
+    )
+    assert decision == "denied"
+
+
 def test_short_link_in_a_paused_cell_fails_no_revocation(
     cluster, manifest, agent, config_path, document
 ):

@@ -24,6 +24,11 @@ impl WriteRequest {
         &self.body
     }
 
+    /// Returns whether the write depends on its object's version.
+    pub fn has_if_version(&self) -> bool {
+        self.if_version.is_some()
+    }
+
     /// Makes the write apply only if its object has exactly this `version`.
     #[must_use]
     pub fn if_version(self, version: Version) -> Self {

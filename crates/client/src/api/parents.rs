@@ -98,10 +98,16 @@ impl CallContext<'_> {
                 (id.clone(), read.as_ref().map(clone_parent).map_err(Error::clone))
             }));
         let (mut validation, mut deferred_documents) = (MoveValidation::default(), BTreeSet::new());
-        let mut former_parents = FormerParents::new();
+        // The documents with a deferred write that a later change of their entries must not overtake.
+        let (mut ordered_documents, mut former_parents) = (BTreeSet::new(), FormerParents::new());
         for (index, request) in requests.iter().enumerate() {
             let WriteBody::Document { document, .. } = request.body() else { continue };
             let new_parent = find_move(request.body()).map(|(_, parent)| parent);
+            if !ordered_documents.contains(document)
+                && has_only(request, |it| matches!(it, Assignment::Entry(..)))
+            {
+                continue;
+            }
             let chain = new_parent.flatten().into_iter().flat_map(|it| list_chain(&parents, it));
             let mut is_deferred = chain
                 .take(ANCESTORS_MAX)
@@ -120,6 +126,9 @@ impl CallContext<'_> {
             }
             if is_deferred {
                 deferred_documents.insert(document);
+                if !has_only(request, |it| matches!(it, Assignment::Parent(_))) {
+                    ordered_documents.insert(document);
+                }
                 validation.deferred_indexes.insert(index);
             } else if let Some(parent) = new_parent
                 // This move may fail, so a parent that could not be read stays unknown.
@@ -145,6 +154,11 @@ impl CallContext<'_> {
         }
         validation
     }
+}
+
+/// Returns whether `request` has no condition on the version, and only assignments of one kind.
+fn has_only(request: &WriteRequest, is_of_kind: fn(Assignment) -> bool) -> bool {
+    !request.has_if_version() && request.body().list_assignments().all(is_of_kind)
 }
 
 fn clone_parent(read: &ProvenRead) -> Option<Identifier> {
