@@ -26,6 +26,12 @@ This also covers a folder that moved into a deleted one, and a document that ent
 | Listing them among the `concurrent_moves` | Those are repeated first, which would delete the document again until its lost move follows. |
 | One pass that keeps every document's parent | Its memory grows with all documents. Three passes keep only the folders and the results. |
 
+## The operator's steps were wrong too
+
+A new tester, also an independent model, found no wrong status after 2,000 random histories were restored. But the manual's step 6 repeated old moves against newer folders. A document passed through
+a folder that was deleted by then, and `reconcile` listed it as deleted. My advice to repeat refused moves at the end undid a later move, and left a document public. So did a cycle that the mixed shards formed.
+The manual now clears the affected parents first, and then sets only final statuses and parents. That model's 800 histories all ended in the original state.
+
 ## Tests
 
 Both tests in `crates/cli/tests/commands/restored_parents.rs` failed without `resolve_parents`.

@@ -50,10 +50,9 @@ fn partial_restore_deletes_and_trashes_only_documents_that_had_that_status() {
     cluster.run_script(&format!(
         "grant root anyone viewer; set-parent {untrashed} root; trash {untrashed}; delete {old}; {BACKUP}"
     ));
-    let lost_writes =
-        format!("set-parent {left} root; set-parent {passenger} root; untrash {untrashed}");
     cluster.run_script(&format!(
-        "{lost_writes}; set-parent {carried} {deleted}; delete {deleted}; trash {trashed}; \
+        "set-parent {left} {carried}; set-parent {left} root; set-parent {passenger} root; \
+         untrash {untrashed}; set-parent {carried} {deleted}; delete {deleted}; trash {trashed}; \
          set-parent {entered} {untrashed}"
     ));
     cluster.kill_nodes(&SECOND_CELL).unwrap();
@@ -71,8 +70,14 @@ fn partial_restore_deletes_and_trashes_only_documents_that_had_that_status() {
     let mut moves = report["uncertain_parents"].as_array().unwrap().clone();
     assert_eq!(moves.len(), 4, "{report}");
 
-    cluster.run_script(&lost_writes);
-    moves.retain(|it| it["document"] != left && it["document"] != passenger);
+    // The manual's steps skip the move through `carried`, which is deleted by now.
+    for row in &mut moves {
+        cluster.run_successfully(&format!("clear-parent {}", row["document"].as_str().unwrap()));
+        if row["document"] == left || row["document"] == passenger {
+            row["parent"] = json!("root");
+        }
+    }
+    cluster.run_successfully(&format!("untrash {untrashed}"));
     repeat_moves(&cluster, &json!(moves));
     check_documents(&[&left, &below, &passenger, &entered], "viewer");
     check_documents(&[&stayed], "trashed");

@@ -26,8 +26,8 @@ const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are fro
     repeated, it may allow what the ledger never allowed.";
 const CONCURRENT_MOVE_ADVICE: &str =
     "moved or left the trash during the backup, and is denied until you run";
-const UNCERTAIN_PARENT_ADVICE: &str = "is denied, because it may never have been in a deleted or trashed folder. Repeat the lost \
-    writes first. Unless one of them moves it, then run";
+const UNCERTAIN_PARENT_ADVICE: &str = "is denied, because it may never have been in a deleted or trashed folder. If no lost write \
+    moved it, its last step in docs/guide/backup.md is";
 const CHOICE_REQUEST: &str = "the newest backup is partial, so its shards are from different times. Pass --keep-newer-shards to \
     restore it: until you repeat the lost narrowings of the older shards, it may allow what the ledger never allowed. Or pass \
     --last-complete to restore the last complete backup, and lose the newer shards' writes since then";
