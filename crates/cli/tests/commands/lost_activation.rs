@@ -1,5 +1,4 @@
-//! Expected failures for those of the README's known issues that need a move's steps.
-//! Only the last assertion of each test has the expected message.
+//! A new cell that loses every disk with its activation, after the move has ended.
 
 use std::fs;
 
@@ -13,7 +12,6 @@ use crate::support::{TIMEOUT, TestCluster, wait_until};
 const NEW_NODES: [NodeId; 5] = [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn vouchers_recover_a_new_cell_whose_survivors_missed_the_handover() {
     let (cluster, document) = (TestCluster::start(), find_document(ShardId(3)));
     cluster.run_successfully(&format!("grant {document} anyone editor"));
@@ -38,6 +36,5 @@ fn vouchers_recover_a_new_cell_whose_survivors_missed_the_handover() {
             .run_command(&build_vouch_command(&cluster, *node, "disk-is-current"))
             .expect_code(0);
     }
-    let output = cluster.run_command(&format!("check {document} anyone --timeout 15s"));
-    assert_ne!(output.code, Some(3), "known issue: the cell stays unavailable");
+    assert_eq!(cluster.check_access(&format!("{document} anyone")), "editor");
 }
