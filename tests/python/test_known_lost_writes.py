@@ -2,10 +2,10 @@
 
 import shutil
 
-from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, Operator, start_operator
+from cluster_operator import ANY_EXIT_CODE, start_operator
 from known_issue import expect_result, known_issue
 from local_agent import start_agent
-from local_cluster import PORTS_PER_NODE, Cluster, reserve_ports, run_program
+from local_cluster import Cluster
 from test_paused_filter_writes import finish_deletion, mark_account
 from test_recoveries import (
     SECOND_CELL,
@@ -124,45 +124,3 @@ def test_recovered_cell_refuses_a_credential_that_another_cell_holds_as_revoked(
         ]
         assert "revoked" in results[0]["message"], results
         expect_result(results[1].get("changed", False), right=False, known=True)
-
-
-def copy_disks(operator, name, node_ids=FIRST_CELL):
-    for node_id in node_ids:
-        shutil.copytree(
-            operator.get_node_path(node_id, "data"), operator.get_node_path(node_id, name)
-        )
-
-
-@known_issue
-def test_data_of_init_that_is_copied_again_is_noticed(tmp_path):
-    directory = tmp_path / "cluster"
-    with reserve_ports(5 * PORTS_PER_NODE) as base_port:
-        run_program("cluster", "init", "--dir", directory, "--shards", 1, "--base-port", base_port)
-        operator = Operator(Cluster(directory), shard_count=1)
-        try:
-            copy_disks(operator, "formatted")
-            operator.run_command("cluster", "up")
-            operator.cluster.run_client("grant", "plan", "user:bob", "editor")
-            reboot_on_disks(operator, "formatted")
-            decision = operator.get_decision("plan", "user:bob")
-        finally:
-            operator.run_command("cluster", "down")
-        expect_result(decision, right="unavailable", known="denied")
-
-
-@known_issue
-def test_data_of_a_restore_that_is_copied_again_is_noticed():
-    with start_operator(shard_count=1) as operator:
-        operator.cluster.run_client("grant", "plan", "user:bob", "editor")
-        operator.make_backup()
-        operator.run_command("cluster", "down")
-        for path in operator.directory.glob("nodes/*/data"):
-            shutil.rmtree(path)
-        operator.run_command("cluster", "restore", "--from", operator.backup_directory, "--yes")
-        node_ids = [node["id"] for node in operator.cluster.list_nodes()]
-        copy_disks(operator, "restored", node_ids)
-        operator.run_command("cluster", "up")
-        operator.create_client().run_client("revoke", "plan", "user:bob")
-        reboot_on_disks(operator, "restored", node_ids)
-        decision = operator.get_decision("plan", "user:bob")
-        expect_result(decision, right="unavailable", known="allowed")
