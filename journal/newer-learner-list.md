@@ -29,4 +29,4 @@ Ignoring the list after a failed search would send the credential to a removed l
 
 No format or wire change. A client with an outdated manifest can send its credential to a removed learner with such an id, until it has the
 current manifest. So can a client with a current one, if one reservation skipped several ids, and until a member has a higher id.
-A canceled `add-cell` is such a reservation. `known_move_issues.rs` has an expected failure for it.
+A canceled `add-cell` is such a reservation. [A later fix](reserved-ids.md) closed it.
