@@ -170,6 +170,7 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 
 - [abandoned-manifest-holders](abandoned-manifest-holders.md): learners and clients keep an abandoned manifest.
 - [acls-outage](acls-outage.md): one document of a stopped cell ended `/v1/acls`.
+- [agent-common-bounds](agent-common-bounds.md): three kinds of request had no common bound, and stalled batches delayed others.
 - [agent-statuses](agent-statuses.md): responses of the agent that contradicted its manual.
 - [alternating-backup-disks](alternating-backup-disks.md): two backup disks could not alternate at one mount point.
 - [archive-in-topology](archive-in-topology.md): an old topology file gave a new cell an abandoned archive.
@@ -186,6 +187,8 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [backup-cut](backup-cut.md): a restore allowed what the ledger never allowed.
 - [backup-proves-rollback](backup-proves-rollback.md): a backup that proved a rollback did not fence it.
 - [backup-replacement](backup-replacement.md): a backup went back, went elsewhere, or was readable by everyone.
+- [backup-with-lost-archive](backup-with-lost-archive.md): one unreadable archive failed the backup of every cell.
+- [batch-cycle-in-outage](batch-cycle-in-outage.md): with a cell down, one batch still formed a cycle.
 - [batch-move-cycle](batch-move-cycle.md): one batch formed a cycle, and the example hid its effect.
 - [batch-outage-coupling](batch-outage-coupling.md): one stopped cell failed items that did not need it.
 - [blocked-replacement](blocked-replacement.md): a signed replacement that no node accepted blocked all others.
@@ -193,19 +196,24 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [check-batch-deadline](check-batch-deadline.md): a batch of checks that never returned.
 - [check-memory-and-time](check-memory-and-time.md): valid requests exhausted the agent's memory and threads.
 - [client-clock-faults](client-clock-faults.md): late grants through a client's stopped or jumping clock.
+- [clients-after-restore-order](clients-after-restore-order.md): the manual's steps for clients after a restore stopped the agent.
 - [clocks-set-back](clocks-set-back.md): a restart hid that the clocks were set back.
 - [concurrent-read-memory](concurrent-read-memory.md): concurrent reads had no common bound on the agent's memory.
 - [contradictions](contradictions.md): thirteen contradictions in the manual of 0.2.0.
+- [copied-manifest](copied-manifest.md): an old copy of the directory gave two replacements one id.
 - [discarded-history-in-partial-backup](discarded-history-in-partial-backup.md): a partial backup kept a history that a restore had discarded.
 - [discarded-history](discarded-history.md): a discarded history fenced the current disks.
 - [diverged-member](diverged-member.md): a diverged member that led, and was copied.
+- [diverged-source](diverged-source.md): a diverged member gave its log to a new cell.
 - [duration-overflow](duration-overflow.md): a duration that aborted the agent.
 - [expiry-units](expiry-units.md): `--expires 30M` granted for 30 months.
+- [fence-record-copy](fence-record-copy.md): the fence record was on the volume that the recovery replaces.
 - [fence-scope](fence-scope.md): a proven rollback fenced only one shard.
 - [fenced-ancestor-abort](fenced-ancestor-abort.md): a check without an account aborted the agent.
 - [first-release-checks](first-release-checks.md): a client of the first release that allowed a deleted account.
 - [fleet-test-seeds](fleet-test-seeds.md): fleet tests that pass only on some seeds.
 - [formatted-data-copied-again](formatted-data-copied-again.md): a new cell's formatted `data/` could be copied again.
+- [handover-to-full-disks](handover-to-full-disks.md): `add-cell` handed shards over to a cell that refused every grant.
 - [head-file-links](head-file-links.md): head files that lost heads or hid a fork.
 - [head-file-outage](head-file-outage.md): a shared head file during one cell's outage.
 - [help-exit-code](help-exit-code.md): an id that starts with `-h` exited with 0.
@@ -216,12 +224,16 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [import-after-revoke-all](import-after-revoke-all.md): a paused import survived `revoke-all`.
 - [import-dry-run-invalid-chain](import-dry-run-invalid-chain.md): `import --dry-run` counted a row of an invalid chain as imported.
 - [import-fence-guard](import-fence-guard.md): an imported row could survive the `revoke-all` of a 0.2.0 client.
+- [import-guard-principal](import-guard-principal.md): the guard of an import made later imports skip rows.
 - [import-intermediate-access](import-intermediate-access.md): an import allowed what neither the earlier state nor the file allowed.
 - [import-invalid-chains](import-invalid-chains.md): an import briefly allowed a document whose chain was a cycle or too long.
+- [import-misaligned-rows](import-misaligned-rows.md): an import took values from the wrong columns of a table of documents.
 - [import-moves-and-deletions](import-moves-and-deletions.md): an import deleted live documents, dropped rows and wrote cycles.
 - [import-other-ids](import-other-ids.md): an import wrote to other ids than its file named.
 - [import-skipped-moves](import-skipped-moves.md): a new grant reached a document whose move an import had skipped.
+- [import-skipped-narrowings](import-skipped-narrowings.md): an import skipped rows that narrow access.
 - [import-stopped-cell](import-stopped-cell.md): one stopped cell failed every import.
+- [import-unlisted-descendants](import-unlisted-descendants.md): an import allowed an unlisted document whose chain was overlong.
 - [import-withheld-advice](import-withheld-advice.md): an import that withheld rows for a skipped move gave the wrong advice.
 - [import-write-order](import-write-order.md): an unfinished or partly rejected import gave access that no state gave.
 - [inherited-archive](inherited-archive.md): new nodes inherited an archive that the members did not use.
@@ -230,9 +242,13 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [learner-credential](learner-credential.md): a connection to a learner kept a rotated credential.
 - [learner-lost-history](learner-lost-history.md): a learner that kept a lost history.
 - [lossy-recoveries](lossy-recoveries.md): recoveries that lose more than their stated price.
+- [lost-activation](lost-activation.md): a recovered new cell never activated.
+- [lost-credential-revocations](lost-credential-revocations.md): a recovered cell lacks a revocation or a notice that another cell holds.
 - [lost-filter-marks](lost-filter-marks.md): a recovered cell allowed a deleted account.
 - [lost-writes-in-a-copy](lost-writes-in-a-copy.md): a new cell kept writes that its source had lost.
 - [missing-cut-of-partial-backup](missing-cut-of-partial-backup.md): a partial backup without its cut counted as complete.
+- [moved-archive-marker](moved-archive-marker.md): restored nodes used an archive that had moved after the last backup.
+- [newer-files-overwritten](newer-files-overwritten.md): repairs overwrote files of a newer format.
 - [newer-learner-list](newer-learner-list.md): a current `learners` file locked out a client with an old manifest.
 - [older-client-refusals](older-client-refusals.md): an older client's checks that fail together.
 - [older-manifest-in-status](older-manifest-in-status.md): status hid a node's older manifest.
@@ -241,16 +257,20 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [page-file-space-test](page-file-space-test.md): a test of the page file's space failed by chance.
 - [partial-backup-review](partial-backup-review.md): four bugs in the first partial backups.
 - [partial-backups](partial-backups.md): one lost cell cost the other cells' writes, and every credential revocation.
+- [partial-restore-parents](partial-restore-parents.md): a partial restore told applications to purge live documents.
+- [paused-filter-writes](paused-filter-writes.md): a deletion or an activation that was paused across a recovery.
 - [pending-voucher](pending-voucher.md): a pending voucher accepted a later loss.
 - [proof-after-expiry](proof-after-expiry.md): a check with a proof allowed an expired grant.
 - [read-errors](read-errors.md): a read error is neither corruption nor absence.
 - [reconcile-idle-shard](reconcile-idle-shard.md): a checker's `reconcile` was refused after a change of members.
 - [reconcile-omissions](reconcile-omissions.md): `reconcile` omitted changes, and advanced its cursor.
 - [reconcile-part-order](reconcile-part-order.md): a split `/v1/reconcile` skipped a change if its first part ran last.
+- [reconcile-previous-cursor](reconcile-previous-cursor.md): the cursor of a split or truncated list skipped a change.
 - [reconcile-returned-cursors](reconcile-returned-cursors.md): the first cursor of a split `/v1/reconcile` still skipped changes.
 - [reconcile-shared-head-file](reconcile-shared-head-file.md): `reconcile` did not outlast an outage beside an agent.
 - [reconcile-stray-principals](reconcile-stray-principals.md): `reconcile --principals` skipped an account whose line had stray characters.
 - [recovered-source](recovered-source.md): a recovered source cell served a moved shard.
+- [refused-admin-credential](refused-admin-credential.md): cluster commands took a refused credential for an outage.
 - [refused-write-kinds](refused-write-kinds.md): a refused write failed the revocations in its request.
 - [relative-expiry-clock](relative-expiry-clock.md): a fast clock prolonged a relative expiry.
 - [removed-node-certificates](removed-node-certificates.md): removed nodes kept their connections and got credentials.
@@ -258,6 +278,7 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [repeated-fork-reports](repeated-fork-reports.md): a client's reports fenced the recovered cell, and ended too early.
 - [replacement-without-segment](replacement-without-segment.md): a replacement never ended if a log segment had no intact copy.
 - [replayed-read-index](replayed-read-index.md): a replayed ReadIndex that confirmed a newer one.
+- [reserved-ids](reserved-ids.md): a canceled `add-cell` made clients trust removed learners.
 - [restore-after-archive-move](restore-after-archive-move.md): a restore used an archive that the members had left.
 - [restore-after-commit](restore-after-commit.md): a restore that was killed after its commit could not be repeated.
 - [restore-beside-silent-nodes](restore-beside-silent-nodes.md): a restore took a silent node for a stopped one, and two restores shared an archive.
@@ -267,20 +288,26 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [resumed-backup](resumed-backup.md): an interrupted first backup started again from nothing.
 - [resumed-restore](resumed-restore.md): a resumed restore reused keys, or had no data.
 - [retried-writes](retried-writes.md): a retried `Write` applied twice, or reported no effect.
+- [revoke-all-during-deletion](revoke-all-during-deletion.md): `revoke-all` reported no effect after it had revoked grants.
 - [s3-statuses](s3-statuses.md): S3 statuses that were misread.
+- [second-rollback](second-rollback.md): a second rollback was not fenced.
+- [second-seal](second-seal.md): lagging members of a new cell copy a second seal.
 - [seeds-beside-retired-member](seeds-beside-retired-member.md): a returned retired member trapped clients that had seeds.
 - [segments-by-hash](segments-by-hash.md): a segment counts as held only by its hash.
 - [shared-ancestor-budget](shared-ancestor-budget.md): a batch of nested documents timed out on a healthy cluster.
 - [silent-archive](silent-archive.md): a node whose object store does not answer.
+- [simulated-vouchers](simulated-vouchers.md): the simulator's random runs never vouched.
 - [slow-archive](slow-archive.md): a slow object store failed every read.
 - [slow-node-scenarios](slow-node-scenarios.md): the slow-node scenarios failed on a saturated host.
 - [snapshot-checkpoint-races](snapshot-checkpoint-races.md): checkpoints beside a snapshot.
+- [source-lost-in-handover](source-lost-in-handover.md): three lost source disks blocked a handover.
 - [stale-learner](stale-learner.md): a learner that missed five replacements never caught up.
 - [stalled-account-reads](stalled-account-reads.md): a cell without a majority failed checks that did not need it.
 - [stopped-clocks](stopped-clocks.md): a paused leader that accepted an expired grant.
 - [stopped-lease](stopped-lease.md): a lease that outlasted a pause.
 - [stray-grants-and-folders](stray-grants-and-folders.md): narrowings that stray characters still made miss.
 - [undurable-manifests](undurable-manifests.md): manifests and lists of learners were acknowledged before they were durable.
+- [unmounted-archive-directory](unmounted-archive-directory.md): a new node archives into an unmounted mount point.
 - [unrepaired-damage](unrepaired-damage.md): damage that went unrepaired, or stopped the node.
 - [unreproduced-leads](unreproduced-leads.md): leads that nobody had reproduced.
 - [unsent-answers](unsent-answers.md): answers that wait for a slow reader.
