@@ -94,10 +94,14 @@ class Operator:
             config = tomllib.loads(self.get_node_path(node_id, "node.toml").read_text())
             shutil.rmtree(config["runtime_directory"], ignore_errors=True)
 
-    def save_disks(self, name: str, node_ids: Iterable[int] = FIRST_CELL) -> None:
-        self.stop_nodes(node_ids)
+    def copy_disks(self, name: str, node_ids: Iterable[int]) -> None:
+        """Copy the data directory of each stopped node to its sibling `name`."""
         for node_id in node_ids:
             shutil.copytree(self.get_node_path(node_id, "data"), self.get_node_path(node_id, name))
+
+    def save_disks(self, name: str, node_ids: Iterable[int] = FIRST_CELL) -> None:
+        self.stop_nodes(node_ids)
+        self.copy_disks(name, node_ids)
         self.run_command("cluster", "up")
 
     def install_disks(self, name: str, node_ids: Iterable[int] = FIRST_CELL) -> None:

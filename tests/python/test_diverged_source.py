@@ -18,7 +18,9 @@ def get_replica_status(cluster, shard, node_id):
     member = next(it for it in get_cell(manifest, shard).members if it.id == node_id)
     with contextlib.closing(Connection(member, cluster.root_key, credential, 1)) as connection:
         connection.send_request(messages.StatusRequest())
-        return next(it for it in connection.receive_response().replicas if it.shard == shard)
+        status = connection.receive_response()
+    assert isinstance(status, messages.NodeStatus)
+    return next(it for it in status.replicas if it.shard == shard)
 
 
 def write_repeatedly(operator, endpoint, count, **fields):

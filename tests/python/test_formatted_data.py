@@ -21,15 +21,10 @@ def initialize_cluster(directory):
             run_program("cluster", "down", "--dir", directory)
 
 
-def copy_disks(operator, name, node_ids):
-    for node_id in node_ids:
-        shutil.copytree(*(operator.get_node_path(node_id, it) for it in ("data", name)))
-
-
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_formatted_data_that_is_copied_again_certifies_nothing(tmp_path, is_restored):
     with initialize_cluster(tmp_path / "cluster") as operator:
-        node_ids = FIRST_CELL
+        node_ids = list(FIRST_CELL)
         if is_restored:
             operator.run_command("cluster", "up")
             operator.cluster.run_client("grant", "plan", "user:bob", "editor")
@@ -39,12 +34,12 @@ def test_formatted_data_that_is_copied_again_certifies_nothing(tmp_path, is_rest
                 shutil.rmtree(path)
             operator.run_command("cluster", "restore", "--from", operator.backup_directory, "--yes")
             node_ids = [node["id"] for node in operator.cluster.list_nodes()]
-        copy_disks(operator, "formatted", node_ids)
+        operator.copy_disks("formatted", node_ids)
         operator.run_command("cluster", "up")
         operator.cluster.run_client("revoke", "plan", "user:bob")
         operator.cluster.run_client("grant", "plan", "user:carol", "editor")
         operator.stop_nodes(node_ids)
-        copy_disks(operator, "current", node_ids)
+        operator.copy_disks("current", node_ids)
 
         reboot_on_disks(operator, "formatted", node_ids)
         assert_unavailable(operator.create_client(), "plan", "user:bob")
@@ -59,7 +54,7 @@ def test_formatted_data_that_is_copied_again_certifies_nothing(tmp_path, is_rest
 
 def test_host_directory_reveals_formatted_data_on_a_new_volume(tmp_path):
     with initialize_cluster(tmp_path / "cluster") as operator:
-        copy_disks(operator, "formatted", FIRST_CELL)
+        operator.copy_disks("formatted", FIRST_CELL)
         operator.start_nodes(FIRST_CELL, FRESHLEDGER_HOST_DIRECTORY=str(tmp_path))
         wait_for_state(operator, FIRST_CELL, "active")
         operator.install_disks("formatted")

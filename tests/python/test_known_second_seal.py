@@ -1,6 +1,5 @@
 """Members of an active new cell that missed a seal which their source has lost."""
 
-import shutil
 import time
 
 from cluster_operator import ANY_EXIT_CODE, start_operator
@@ -35,8 +34,7 @@ def test_move_ends_if_lagging_new_members_return_after_the_source_has_sealed_aga
         wait_for_state(operator, SECOND_CELL, "catching_up")
         # These disks equal those of nodes that stop just before the handover.
         operator.stop_nodes(LAGGING_IDS)
-        for node_id in LAGGING_IDS:
-            shutil.copytree(*(operator.get_node_path(node_id, it) for it in ("data", "copied")))
+        operator.copy_disks("copied", LAGGING_IDS)
         with start_process(PROGRAM, "cluster", "add-cell", "--dir", operator.directory):
             wait_for_state(operator, SECOND_CELL, "active")
         operator.install_disks("copied", LAGGING_IDS)

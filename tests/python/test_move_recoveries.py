@@ -105,9 +105,7 @@ def test_new_cell_whose_survivors_missed_the_handover_activates_after_vouchers()
         wait_until(lambda: all(has_stored_text(operator, it, "kept-grantee") for it in (6, 7)))
         # These disks equal those of nodes that stop just before the handover.
         operator.stop_nodes(SECOND_CELL)
-        for node_id in SECOND_CELL:
-            source, destination = (operator.get_node_path(node_id, it) for it in ("data", "copied"))
-            shutil.copytree(source, destination)
+        operator.copy_disks("copied", SECOND_CELL)
         operator.run_command("cluster", "add-cell")
 
         # Without an accepted loss, old disks do not start again.
@@ -136,8 +134,7 @@ def test_handover_ends_on_emptied_disks_if_the_source_loses_writes_that_were_cop
         wait_for_state(operator, SECOND_CELL, "catching_up")
         wait_until(lambda: all(has_stored_text(operator, it, "lost-grantee") for it in SECOND_CELL))
         operator.stop_nodes(SECOND_CELL)
-        for node_id in SECOND_CELL:
-            shutil.copytree(*(operator.get_node_path(node_id, it) for it in ("data", "copied")))
+        operator.copy_disks("copied", SECOND_CELL)
         arguments = (PROGRAM, "cluster", "add-cell", "--dir", operator.directory)
         with start_process(*arguments):
             wait_for_state(operator, SECOND_CELL, "active")
