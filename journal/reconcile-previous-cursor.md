@@ -51,3 +51,12 @@ All ten cases of `tests/python/test_reconcile_skipped_changes.py` fail on f50f75
   cursor equals the one of a complete list, whose caller must not get the log since its backup. A cursor that `/v1/heads` returned before the first part is safe.
 
 `tests/python/test_known_reconcile.py` has an expected failure for each.
+
+## Found afterwards
+
+An independent model found two mistakes in this change.
+
+- The manual allowed the parts in any order, and said that only two lists that lack a document skip its change. But a part that ran before the first counts as such a list, so
+  one truncated list after it suffices. The behavior is the first case above. The manual now says so, and again tells callers to send the first part first.
+- The independent verifier only hashed `previous`, so it accepted any bytes with a matching checksum. It now decodes them, and requires ascending digests.
+  All six cases of `test_malformed_previous_cursor_with_a_matching_checksum_is_refused` failed before that.

@@ -1,12 +1,15 @@
 """The next reconciliation lists the changes that a split or truncated list has skipped."""
 
+import hashlib
 import json
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from independent_verifier.saved_heads import verify_saved_heads
+from independent_verifier.borsh import U32, encode_value
+from independent_verifier.primitives import VerificationError
+from independent_verifier.saved_heads import _parse_saved_heads, verify_saved_heads
 from local_agent import Agent, build_grant, build_write, start_agent
 from local_cluster import Cluster, start_cluster
 
@@ -145,3 +148,38 @@ def test_previous_cursor_is_covered_by_the_checksum_and_the_version(
     damaged = previous[:-1] + ("1" if previous[-1] == "0" else "0")
     for fields in ({"previous": damaged}, {"previous": None}, {"format_version": 2}):
         agent.post("/v1/reconcile", 400, documents=[document], since=cursor | fields)
+
+
+def encode_previous(boolean_byte: int, *prefixes: bytes) -> bytes:
+    """Encode a `previous` without sizes, whose `has_principal_list` is `boolean_byte`."""
+    header = encode_value(0, U32) + bytes([boolean_byte])
+    return header + encode_value(len(prefixes), U32) + b"".join(prefixes)
+
+
+@pytest.mark.parametrize(
+    "previous",
+    [
+        pytest.param(b"", id="empty"),
+        pytest.param(encode_previous(0, bytes(7)), id="truncated"),
+        pytest.param(encode_previous(0, bytes(9)), id="trailing_byte"),
+        pytest.param(encode_previous(2), id="invalid_boolean"),
+        pytest.param(encode_previous(0, b"b" * 8, b"a" * 8), id="unsorted"),
+        pytest.param(encode_previous(0, b"a" * 8, b"a" * 8), id="duplicate"),
+    ],
+)
+def test_malformed_previous_cursor_with_a_matching_checksum_is_refused(
+    cluster: Cluster, agent: Agent, previous: bytes
+) -> None:
+    since = agent.post("/v1/heads")["cursor"]
+    encoded_heads = encode_value(_parse_saved_heads(json.dumps(since)))
+    well_formed, malformed = (
+        since
+        | {"format_version": 3, "previous": data.hex()}
+        | {"checksum": hashlib.sha256(encoded_heads + data).hexdigest()}
+        for data in (encode_previous(1, b"a" * 8, b"b" * 8), previous)
+    )
+    agent.post("/v1/heads", since=well_formed)
+    assert len(verify_saved_heads(json.dumps(well_formed), cluster.root_key)) == 64
+    agent.post("/v1/heads", 400, since=malformed)
+    with pytest.raises(VerificationError):
+        verify_saved_heads(json.dumps(malformed), cluster.root_key)

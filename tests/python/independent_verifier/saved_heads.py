@@ -2,6 +2,7 @@
 
 import json
 from dataclasses import dataclass
+from typing import Annotated
 
 from .borsh import U8, U64, decode_value, encode_value
 from .certificate import verify_heads, verify_manifest
@@ -38,6 +39,18 @@ class _SavedHeads:
     manifests: list[SignedManifest]
 
 
+@dataclass
+class _PreviousCursor:
+    sizes: list[U64]
+    has_principal_list: bool
+    reported_objects: list[Annotated[bytes, 8]]
+
+
+def _validate_previous(data: bytes) -> None:
+    prefixes = decode_value(_PreviousCursor, data).reported_objects
+    require(prefixes == sorted(set(prefixes)), "reported_objects is not strictly ascending")
+
+
 def _parse_saved_heads(text: str) -> _SavedHeads:
     names = ["heads", "certifications", "manifests", "checksum"]
     if json.loads(text).get("format_version") == 3:
@@ -57,7 +70,10 @@ def _parse_saved_heads(text: str) -> _SavedHeads:
         ],
         [decode_value(SignedManifest, parse_hex(manifest)) for manifest in manifests],
     )
-    encoding = encode_value(saved) + b"".join(map(parse_hex, previous))
+    encoding = encode_value(saved)
+    for data in map(parse_hex, previous):
+        _validate_previous(data)
+        encoding += data
     require(hash_parts(encoding) == parse_hex(checksum), "checksum mismatch")
     is_timed = any(item.certification.certificate.times for item in saved.certifications)
     expected_versions = (2 if is_timed else 1, 3)
