@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import select
 from concurrent.futures import ThreadPoolExecutor
 
 from local_agent import start_agent
@@ -47,12 +46,13 @@ def test_full_batches_that_wait_for_a_stopped_cell_block_no_other(cluster, manif
         stack.enter_context(pause_second_cell(cluster))
         for _ in range(18):
             send_request(stack, agent, "/v1/checks", {"checks": [remote] * 10_000})
-        # The first attempts may overtake those batches.
+        # The first attempts may overtake those batches. Each fails after 120 s without a response.
         for _ in range(500):
             with contextlib.ExitStack() as attempt:
                 connection = send_request(attempt, agent, "/v1/checks", {"checks": [local] * 5_000})
-                is_answered = bool(select.select([connection.sock], [], [], 10)[0])
-            assert is_answered
+                response = attempt.enter_context(connection.getresponse())
+                assert response.status == 200
+                assert "error" not in json.load(response)
 
 
 def test_full_batches_with_an_ancestor_in_a_stopped_cell_block_no_other(
