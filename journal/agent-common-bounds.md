@@ -1,5 +1,7 @@
 # Three kinds of request had no common bound, and stalled batches delayed others
 
+The bound on short listings caused a regression, which [acls-stopped-cell-probes.md](acls-stopped-cell-probes.md) fixes.
+
 Found by independent models. This continues [concurrent-read-memory.md](concurrent-read-memory.md), which has the budget for single checks that was undone.
 All figures are from the dev profile, at a load average near 70, except that "before" is a release build where it says f50f75f.
 

@@ -4,6 +4,7 @@ import contextlib
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+from independent_verifier import keys
 from local_agent import start_agent
 from test_agent_deadlines import find_documents, pause_second_cell
 from test_agent_memory import send_request
@@ -15,6 +16,19 @@ def test_listing_for_a_stopped_cell_fails_no_other(cluster, manifest, config_pat
         lines = agent.post("/v1/acls", documents=[remote, local] * 5_000)
         assert [line.get("error") for line in lines] == ["unavailable", None] * 5_000
         assert agent.post("/v1/acls", 503, documents=[remote] * 2)["error"] == "unavailable"
+
+
+def test_listings_find_all_shards_of_a_stopped_cell_in_one_timeout(
+    cluster, manifest, config_path, document
+):
+    local, remote = (find_documents(cell, document, 1_000) for cell in manifest.cells)
+    shard_documents = {keys.get_shard(keys.get_document_object(it), 64): it for it in remote}
+    # Each shard fills the read-ahead. A timeout for each would exceed the connection's 120 s.
+    stalled = [it for it in shard_documents.values() for _ in range(256)]
+    with start_agent(config_path, timeout="6s") as agent, pause_second_cell(cluster):
+        lines = agent.post("/v1/acls", documents=stalled + local)
+    expected_errors = ["unavailable"] * len(stalled) + [None] * len(local)
+    assert [line.get("error") for line in lines] == expected_errors
 
 
 def test_batches_that_wait_for_a_stopped_cell_block_no_other(cluster, manifest, config_path):

@@ -77,6 +77,20 @@ def test_listing_needs_the_stopped_cell_only_for_a_marked_account(outage):
         assert agent.post("/v1/acl", 503, document=documents[1])["error"] == "unavailable"
 
 
+def test_listings_wait_only_once_for_an_account_of_the_stopped_cell(outage):
+    cluster, manifest = outage
+    documents = find_documents(manifest.cells[0], "repeated", 2)
+    suspended, active = find_accounts(manifest.cells[1], 2)
+    with start_agent(cluster.config_path, timeout=TIMEOUT) as agent:
+        for document, account in zip(documents, (suspended, active), strict=True):
+            agent.post("/v1/grant", document=document, principal=account, role="viewer")
+        # A timeout for each read-ahead of 256 would exceed the connection's 120 s.
+        lines = agent.post("/v1/acls", documents=[documents[0]] * 5_000 + [documents[1]] * 1_000)
+    assert [line.get("error") for line in lines] == ["unavailable"] * 5_000 + [None] * 1_000
+    principals = [entry["principal"] for line in lines[5_000:] for entry in line["entries"]]
+    assert principals == [active] * 1_000
+
+
 def test_items_for_the_stopped_cell_fail_no_other_write_of_their_batch(outage):
     cluster, manifest = outage
     (local,) = find_documents(manifest.cells[0], "local", 1)

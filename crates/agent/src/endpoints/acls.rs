@@ -1,23 +1,23 @@
 //! `/v1/acls`: the listings of many documents, for an app that rebuilds its copy of them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use freshledger_client::{Error, ListedEntry, TargetStatus, Unavailable};
 use freshledger_protocol::limits::IDENTIFIER_BYTES_MAX;
-use freshledger_protocol::{Identifier, InputError, ObjectKey, ShardId};
+use freshledger_protocol::{Identifier, InputError, ObjectKey, ShardId, ShardMask};
 use futures_util::future::{Either, ready};
 use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use hyper::body::Frame;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::State;
 use super::listings::{ListingOutput, TargetOutput, open_listing};
+use super::shard_probes::{ShardProbes, UnavailableShards};
 use crate::error::{ApiError, ErrorKind};
 use crate::input::Document;
 use crate::limits::BATCH_ITEMS_MAX;
@@ -41,8 +41,7 @@ pub(crate) struct AclsInput {
 /// The listings of one request.
 struct Lister {
     state: Arc<State>,
-    /// The shards that have outlasted a timeout. Their further documents fail at once.
-    unavailable_shards: Mutex<BTreeMap<ShardId, Error>>,
+    unavailable_shards: UnavailableShards,
 }
 
 impl Lister {
@@ -50,15 +49,19 @@ impl Lister {
     /// The listing keeps the part of `permit` that its entries need.
     async fn list_short(
         self: Arc<Self>,
+        shard: ShardId,
         document: Identifier,
         mut permit: OwnedSemaphorePermit,
     ) -> Result<Either<ListingOutput, Identifier>, ApiError> {
-        let client = &self.state.client;
-        let shard = ObjectKey::for_document(&document).compute_shard(client.manifest().shard_count);
-        if let Some(error) = self.unavailable_shards.lock().get(&shard) {
-            return Err(error.clone().into());
-        }
-        let listing = client.list_short_acl(&document).await.map_err(|it| self.record_error(it))?;
+        let avoided_shards = {
+            let errors = self.unavailable_shards.lock();
+            if let Some(error) = errors.get(&shard) {
+                return Err(error.clone().into());
+            }
+            errors.keys().copied().collect()
+        };
+        let listing = self.state.client.list_short_acl(&document, avoided_shards).await;
+        let listing = listing.map_err(|it| self.record_error(it, avoided_shards))?;
         Ok(listing.map_or(Either::Right(document), |listing| {
             let (version, byte_count) = (listing.version, listing.entries.capacity() * ENTRY_BYTES);
             drop(permit.split(permit.num_permits().saturating_sub(byte_count)));
@@ -72,16 +75,32 @@ impl Lister {
         self: Arc<Self>,
         documents: Vec<Document>,
     ) -> impl Stream<Item = Result<Either<ListingOutput, Identifier>, ApiError>> + Unpin {
-        let (mut documents, mut listings) = (documents.into_iter(), FuturesOrdered::new());
+        let shard_count = self.state.client.manifest().shard_count;
+        // The listing of a single document is its own probe.
+        let mut probes = (documents.len() > 1)
+            .then(|| ShardProbes::start_probes(&self.state, &self.unavailable_shards));
+        let documents = documents.into_iter().map(move |Document(document)| {
+            (ObjectKey::for_document(&document).compute_shard(shard_count), document)
+        });
+        let (mut documents, mut listings) = (documents.peekable(), FuturesOrdered::new());
         stream::poll_fn(move |context| {
-            while listings.len() < SHORT_LISTINGS_MAX && documents.len() > 0 {
+            while listings.len() < SHORT_LISTINGS_MAX
+                && let Some(&(shard, _)) = documents.peek()
+            {
+                if probes.as_mut().is_some_and(|it| it.poll_shard(shard, context).is_pending()) {
+                    if listings.is_empty() {
+                        return Poll::Pending;
+                    }
+                    break;
+                }
                 let permit = match (&self.state.read_memory, listings.len()) {
                     (memory, 0) => Some(memory.begin_read().permit),
                     (memory, count) => memory.try_reserve_read_ahead(SHORT_LISTING_BYTES, count),
                 };
                 let Some(permit) = permit else { break };
-                let Document(document) = documents.next().expect("a document remains");
-                listings.push_back(spawn_listing(Arc::clone(&self).list_short(document, permit)));
+                let (_, document) = documents.next().expect("a document remains");
+                let listing = Arc::clone(&self).list_short(shard, document, permit);
+                listings.push_back(spawn_listing(listing));
             }
             listings.poll_next_unpin(context)
         })
@@ -89,16 +108,18 @@ impl Lister {
 
     async fn list_long(self: Arc<Self>, document: Identifier) -> Result<ListingOutput, ApiError> {
         let object = ObjectKey::for_document(&document);
-        let record_error = |error| self.record_error(error);
+        let record_error = |error| self.record_error(error, ShardMask::EMPTY);
         open_listing(&self.state, object, TargetStatus::UnknownDocument, record_error).await
     }
 
-    fn record_error(&self, error: Error) -> ApiError {
+    /// A listing did not wait for `avoided_shards`, so its `error` says nothing new about them.
+    fn record_error(&self, error: Error, avoided_shards: ShardMask) -> ApiError {
         if let Error::Unavailable(
             Unavailable::Timeout(shard)
             | Unavailable::NotSent(shard)
             | Unavailable::NoConnection(shard, _),
         ) = error
+            && !avoided_shards.contains(shard)
         {
             self.unavailable_shards.lock().insert(shard, error.clone());
         }
@@ -119,8 +140,7 @@ fn spawn_listing<T: Send + 'static>(
 pub(crate) async fn handle_acls(state: &Arc<State>, input: AclsInput) -> ApiResult {
     let document_count = input.documents.len();
     InputError::check_limit("documents", document_count, "items", BATCH_ITEMS_MAX)?;
-    let lister =
-        Arc::new(Lister { state: Arc::clone(state), unavailable_shards: Mutex::default() });
+    let lister = Arc::new(Lister { state: Arc::clone(state), unavailable_shards: Arc::default() });
     let mut listings = Arc::clone(&lister)
         .list_all_short(input.documents)
         .map(move |result| match result {

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::limits::IDENTIFIER_BYTES_MAX;
-use freshledger_protocol::{Identifier, ObjectKey, Read};
+use freshledger_protocol::{Identifier, ObjectKey, Read, ShardId, ShardMask};
 use freshledger_transport::FileError;
 use freshledger_verifier::{ListedEntry, Listing, ListingScan, ListingStep, ProvenRead};
 
 use super::entry_sorter::{EntrySorter, SortedEntries};
 use crate::call::CallContext;
-use crate::{Client, Error};
+use crate::{Client, Error, Unavailable};
 
 /// The entries whose accounts are read under one timeout.
 const BATCH_ENTRY_COUNT: usize = 32_768;
@@ -34,6 +34,8 @@ pub struct ListingStream {
     first_timeout: Option<Duration>,
     /// A temporary file has failed, so entries may be lost.
     failure: Option<Error>,
+    /// Shards that get no reads of accounts.
+    avoided_shards: ShardMask,
 }
 
 impl ListingStream {
@@ -101,6 +103,7 @@ impl ListingStream {
             batch,
             first_timeout,
             failure: None,
+            avoided_shards: ShardMask::EMPTY,
         }))
     }
 
@@ -132,8 +135,9 @@ impl ListingStream {
         let first_deadline = self.first_timeout.take().map(|it| context.runtime.get_time() + it);
         let deadline = first_deadline.map_or(context.deadline, |it| it.min(context.deadline));
         let reads = self.scan.list_account_reads(&self.batch);
-        let results =
-            CallContext { deadline, ..context }.read_accounts(&reads, self.object).await?;
+        let results = CallContext { deadline, ..context }
+            .read_accounts(&reads, self.object, self.avoided_shards)
+            .await?;
         self.scan.mark_deleted_accounts(&mut self.batch, &results);
         Ok(Some(std::mem::take(&mut self.batch)).filter(|batch| !batch.is_empty()))
     }
@@ -141,20 +145,26 @@ impl ListingStream {
 
 impl CallContext<'_> {
     /// Performs `reads` of accounts' headers. If they stall or a shard refuses them, the filter on
-    /// the shard of `object` answers for the accounts that it does not mark.
+    /// the shard of `object` answers for the accounts that it does not mark. It does so at once if
+    /// one is in `avoided_shards`.
     async fn read_accounts(
         self,
         reads: &[Read],
         object: ObjectKey,
+        avoided_shards: ShardMask,
     ) -> Result<Vec<ProvenRead>, Error> {
+        let read_filtered = || self.read_filtered_accounts(reads, object, avoided_shards);
+        if let Some(shard) = self.find_shard(reads, avoided_shards) {
+            return read_filtered().await.ok_or(Unavailable::Timeout(shard).into());
+        }
         let filtered = async {
             self.runtime.sleep_until(self.compute_hold_deadline()).await;
-            self.read_filtered_accounts(reads, object).await
+            read_filtered().await
         };
         let headers = async {
             match self.read_many(reads).await.into_iter().collect() {
                 Err(error @ Error::Unavailable(_)) if self.runtime.get_time() < self.deadline => {
-                    self.read_filtered_accounts(reads, object).await.ok_or(error)
+                    read_filtered().await.ok_or(error)
                 }
                 results => results,
             }
@@ -166,12 +176,18 @@ impl CallContext<'_> {
         }
     }
 
+    /// Returns the first shard of `reads` that is in `shards`.
+    fn find_shard(self, reads: &[Read], shards: ShardMask) -> Option<ShardId> {
+        reads.iter().map(|read| self.compute_shard(read)).find(|shard| shards.contains(*shard))
+    }
+
     /// Reads the mark of each account of `reads`, and then the headers of the marked ones. Returns
-    /// `None` if the filter is incomplete, or a read fails.
+    /// `None` if the filter is incomplete, a read fails, or a marked account is in `avoided_shards`.
     async fn read_filtered_accounts(
         self,
         reads: &[Read],
         object: ObjectKey,
+        avoided_shards: ShardMask,
     ) -> Option<Vec<ProvenRead>> {
         let marks = Vec::from_iter(reads.iter().map(|read| Read::Mark {
             object,
@@ -183,6 +199,9 @@ impl CallContext<'_> {
             self.read_many(&marks).await.into_iter().collect::<Result<_, _>>().ok()?;
         let marked = results.iter_mut().zip(reads).filter(|(it, _)| it.is_inconclusive_mark());
         let (slots, header_reads): (Vec<_>, Vec<Read>) = marked.unzip();
+        if self.find_shard(&header_reads, avoided_shards).is_some() {
+            return None;
+        }
         for (slot, header) in slots.into_iter().zip(self.read_many(&header_reads).await) {
             *slot = header.ok()?;
         }
@@ -213,12 +232,21 @@ impl Client {
     }
 
     /// Like [`Self::list_acl`], but returns `None` if `document` has 256 grants or more.
-    pub async fn list_short_acl(&self, document: &Identifier) -> Result<Option<Listing>, Error> {
+    ///
+    /// It reads no account in `avoided_shards`, for which the caller has had a timeout. Unless the
+    /// account filter answers for those accounts, it returns [`Unavailable::Timeout`] at once.
+    pub async fn list_short_acl(
+        &self,
+        document: &Identifier,
+        avoided_shards: ShardMask,
+    ) -> Result<Option<Listing>, Error> {
         let object = ObjectKey::for_document(document);
         match ListingStream::open_within(self, object, usize::MAX, 1, |_| Ok::<_, Error>(()))
             .await?
         {
-            Some(stream) => stream.collect_entries().await.map(Some),
+            Some(stream) => {
+                ListingStream { avoided_shards, ..stream }.collect_entries().await.map(Some)
+            }
             None => Ok(None),
         }
     }
