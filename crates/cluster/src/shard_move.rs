@@ -13,12 +13,13 @@ use std::time::Duration;
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::{CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{
-    Cell, FormatVersion, InputError, Manifest, MovePhase, NodeId, SignedManifest,
+    Cell, FormatVersion, InputError, Manifest, MovePhase, NodeId, ReplicaState, SignedManifest,
 };
 use freshledger_transport::TextFile;
 
 use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::lifecycle::require_loopback;
+use crate::move_releases::{describe_required_upgrade, is_outdated};
 use crate::new_cell::describes_newest_cell;
 use crate::quorum::list_member_ids;
 use crate::wait::wait_until_resolved;
@@ -94,6 +95,12 @@ impl ClusterDirectory {
         let wait_until_copied = || {
             wait_until_resolved(timeout, || {
                 let reports = self.query_nodes(&current, &list_member_ids(cell))?;
+                if let Some(upgrade) = self.find_required_upgrade(&current, cell, &reports)? {
+                    let reason = format!(
+                        "no shard was handed over: {upgrade}, or end the move with --cancel"
+                    );
+                    return Err(ClusterError::Unavailable { reason });
+                }
                 let inactive = self.describe_inactive(&reports)?;
                 if inactive.is_none() {
                     require_disk_space(&reports)?;
@@ -114,7 +121,8 @@ impl ClusterDirectory {
         if current.move_phase != MovePhase::HandingOver {
             return Ok(());
         }
-        let nodes = list_member_ids(current.cells.last().expect("a manifest has a cell"));
+        let cell = current.cells.last().expect("a manifest has a cell");
+        let nodes = list_member_ids(cell);
         let describe_incomplete = || {
             let mut reports = self.query_nodes(&current, &nodes)?;
             // A member that is down must not block this, because it can be replaced only afterward.
@@ -124,7 +132,11 @@ impl ClusterDirectory {
             let is_incomplete = |node: &&NodeReport| {
                 node.state != NodeState::Active || node.missing_segment_count != Some(0)
             };
-            Ok(reports.iter().find(is_incomplete).map(NodeReport::describe_state))
+            let Some(node) = reports.iter().find(is_incomplete) else { return Ok(None) };
+            let mut reasons = vec![node.describe_state()];
+            reasons.extend(self.find_required_upgrade(&current, cell, &reports)?);
+            reasons.extend(describe_activation(&reports));
+            Ok(Some(reasons.join("; ")))
         };
         // This also precedes a resumed installation, because the nodes' own check omits log segments.
         wait_until_resolved(timeout, describe_incomplete)?;
@@ -183,6 +195,21 @@ impl ClusterDirectory {
 
     fn query_members(&self, manifest: &TrustedManifest) -> Result<Vec<NodeReport>, ClusterError> {
         self.query_nodes(manifest, &Vec::from_iter(manifest.members().map(|member| member.id)))
+    }
+
+    /// Describes a member of the new `cell` that cannot apply a reset of its shards, given their `reports`.
+    fn find_required_upgrade(
+        &self,
+        manifest: &TrustedManifest,
+        cell: &Cell,
+        reports: &[NodeReport],
+    ) -> Result<Option<String>, ClusterError> {
+        let Some(node) = reports.iter().find(|node| is_outdated(&node.details)) else {
+            return Ok(None);
+        };
+        let members = self.query_members(manifest)?;
+        let details = members.iter().map(|member| &member.details);
+        Ok(describe_required_upgrade(node.id, cell.shards, details))
     }
 
     /// Fails if a member reports a fence. At least three of each cell must answer.
@@ -284,6 +311,16 @@ fn require_unfenced(reports: &[NodeReport]) -> Result<(), ClusterError> {
         }
         None => Ok(()),
     }
+}
+
+/// Warns against emptying the new cell of `reports` if it has an active replica.
+fn describe_activation(reports: &[NodeReport]) -> Option<String> {
+    let mut replicas = reports.iter().flat_map(|node| &node.replicas);
+    let shard = replicas.find(|replica| replica.state >= ReplicaState::Backfilling)?.shard;
+    Some(format!(
+        "the new cell has activated shard {shard}, and its source lacks the writes since then, so \
+         never empty more than one new node at a time"
+    ))
 }
 
 /// A handover is final, and a nearly full member would refuse every grant on the moved shards.

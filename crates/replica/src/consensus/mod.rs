@@ -449,6 +449,7 @@ impl Consensus {
                 slow_members: self.context.slow_members.list_slow_members(),
                 disk_wait_ms: self.context.delays.get_disk_wait_ms(),
                 fenced_shards: self.get_fenced_shards().iter().collect(),
+                reset_shards: self.get_reset_shards().iter().collect(),
                 ..StatusDetails::new(self.format_version())
             },
         }

@@ -89,6 +89,12 @@ impl Consensus {
         self.resets.shards.contains(shard) && !self.get_fenced_shards().contains(shard)
     }
 
+    /// Returns the shards with an applied or a pending reset.
+    pub(super) fn get_reset_shards(&self) -> ShardMask {
+        let applied = self.replicas.iter().filter(|it| !it.get_resets().ids.is_empty());
+        applied.map(|replica| replica.shard()).chain(self.resets.shards.iter()).collect()
+    }
+
     /// Adds those of `resets` that a hosted shard has not applied.
     pub(super) fn require_resets(&mut self, resets: impl IntoIterator<Item = RequiredReset>) {
         for required in resets {
