@@ -110,6 +110,7 @@ impl Consensus {
                     report.unix_ms,
                     context.now,
                 );
+                incoming.root_senders.record_report(from);
                 incoming.reports.insert(from, (report, context.tick));
                 context.update_clock();
             }
@@ -126,7 +127,7 @@ impl Consensus {
                 self.replicas.get_mut(shard).handle_compacted_source(base_index);
             }
             LearnerMessage::LogRoots(roots) => {
-                incoming.root_senders.insert(from);
+                incoming.root_senders.record_root(from);
                 for (shard, (index, root)) in roots {
                     if shards.contains(shard) && self.replicas.get(shard).is_arriving(&context.cell)
                     {
@@ -148,7 +149,7 @@ impl Consensus {
             LearnerMessage::SealStatementAfterLoss(shard, signature, seal)
                 if shards.contains(shard) =>
             {
-                incoming.root_senders.insert(from);
+                incoming.root_senders.record_root(from);
                 let replica = self.replicas.get_mut(shard);
                 // An active cell keeps its log, even if its source has lost that seal and made another.
                 if replica.configuration() >= Configuration::from_cell(&context.cell) {

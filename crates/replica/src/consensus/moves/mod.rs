@@ -10,6 +10,7 @@
 mod copying_phase;
 mod destination;
 mod lost_activation;
+mod root_senders;
 mod source;
 mod state;
 

@@ -10,6 +10,7 @@ use freshledger_protocol::{
 
 use super::copying_phase::CopyingWitnesses;
 use super::lost_activation::{CompleteMove, list_complete_moves};
+use super::root_senders::RootSenders;
 use crate::consensus::clock::CellClock;
 use crate::consensus::clock_confirmation::ClockRequestId;
 use crate::consensus::configuration::Configuration;
@@ -167,8 +168,7 @@ pub(super) struct IncomingMove {
     pub(super) clock: CellClock,
     /// Each source member's last report, with the tick of its arrival.
     pub(super) reports: BTreeMap<NodeId, (SourceReport, u64)>,
-    /// The members that have sent a log root, which release 0.2.0 never does.
-    pub(super) root_senders: BTreeSet<NodeId>,
+    pub(super) root_senders: RootSenders,
     /// The index in `source.members` of the member that sends the entries.
     sender_index: usize,
     /// Changes whenever that member must start again at this node's cursors.
@@ -192,7 +192,7 @@ impl IncomingMove {
             shards: shard_move.shards.iter().map(|it| (it, CopyProgress::default())).collect(),
             clock: CellClock::default(),
             reports: BTreeMap::new(),
-            root_senders: BTreeSet::new(),
+            root_senders: RootSenders::default(),
             // Each source member serves one copy, usually within its zone.
             sender_index: members.position(|member| member.id == node).unwrap_or(0),
             stream_id: None,
