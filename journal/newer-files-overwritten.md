@@ -21,4 +21,10 @@ Both tests in `crates/storage/tests/log/newer_formats.rs` failed before the fix,
 
 ## Cost
 
-One read of 16 bytes for each opened file. The first words of `learners` have no checksum, so a flipped bit in the version's digit can now end a start until the operator deletes the file.
+One read of 16 bytes for each opened file.
+
+## A regression
+
+The first words of `learners` have no checksum, and another independent model showed that one flipped bit in the version then ended a voter's start. A file whose remainder is a root-signed list of this format is
+now read whatever its version says, so its repair loses nothing. The first model's script changes only that digit, so its `learners` case equals the flipped bit, and no longer applies.
+`signed_list_is_kept_after_a_flipped_bit_in_its_version` follows the second model's script, which failed before.

@@ -34,13 +34,16 @@ impl LearnerStore {
             result => result.map_err(|error| FileError::new(&path, error))?,
         };
         let text = String::from_utf8_lossy(&bytes);
-        if SignedLearnerList::has_newer_format(&text) {
+        // The version has no checksum. A signed list of this format shows that only it is damaged.
+        let relabeled_text = SignedLearnerList::relabel_newer_format(&text);
+        let result = SignedLearnerList::from_text(relabeled_text.as_deref().unwrap_or(&text))
+            .and_then(|signed| {
+                let list = signed.open(root_key).map_err(|error| error.to_string())?.clone();
+                Ok((signed, list))
+            });
+        if relabeled_text.is_some() && result.is_err() {
             return Err(FileError::new(&path, "it has a newer format than this program reads"));
         }
-        let result = SignedLearnerList::from_text(&text).and_then(|signed| {
-            let list = signed.open(root_key).map_err(|error| error.to_string())?.clone();
-            Ok((signed, list))
-        });
         let result = result.map_err(|reason| FileError::new(&path, reason));
         let newest = if is_required { Some(result?) } else { result.ok() };
         Ok(Self { newest: RwLock::new(newest), path, saved_version: Mutex::default() })
@@ -101,6 +104,19 @@ mod tests {
     use freshledger_transport::PrivateKey;
 
     use super::*;
+
+    #[test]
+    fn signed_list_is_kept_after_a_flipped_bit_in_its_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = PrivateKey::generate();
+        let list = LearnerList::new(root.to_public_key().to_cluster_id());
+        let signed = SignedLearnerList::new(list, &root.to_signing_key());
+        let text = signed.to_text().replace(" v1 ", " v3 ");
+        std::fs::write(directory.path().join(LEARNERS_FILE), text).unwrap();
+        let manifest_file = directory.path().join("manifest");
+        let store = LearnerStore::load(&manifest_file, &root.to_public_key(), false).unwrap();
+        assert_eq!(store.get_signed(), Some(signed));
+    }
 
     #[test]
     fn voter_starts_without_a_list_only_if_the_file_is_absent_or_damaged() {

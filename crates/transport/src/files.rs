@@ -111,12 +111,15 @@ pub trait TextFile: BorshSerialize + BorshDeserialize {
         }
     }
 
-    /// Returns whether `text` has this type's label and a later format version than this program's.
-    fn has_newer_format(text: &str) -> bool {
+    /// If `text` has this type's label and a later format version, returns it with this program's.
+    fn relabel_newer_format(text: &str) -> Option<String> {
         let parse_version = |word: &str| word.strip_prefix('v')?.parse::<u32>().ok();
         let mut words = text.split_whitespace();
-        words.next() == Some(Self::LABEL)
-            && words.next().and_then(parse_version) > parse_version(FORMAT_VERSION)
+        let is_newer = words.next() == Some(Self::LABEL)
+            && words.next().and_then(parse_version) > parse_version(FORMAT_VERSION);
+        is_newer.then(|| {
+            Vec::from_iter([Self::LABEL, FORMAT_VERSION].into_iter().chain(words)).join(" ")
+        })
     }
 
     /// Reads the file at `path`.
