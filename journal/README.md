@@ -170,6 +170,7 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 
 - [abandoned-manifest-holders](abandoned-manifest-holders.md): learners and clients keep an abandoned manifest.
 - [acls-outage](acls-outage.md): one document of a stopped cell ended `/v1/acls`.
+- [acls-stopped-cell-probes](acls-stopped-cell-probes.md): a stopped cell multiplied the duration of `/v1/acls` requests.
 - [agent-common-bounds](agent-common-bounds.md): three kinds of request had no common bound, and stalled batches delayed others.
 - [agent-statuses](agent-statuses.md): responses of the agent that contradicted its manual.
 - [alternating-backup-disks](alternating-backup-disks.md): two backup disks could not alternate at one mount point.
