@@ -15,8 +15,17 @@ Two such members cannot certify, and the activation needed the other three.
 
 ## Why it is open
 
-No fix was built. The sketch: a member ignores the entries and statements of a source that awaits a reset, until a majority of its own cell has answered for some time without a leader.
-That rests on a timeout, and skips [the comparison of roots](diverged-source.md) for followers, which prevents a wrong answer. A sound fix asks three members of the new cell whether they hold a seal, which needs a new message.
+The first sketch let a member ignore a source that awaits a reset, until its own cell had had no leader for some time. That rests on a timeout, and was not built.
+
+The second was built, and needs no new message. During the handover, a restarted member ignores its source until it has a recovery target, and for good if a peer's recovery report shows the activation.
+With it, the expected failure passed, and so did three of three runs of a tester's script that otherwise got stuck in four of five. It was withdrawn for three reasons:
+
+- It must ignore the source's log roots too, since they contradict the right log. By reading, a member that has copied a [diverged source member](diverged-source.md) then follows its leader after a restart, which trades a stuck member for a wrong log.
+- It stops emptied members from copying before their vouchers, so `test_handover_ends_on_emptied_disks_if_the_source_loses_writes_that_were_copied` failed.
+- A member that was only cut off repeats no log recovery, and would still copy the second seal.
+
+A sound fix compares the copy's root with those of the activated members before it ignores the source.
+Until then, the [runbook's steps](emptied-active-cell.md) end the move without the stuck members, and lose no write.
 
 ## Test
 
