@@ -24,6 +24,10 @@ A repetition is an ordinary reset leaf with a known id, which changes no record 
 
 `test_second_rollback_is_fenced_before_the_log_outgrows_the_discarded_one` in `test_recoveries.py` was an expected failure.
 
+Another independent model read that the padding could stall. Each leaf's request id came from its index, so after the loss of a batch's first part, all remaining indexes were duplicates.
+It did not show in 59 recoveries under faults, because other members filled the gap. The first id of each batch now depends on the applied size, so such a gap closes by one leaf at a time.
+Deriving every id from that size would close it faster, but members of different sizes would then each add a whole batch. `padding_ends_after_the_first_part_of_a_batch_is_lost` fails without it.
+
 ## Cost
 
 The recovered cell appends a leaf for each one by which the discarded log was longer, and serves only after that. With 100,000 such leaves, a debug build on a busy host served after 4.5 s with one shard and 3.3 s with eight, in one run each that also restarted two members.

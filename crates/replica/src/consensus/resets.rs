@@ -83,6 +83,13 @@ pub(super) fn encode_reset_command(
     encode(&Command::Write(CredentialId::RECOVERY, write))
 }
 
+/// Returns the `padding_index` of `count` leaves that follow a log of `size`. Members of different
+/// sizes share all but the first. That one has never been applied, so the log grows even if the others
+/// are duplicates, as after the loss of an earlier batch's first part.
+fn list_padding_indexes(size: u64, count: u64) -> impl Iterator<Item = u64> {
+    (size..size + count).map(move |index| if index == size { u64::MAX - size } else { index })
+}
+
 impl Consensus {
     /// Returns whether `shard` has a pending reset. A fenced one never applies it, and signs nothing.
     pub(super) fn awaits_reset(&self, shard: ShardId) -> bool {
@@ -186,7 +193,8 @@ impl Consensus {
             let (applied, size) = (replica.get_resets(), replica.applied_size());
             let Some(&id) = applied.ids.last() else { continue };
             let reset = RecoveryReset { id, discarded: applied.discarded };
-            for index in size..size + self.count_missing_leaves(shard).min(padding_count_max) {
+            let count = self.count_missing_leaves(shard).min(padding_count_max);
+            for index in list_padding_indexes(size, count) {
                 self.propose_reset_leaf(shard, &[reset], Some(index));
             }
         }
@@ -233,5 +241,21 @@ impl Consensus {
             Ok(None) => self.resets.found_heads.extend(head),
             Err(_) => self.resets.retry_tick = self.context.tick + ELECTION_TICKS,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn padding_ends_after_the_first_part_of_a_batch_is_lost() {
+        let expected_size = 10;
+        let mut applied = BTreeSet::from_iter(list_padding_indexes(0, expected_size).skip(4));
+        for _ in 0..expected_size {
+            let size = applied.len() as u64;
+            applied.extend(list_padding_indexes(size, expected_size - size));
+        }
+        assert_eq!(applied.len() as u64, expected_size);
     }
 }
