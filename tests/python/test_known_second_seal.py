@@ -4,9 +4,8 @@ import time
 
 from cluster_operator import ANY_EXIT_CODE, start_operator
 from known_issue import expect_result, known_issue
-from local_cluster import PROGRAM, start_process, wait_until
 from test_diverged_source import get_replica_status
-from test_move_recoveries import begin_copy, recover_source, wait_for_state
+from test_move_recoveries import begin_copy, hand_over_shards, recover_source, wait_for_state
 from test_recoveries import SECOND_CELL, stop_current_nodes
 
 CURRENT_IDS, LAGGING_IDS = [6, 7, 8], [9, 10]
@@ -21,15 +20,6 @@ def wait_for_copied_seals(operator, timeout_seconds=60):
             if get_replica_status(client, 1, node_id).epoch > source_epoch:
                 break
             time.sleep(0.05)
-
-
-def hand_over_shards(operator):
-    """Interrupt `add-cell` once it has saved the handover's manifest, also for the clients."""
-    manifest_path = operator.directory / "manifest"
-    copying_manifest = manifest_path.read_bytes()
-    with start_process(PROGRAM, "cluster", "add-cell", "--dir", operator.directory):
-        wait_until(lambda: manifest_path.read_bytes() != copying_manifest)
-    wait_for_state(operator, SECOND_CELL, "active")
 
 
 def copy_second_seal(operator):

@@ -33,6 +33,31 @@ def wait_for_state(operator, node_ids, state):
     wait_until(lambda: all(operator.get_node(it)["state"] == state for it in node_ids))
 
 
+def hand_over_shards(operator):
+    """Interrupt `add-cell` once it has saved the handover's manifest, also for the clients."""
+    manifest_path = operator.directory / "manifest"
+    copying_manifest = manifest_path.read_bytes()
+    with start_process(PROGRAM, "cluster", "add-cell", "--dir", operator.directory):
+        wait_until(lambda: manifest_path.read_bytes() != copying_manifest)
+    wait_for_state(operator, SECOND_CELL, "active")
+
+
+def accept_data_loss(operator, node_ids):
+    """Vouch once for each node that waits, until all have recovered their logs."""
+    vouched_ids = set()
+
+    def vouch_unless_recovered(node_id):
+        node = operator.get_node(node_id)
+        if node["state"] == "waiting" and node_id not in vouched_ids:
+            statement = f"node-{node_id}-pid-{node['pid']}-accept-data-loss"
+            options = ("--config", operator.get_node_path(node_id, "node.toml"))
+            run_program("vouch", *options, "--accept-data-loss", "--confirm", statement)
+            vouched_ids.add(node_id)
+        return node["state"] in ("catching_up", "active")
+
+    wait_until(lambda: sum(map(vouch_unless_recovered, node_ids)) == len(node_ids))
+
+
 def recover_source(operator):
     """Lose the disks of nodes 3 to 5, and vouch for nodes 1 and 2, which are stopped."""
     operator.power_off_hosts([1, 2])
@@ -135,9 +160,7 @@ def test_handover_ends_on_emptied_disks_if_the_source_loses_writes_that_were_cop
         wait_until(lambda: all(has_stored_text(operator, it, "lost-grantee") for it in SECOND_CELL))
         operator.stop_nodes(SECOND_CELL)
         operator.copy_disks("copied", SECOND_CELL)
-        arguments = (PROGRAM, "cluster", "add-cell", "--dir", operator.directory)
-        with start_process(*arguments):
-            wait_for_state(operator, SECOND_CELL, "active")
+        hand_over_shards(operator)
         # All surviving disks are now from before the seal, and all nodes hold the handover.
         operator.stop_nodes([3, 4, 5])
         reboot_on_disks(operator, "copied", SECOND_CELL)
@@ -146,11 +169,7 @@ def test_handover_ends_on_emptied_disks_if_the_source_loses_writes_that_were_cop
 
         restart_on_empty_disks(operator, SECOND_CELL)
         wait_until(lambda: all(has_stored_text(operator, it, "kept-grantee") for it in SECOND_CELL))
-        for node_id in SECOND_CELL:
-            if (node := operator.get_node(node_id))["state"] == "waiting":
-                statement = f"node-{node_id}-pid-{node['pid']}-accept-data-loss"
-                options = ("--config", operator.get_node_path(node_id, "node.toml"))
-                run_program("vouch", *options, "--accept-data-loss", "--confirm", statement)
+        accept_data_loss(operator, SECOND_CELL)
         operator.run_command("cluster", "add-cell", "--cells", 2)
         assert operator.get_decision(document, "user:lost-grantee") == "denied"
         assert operator.get_decision(document, "user:kept-grantee") == "allowed"

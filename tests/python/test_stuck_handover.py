@@ -1,14 +1,14 @@
 """The runbook's steps for a stuck handover keep the writes of a new cell that has activated."""
 
 import os
-import shutil
 import signal
 
 from cluster_operator import start_operator
 from local_cluster import wait_until
-from test_known_second_seal import CURRENT_IDS, LAGGING_IDS, copy_second_seal, hand_over_shards
+from test_known_second_seal import CURRENT_IDS, LAGGING_IDS, copy_second_seal
 from test_move_recoveries import (
     begin_copy,
+    hand_over_shards,
     has_stored_text,
     recover_source,
     restart_on_empty_disks,
@@ -44,9 +44,7 @@ def test_rebuild_of_one_node_at_a_time_ends_a_handover_in_which_only_one_shard_h
         wait_for_state(operator, SECOND_CELL, "catching_up")
         wait_until(lambda: all(has_stored_text(operator, it, "lost-grantee") for it in SECOND_CELL))
         operator.stop_nodes(SECOND_CELL)
-        for node_id in SECOND_CELL:
-            source, destination = (operator.get_node_path(node_id, it) for it in ("data", "copied"))
-            shutil.copytree(source, destination)
+        operator.copy_disks("copied", SECOND_CELL)
         hand_over_shards(operator)
         # All surviving disks are now from before the seal, and all nodes hold the handover.
         operator.stop_nodes([3, 4, 5])
