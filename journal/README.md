@@ -206,7 +206,9 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [discarded-history](discarded-history.md): a discarded history fenced the current disks.
 - [diverged-member](diverged-member.md): a diverged member that led, and was copied.
 - [diverged-source](diverged-source.md): a diverged member gave its log to a new cell.
+- [downgraded-source-members](downgraded-source-members.md): source members that returned to 0.2.0 blocked a handover.
 - [duration-overflow](duration-overflow.md): a duration that aborted the agent.
+- [emptied-active-cell](emptied-active-cell.md): the runbook had the operator empty a new cell that had activated.
 - [expiry-units](expiry-units.md): `--expires 30M` granted for 30 months.
 - [fence-record-copy](fence-record-copy.md): the fence record was on the volume that the recovery replaces.
 - [fence-scope](fence-scope.md): a proven rollback fenced only one shard.
@@ -280,6 +282,7 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [replacement-without-segment](replacement-without-segment.md): a replacement never ended if a log segment had no intact copy.
 - [replayed-read-index](replayed-read-index.md): a replayed ReadIndex that confirmed a newer one.
 - [reserved-ids](reserved-ids.md): a canceled `add-cell` made clients trust removed learners.
+- [reset-shard-moved-to-old-nodes](reset-shard-moved-to-old-nodes.md): a shard with a reset was handed over to a node of release 0.2.0.
 - [restore-after-archive-move](restore-after-archive-move.md): a restore used an archive that the members had left.
 - [restore-after-commit](restore-after-commit.md): a restore that was killed after its commit could not be repeated.
 - [restore-beside-silent-nodes](restore-beside-silent-nodes.md): a restore took a silent node for a stopped one, and two restores shared an archive.
