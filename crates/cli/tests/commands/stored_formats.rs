@@ -198,6 +198,8 @@ fn write_records(cluster: &TestCluster) {
     );
     cluster.run_json("trash plan --if-version none").expect_code(1);
     cluster.run_successfully("heads --save cursor.json --config reader.toml");
+    cluster.run_successfully("grant plan user:frank viewer");
+    cluster.run_successfully("reconcile documents.txt --since cursor.json --save advanced.json");
     cluster.run_successfully("audit --state audit");
     let check = cluster.run_successfully("check plan user:bob --save-proof proof.json");
     cluster.write_file("nonce", check["nonce"].as_str().unwrap());
@@ -247,6 +249,7 @@ fn record_results(cluster: &TestCluster) -> Vec<Expectation> {
         ("history plan", 0),
         ("history late", 0),
         ("reconcile documents.txt --since cursor.json", 0),
+        ("reconcile documents.txt --since advanced.json", 0),
     ];
     let record_result = |(arguments, code): (&str, i32)| {
         let mut output = cluster.run_json(arguments).expect_json(code);
