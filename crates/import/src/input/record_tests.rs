@@ -97,6 +97,7 @@ fn row_whose_values_may_be_in_other_columns_is_refused() {
         ),
         ("document,parent,status\nplan,deleted\n", "line 2: the row has only 2"),
         ("document,parent\na,b\nAccount,Status\n", "line 3: the row looks like the header"),
+        ("document,parent,note\nnote,document,status\n", "line 2: the row looks like the header"),
         ("document,parent,status\ngroup,principal\n", "line 2: the row looks like the header"),
     ] {
         let error = read_rows(text).unwrap_err();

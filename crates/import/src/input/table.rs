@@ -239,7 +239,9 @@ impl<'a> Table<'a> {
         if self.header.has_documents()
             && !self.rules.has_verbatim_ids
             && document_field.is_some_and(|field| {
-                COLUMN_NAMES.iter().any(|name| is_column_name(field.text, name))
+                let mut all_names =
+                    COLUMN_NAMES.into_iter().chain(names.iter().map(String::as_str));
+                all_names.any(|name| is_column_name(field.text, name))
             })
             && is_default_header(fields)
         {
