@@ -41,3 +41,5 @@ Both failed before the fix, because the response took over 120 s:
 - At an idle agent, a request of several documents takes one more round trip, and fetches a head of every shard.
 - Listings that are in progress when a cell stops, or that wait for an account before the first probe ends, hold their memory for one timeout. Other requests read less ahead meanwhile.
 - There is no format or wire change.
+
+An independent model measured a further cost. While a cell is stopped, 1,500 small requests a second for the running cell took the agent to 93 to 144 MB instead of 25 MB, probably through the aborted probes. It grew no further.
