@@ -37,3 +37,8 @@ stamp, whose deletion asserts that the directory is current. A cluster of one ce
 
 A file system that returns to a snapshot has a matching stamp, and a copy from before the first stamp has none. Such a directory and the nodes that answer are in the state that they
 would have without the first replacement, in which the second must succeed. `test_directory_from_a_snapshot_reuses_no_id_while_the_changed_cell_is_down` is expected to fail.
+
+## A regression
+
+Another independent model killed a command between its writes of `manifest` and of the stamp. The directory then counted as a copy for good, so a later `replace` failed while another cell was down.
+A matching stamp is now removed first. A copy that is made after such a kill, and before the next backup or change, goes unrecognized. `interruption_after_the_manifest_is_written_leaves_no_copy` failed without it.

@@ -14,7 +14,7 @@ use freshledger_transport::{FileAccess, write_file_atomically};
 
 use crate::directory::MANIFEST_FILE;
 use crate::error::WithPath;
-use crate::files::is_present;
+use crate::files::{is_present, remove_file_durably};
 use crate::replace::PEER_TIMEOUT;
 use crate::{ClusterDirectory, ClusterError};
 
@@ -47,9 +47,12 @@ impl ClusterDirectory {
         &self,
         write_manifest: impl FnOnce() -> Result<(), ClusterError>,
     ) -> Result<(), ClusterError> {
-        let is_copied = self.is_manifest_copied()?;
-        write_manifest()?;
-        if is_copied { Ok(()) } else { self.stamp_manifest() }
+        if self.is_manifest_copied()? {
+            return write_manifest();
+        }
+        // After a kill between the two writes, the old stamp would make this directory a copy.
+        remove_file_durably(&self.path.join(STAMP_FILE))?;
+        write_manifest().and_then(|()| self.stamp_manifest())
     }
 
     /// Gives a directory of an earlier release its first stamp, so that later copies are recognized.
@@ -73,5 +76,23 @@ impl ClusterDirectory {
         let path = self.path.join(MANIFEST_FILE);
         let metadata = path.metadata().with_path(&path)?;
         Ok(format!("{} {}.{:09}\n", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::InitOptions;
+
+    #[test]
+    fn interruption_after_the_manifest_is_written_leaves_no_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let cluster = ClusterDirectory::init(directory.path(), InitOptions::default()).unwrap();
+        let path = directory.path().join(MANIFEST_FILE);
+        let result = cluster.replace_manifest_file(|| {
+            write_file_atomically(&path, &fs::read(&path).unwrap(), FileAccess::Private)?;
+            Err(ClusterError::Unavailable { reason: "interrupted".to_owned() })
+        });
+        assert!(result.is_err() && !cluster.is_manifest_copied().unwrap());
     }
 }
