@@ -39,7 +39,9 @@ They had a `CheckBudget` of their own, which kept the 900 checks below 1 GiB. A 
 
 Both are worse than the memory, which takes the largest possible hierarchy. Untried: keep the ancestors' sizes in the budget, admit in order of arrival, and release the records of a stalled call.
 
-## What remains
+## What remained
+
+[A later fix](agent-common-bounds.md) closed these, and made their tests ordinary ones.
 
 `tests/python/test_known_agent_limits.py` has expected failures for the single checks and for the first two of these, for which I built no fix.
 

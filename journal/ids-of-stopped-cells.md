@@ -27,4 +27,4 @@ No learner can be added while any cell is down.
 Two replacements can still share an id and a manifest version: one in each cell, each while the other cell is down, and the second from an old copy of the directory.
 `replace` is promised to need only three members of its own cell. Then the two commands have no node and no file in common, so the second cannot learn of the first.
 Random ids would not help, since the version collides too. Requiring every cell would close it, but would forbid repairing one cell during another's outage.
-`test_outdated_directory_reuses_no_id_while_the_changed_cell_is_down` now shows that case, and is expected to fail.
+`test_outdated_directory_reuses_no_id_while_the_changed_cell_is_down` shows that case, which [a later fix](copied-manifest.md) closed.

@@ -13,6 +13,13 @@ After both disks were emptied, one member became active and the other was stuck 
 Until the move ends, a new member takes committed entries from the source, even if its own cell has a leader. By reading, it commits the second seal, which conflicts with that leader's log.
 Two such members cannot certify, and the activation needed the other three.
 
+## A third member makes it a fork
+
+Another independent model emptied a third member while the two correct ones were not yet active. It copied the second seal too, and those three certified a log that conflicts with the earlier one. A client that had
+written before got a fork, and fenced the cell. No revoked grant was allowed. It showed in 2 of 2 runs with a lost disk and a restart, in 3 of 5 that followed the runbook's first wording, and on release 0.2.0.
+The model inferred that Raft, which compares only index and term, lets the leader's entries extend the second seal. Emptying the members that had missed the handover first passed in 8 of 8 runs, so the runbook now says that.
+An emptied member can also copy the second seal again. The fork is a race, and has no test yet.
+
 ## Why it is open
 
 The first sketch let a member ignore a source that awaits a reset, until its own cell had had no leader for some time. That rests on a timeout, and was not built.
@@ -25,7 +32,7 @@ With it, the expected failure passed, and so did three of three runs of a tester
 - A member that was only cut off repeats no log recovery, and would still copy the second seal.
 
 A sound fix compares the copy's root with those of the activated members before it ignores the source.
-Until then, the [runbook's steps](emptied-active-cell.md) end the move without the stuck members, and lose no write.
+Until then, the [runbook's steps](emptied-active-cell.md) end the move without the stuck members.
 
 ## Test
 
