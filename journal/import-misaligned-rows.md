@@ -31,3 +31,4 @@ A second table whose header has none of the default names is still not recognize
 Another independent model showed that a valid row, such as `2,document,Status,1` below `id,type,title,folder_id`, was taken for a header, because any two fields sufficed.
 The row's document must now have a column's name too. `row_whose_values_may_be_in_other_columns_is_refused` has two such rows.
 A third model showed that this missed a header which has one of the first table's ignored columns, such as `title`, in that position. Those names now count too. A header with an unknown name there is still missed.
+A valid row whose document is named like one of the file's columns, and whose other fields resemble a header, is ambiguous. It is refused with a message that names `--verbatim-ids`.

@@ -118,7 +118,7 @@ impl ClusterDirectory {
         let marker = build_marker(&trusted, backup);
         write_file_atomically(&self.path.join(MARKER_FILE), &marker, FileAccess::Private)?;
         // This also ends an unfinished replacement, whose manifest the new one extends.
-        signed.save(&self.path.join(MANIFEST_FILE))?;
+        self.replace_manifest_file(|| Ok(signed.save(&self.path.join(MANIFEST_FILE))?))?;
         self.stamp_manifest()?;
         let newer_head_files = self.list_newer_head_files(backup)?;
         self.finish_commit(&trusted)?;
