@@ -21,8 +21,8 @@ use crate::{Address, ClusterDirectory, ClusterError, Launcher, NodeState};
 
 /// Time for a process to start or to pause on an overloaded machine.
 const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
-/// Time for the kernel to close the sockets of a node that was just killed.
-const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time for the kernel to close the sockets of a node that was just killed, on an overloaded machine.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 const LOG_TAIL_BYTES: u64 = 4096;
 
 impl ClusterDirectory {

@@ -305,3 +305,20 @@ fn killed_owner_leaves_no_process_and_no_file() {
     // A zombie has no executable.
     wait_until(|| !Path::new(&format!("/proc/{pid}/exe")).exists());
 }
+
+#[test]
+fn start_waits_for_a_port_that_is_released_late() {
+    let (cluster, node) = (TestCluster::start_one_shard(), NodeId(1));
+    cluster.stop_node(node).unwrap();
+    let address = cluster.load_node_config(node).unwrap().listen_address;
+    let mut listener = None;
+    wait_until(|| {
+        listener = std::net::TcpListener::bind(address).ok();
+        listener.is_some()
+    });
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        drop(listener);
+    });
+    cluster.start_node(node).unwrap();
+}
