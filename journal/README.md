@@ -263,6 +263,7 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [partial-restore-parents](partial-restore-parents.md): a partial restore told applications to purge live documents.
 - [paused-filter-writes](paused-filter-writes.md): a deletion or an activation that was paused across a recovery.
 - [pending-voucher](pending-voucher.md): a pending voucher accepted a later loss.
+- [port-release-timeout](port-release-timeout.md): a restart gave up on a port after one second.
 - [proof-after-expiry](proof-after-expiry.md): a check with a proof allowed an expired grant.
 - [read-errors](read-errors.md): a read error is neither corruption nor absence.
 - [reconcile-idle-shard](reconcile-idle-shard.md): a checker's `reconcile` was refused after a change of members.
@@ -319,3 +320,4 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [wal-mount-point](wal-mount-point.md): a node could not replace a WAL on a volume of its own.
 - [wal-volume](wal-volume.md): a WAL on a volume of its own stopped revocations and grants.
 - [write-after-caller-left](write-after-caller-left.md): writes that were sent after their caller had left.
+- [wrong-exit-codes-in-outages](wrong-exit-codes-in-outages.md): two commands exit with 3 although their result is known.
