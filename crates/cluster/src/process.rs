@@ -26,6 +26,11 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+// Field numbers of proc_pid_stat(5).
+const STATE_FIELD: usize = 3;
+const THREAD_COUNT_FIELD: usize = 20;
+const START_TIME_FIELD: usize = 22;
+
 /// The process, if any, that runs one node on this machine.
 #[derive(Debug)]
 pub(crate) struct NodeProcess {
@@ -151,9 +156,27 @@ fn wait_for_exit(exiting: &mut Vec<(NodeId, u32)>, timeout: Duration) {
     let deadline = Instant::now() + timeout;
     while !exiting.is_empty() && Instant::now() < deadline {
         std::thread::sleep(EXIT_POLL_INTERVAL);
-        // The main thread is a zombie as soon as it exits, while other threads still hold the files.
-        exiting.retain(|(_, pid)| list_thread_states(*pid).any(|state| !"ZX".contains(state)));
+        exiting.retain(|(_, pid)| !has_exited(*pid));
     }
+}
+
+/// Returns whether every thread of `pid` has exited.
+///
+/// The main thread is a zombie as soon as it exits, while other threads still hold the files. A listing
+/// of the threads can omit them, because the kernel ends it at a thread that has just exited.
+fn has_exited(pid: u32) -> bool {
+    match fs::read_to_string(format!("/proc/{pid}/stat")) {
+        Ok(stat) => matches!(
+            (get_stat_field(&stat, STATE_FIELD), get_stat_field(&stat, THREAD_COUNT_FIELD)),
+            (Some("Z" | "X"), Some("0" | "1"))
+        ),
+        Err(error) => matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::SRCH)),
+    }
+}
+
+/// Returns field `number` of `stat`, which must follow the command name in field 2.
+fn get_stat_field(stat: &str, number: usize) -> Option<&str> {
+    stat.rsplit_once(") ")?.1.split(' ').nth(number - STATE_FIELD)
 }
 
 /// Returns whether `pid` is stopped by a signal or a debugger.
@@ -166,20 +189,16 @@ pub(crate) fn is_paused(pid: u32) -> bool {
 fn list_thread_states(pid: u32) -> impl Iterator<Item = char> {
     fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().filter_map(|task| {
         let stat = fs::read_to_string(task.ok()?.path().join("stat")).ok()?;
-        stat.rsplit_once(") ")?.1.chars().next()
+        get_stat_field(&stat, STATE_FIELD)?.chars().next()
     })
 }
 
 /// Returns a text that identifies the process `pid` among all that ever ran, and survives `exec`.
 pub(crate) fn read_process_identity(pid: u32) -> Result<String, ClusterError> {
-    // Field 22 of proc_pid_stat(5). The first field after the command name is field 3.
-    const START_TIME_INDEX: usize = 19;
     let boot_id = read_text_file(Path::new("/proc/sys/kernel/random/boot_id"))?;
     let stat_path = PathBuf::from(format!("/proc/{pid}/stat"));
     let stat = read_text_file(&stat_path)?;
-    let start_time = stat
-        .rsplit_once(") ")
-        .and_then(|(_, fields)| fields.split(' ').nth(START_TIME_INDEX))
+    let start_time = get_stat_field(&stat, START_TIME_FIELD)
         .ok_or_else(|| FileError::new(&stat_path, "the start time is missing"))?;
     Ok(format!("{} {pid} {start_time}", boot_id.trim()))
 }

@@ -43,6 +43,7 @@ mod import_records;
 mod import_sequences;
 mod import_unmoved;
 mod init;
+mod late_exit;
 mod late_writes;
 mod learner_history;
 mod learners;
