@@ -4,7 +4,6 @@ import contextlib
 import shutil
 
 from cluster_operator import FIRST_CELL, start_operator
-from known_issue import expect_result
 from local_agent import start_agent
 from local_cluster import PROGRAM, run_program, start_process, wait_until
 from test_recoveries import SECOND_CELL, reboot_on_disks, stop_current_nodes
@@ -113,7 +112,7 @@ def test_shard_is_not_handed_over_to_a_new_cell_that_is_far_ahead_of_its_recover
         with start_process(*arguments) as process:
             wait_until(lambda: process.poll() is not None or has_handover(operator), 180)
         # Only a restore ends a move whose new cell never gets the seal.
-        expect_result(has_handover(operator), right=False, known=True)
+        assert not has_handover(operator)
 
         restart_on_empty_disks(operator, SECOND_CELL)
         operator.run_command("cluster", "add-cell")

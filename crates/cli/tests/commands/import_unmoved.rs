@@ -134,7 +134,7 @@ async fn unlisted_overlong_document_is_not_allowed_on_its_way_into_the_trash() {
     cluster.run_successfully("grant page anyone viewer");
     let rows = "team,bin, bin,,trashed level14,drafts,";
     let decisions = list_access_changes(&cluster, rows, "page anyone").await;
-    assert!(!decisions.contains(&"viewer".to_owned()), "known issue: {decisions:?}");
+    assert!(!decisions.contains(&"viewer".to_owned()), "{decisions:?}");
 }
 
 #[tokio::test]
