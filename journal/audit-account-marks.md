@@ -10,6 +10,9 @@ The first version also ran after other findings. An existing test showed that a 
 
 `tests/python/test_audit_account_marks.py` failed before the fix. This detects the deletion and does not prevent it, so the expected failure for the check remains.
 
+A second model found that no shard can prevent it in this format, since it cannot see another shard's marks; a permit that carries their certified proofs would, and has
+not been tried.
+
 ## Cost
 
 No format or protocol changes. Every audit, also with `--state`, lists the accounts and reads each shard's filter: see [audit-mark-reads.md](audit-mark-reads.md).

@@ -44,6 +44,9 @@ leader enforces, which is a new format, or a read of the signers' time before ev
 `grant_whose_base_is_fetched_after_both_clocks_stood_still_is_not_applied` is expected to fail. Two clocks that jump forward together
 still overstate a send time.
 
+A second model checked this: no existing field helps, because an expiry only relaxes the rule for late writes, but neither of those two fixes has been tried, and the time
+read would break release 0.1.0 as the patch below did.
+
 The price of fix 2 also remains: a client that has no receipt yet, and whose clock is behind by more than its deadline, fails its first
 contended write as unavailable. Its inputs are those of a client whose clocks both stopped during the call, and only a sample of the ledger's time from
 *before* the call separates the two. I considered three sources, and built none. A time read at the call's start follows the pause, and would

@@ -23,3 +23,6 @@ Three tests in `consensus/tests/clocks.rs` cover a set-back, a forward jump and 
 ## Cost and limits
 
 After a corrected forward jump, one restart no longer ends the suspension unless a write preceded it. A node cannot notice a set-back that stays above its last entry, nor one after its WAL has no entry left. An unplanned second restart after a write also ends the suspension.
+
+A second model found that this limit is unavoidable only for time that passed while the nodes were stopped: a running node could store a bound ahead of the cell's time
+and resume from it, which would close the case in `test_known_clocks.py`, and has not been tried.

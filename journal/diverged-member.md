@@ -37,6 +37,8 @@ In the test above, the followers found the difference and applied no discarded e
 Of 202 other tests, one timed out in a cold start and one panicked on an index outside the log. By reading, it also compares nothing once either log is compacted past that entry, since the leader then sends a snapshot.
 A complete fix must verify snapshots against the follower's log too, and exclude the contradicted log from the recovery target. We undid the attempt.
 
+A second model read this attempt and the test: the attempt failed for the stated reasons, and the hash chain is a fix that has not been tried.
+
 ## Tests
 
 `members_that_three_others_contradict_stop_leading_and_counting_as_active` corrupts one and two members in the simulator, and

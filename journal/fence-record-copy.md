@@ -44,3 +44,6 @@ None was built, because each makes a plain power loss worse. `audit` reports the
 The second fence has no such option. Without a record, a head that the current disks lack is exactly the evidence of a first rollback, with the two histories exchanged.
 After a fence of 0.2.0 there is a record but no reported head, and the returned disks may be the old ones, for which that evidence must count.
 `test_known_lost_writes.py` and `test_known_recoveries.py` have an expected failure for each case.
+
+A second model checked both arguments: the one for the second fence holds, but the one for the deleted account shows only that a cell cannot decide alone, so a reset at
+each cold start of a cluster with several cells is a fix that has not been tried.

@@ -47,3 +47,5 @@ The witness is now the host. A member writes `node-ID.started` beside its manife
 
 If three or more hosts lose both files together with `data/`, and get the original node directories again, they hold exactly the bytes of their first start. That start must found the cluster, so no node can refuse the second.
 Only a surviving peer's higher incarnation or a client's newer head shows the difference. `test_known_formatted_data.py` is expected to fail for that. The deployment guide has the operator delete the copies of `signing.key` and `data/`, which prevents it.
+
+A second model checked this argument and found that it holds, for `init` and for `restore`, each of which now has an expected failure.

@@ -49,3 +49,6 @@ Independent models found three.
 An S3 archive that moves to another store, or to a directory, is not marked.
 A node tries once. If it cannot write to the old location at that start, or its previous start was with release 0.2.0, no storage that outlasts the hosts records the move.
 The restore and its nodes then read the same bytes as if the archive had not moved. `test_restored_nodes_do_not_use_an_archive_that_was_unreachable_when_it_moved` is expected to fail.
+
+A second model checked this argument: it holds if the old location stays unwritable until the hosts are lost, and repeating the marker's write until it succeeds would
+narrow the case, but has not been tried.

@@ -55,3 +55,6 @@ No format or wire change. `remove-learner` and `--cancel` need three members ins
 A replacement must work while another cell is down. So if each of two cells is down during a change in the other, *and* the second change
 uses a directory from before the first, both can get one version and id. Closing that needs every cell for every change. `tests/python/test_known_membership.py` shows it.
 Likewise, an unfinished change that only stopped nodes hold is lost with the directory; those nodes must then be replaced.
+
+A second model checked this argument, also for [a directory from a snapshot](copied-manifest.md#what-remains), and found that it holds while `replace` must work with
+another cell down.

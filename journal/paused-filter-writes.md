@@ -38,6 +38,9 @@ Only a permit that names the activation would tell them apart, and requiring one
 A first activation that runs on rolled-back disks lists only the deletions that they hold. When the current disks return, only their own cell is reset, and the other cells' complete filters lack its earlier deletions until the next activation.
 Those cells receive nothing in that recovery, so they cannot tell it from an activation on current disks. It has an expected failure too.
 
+A second model checked both arguments: the first holds while deletions of 0.2.0 must succeed, and the second only while a check asks no other cell, so a comparison of the
+cells' resets by the client is a fix that has not been tried.
+
 ## Tests
 
 `test_paused_filter_writes.py` sends the paused steps of each case over the wire, and each of its three tests failed on the earlier program.

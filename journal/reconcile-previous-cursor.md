@@ -52,6 +52,9 @@ All ten cases of `tests/python/test_reconcile_skipped_changes.py` fail on f50f75
 
 `tests/python/test_known_reconcile.py` has an expected failure for each.
 
+A second model checked both arguments and found that they hold for a cursor of bounded size that advances; it added an expected failure for a part that ran before the
+first, followed by one truncated list.
+
 ## Found afterwards
 
 An independent model found two mistakes in this change.

@@ -47,3 +47,6 @@ So a fix must forbid one of the two. These options were designed and not built:
 | Fence after every lossy recovery | It takes a restore of all cells, even if nothing was lost. |
 
 `test_source_that_is_recovered_while_the_new_cell_is_down_does_not_serve_a_moved_shard` now gives all five nodes the first manifest, and is still expected to fail.
+
+A second model checked this argument: it holds while `add-cell` must work with a source member down, and a handover that needs all five to have stored the move, with a
+recovered source that then waits for the new cell, is a fix that has not been tried.

@@ -24,6 +24,9 @@ Each reserved id adds two versions. Nodes of 0.2.0 adopt any higher version. The
 No format or wire change. The count is still too low if 0.2.0 canceled the move, or a learner was added while the canceled cell was copying. By reading, a client then accepts a removed
 learner whose id is above every member's and below the list's highest. So does one whose manifest has a copying cell.
 
+A second model showed both cases that need no 0.2.0 on real processes, as expected failures in `tests/python/test_known_removed_learners.py`; a list that names its
+removed learners would close them, and has not been tried.
+
 ## An old `learners` file
 
 **This is not fixed.** Take a client whose file lists learner 6, and two executions: the learner serves, or it was removed and still runs with its certificate. The client's files, and all that it receives from the
@@ -34,3 +37,5 @@ voters that learners exist to protect, and fails for a client that reaches only 
 members and learners alike, and is a new wire version and credential format.
 
 `client_with_an_old_list_sends_no_credential_to_a_removed_learner` is expected to fail.
+
+A second model checked this argument: it holds for a bearer credential, and a credential that is bound to the connection is a fix that has not been tried.

@@ -27,6 +27,8 @@ hold the revocation yet, and that the credential was allowed to read.
 The only complete fix is to disclose nothing before a round trip to two peers that began after the request. That removes the overlap for which hints exist, and
 changes the order of a restore's frames. It was not built.
 
+A second model checked this: the argument holds for any lease, and that round trip is a fix that has not been tried.
+
 ## Tests
 
 `a_lease_that_outlasted_stopped_clocks_ends_at_the_first_ping_of_any_peer` covers pings that waited in the socket, and pings that were lost.

@@ -25,6 +25,8 @@ Accepting a directory directly below a mount point would have repaired only the 
 A node cannot tell two executions apart. In one, the operator has created an empty directory for the archive, as the manual of 0.2.0 allows anywhere. In the other, that directory is a
 mount point, `/etc/fstab` omits it, and the mount comes later. Its files, the mount tables and its peers are the same until then.
 
+A second model checked this argument and found that it holds while an empty directory is a valid archive.
+
 ## Test
 
 `test_new_node_writes_nothing_to_an_archive_directory_that_awaits_its_mount` in `tests/python/test_known_storage.py` is expected to fail.

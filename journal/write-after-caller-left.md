@@ -32,6 +32,8 @@ A request that the *proxy* delays reaches a running agent with the same bytes as
 must succeed if they are a new grant, so no agent can tell the two apart without `deadline_ms`. The same holds for a pause below 1 s,
 or one that stops both of the machine's clocks. `test_grant_that_a_proxy_delays_does_not_undo_a_revocation` is expected to fail.
 
+A second model checked this argument and found that it holds while `deadline_ms` is optional.
+
 ## Tests
 
 - `write_is_neither_sent_nor_retried_after_its_caller_has_left`, in virtual time. Without the fix the deletion is sent.
