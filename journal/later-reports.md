@@ -1,6 +1,6 @@
-# The fence record keeps only the first reported head
+# The fence record kept only the first reported head
 
-Found by an independent model, while it checked [the argument about an older snapshot](second-rollback.md#what-remains-an-older-snapshot). **It is not fixed.**
+Found by an independent model, while it checked [the argument about an older snapshot](second-rollback.md#what-remains-an-older-snapshot).
 
 ## How it showed
 
@@ -9,8 +9,17 @@ and allowed the grant that the seventh leaf had revoked. That happened in 3 of 1
 
 ## Cause
 
-`update_fence_record` keeps the head of a shard's first report, and drops the later ones. The returning disks are compared only with the recorded heads.
+`update_fence_record` kept the head of a shard's first report, and dropped the later ones. The returning disks are compared only with the recorded heads.
+
+## Fix
+
+The record keeps the largest conflicting head of each shard. Disks that hold it also hold the earlier heads of its history.
 
 ## Test
 
-`tests/python/test_known_later_reports.py` sends both reports to each member in that order, and is expected to fail.
+`tests/python/test_later_reports.py` sends both reports to each member in that order. The earlier program allowed the grant.
+
+## Cost and limits
+
+No format or wire change. A node writes its record again for each larger head. If two lost histories are reported, the returning disks must hold the longer one.
+A client that first calls after the fence is refused, so it sees no conflict and reports nothing.

@@ -39,5 +39,5 @@ The snapshot, the fenced disks, the records and all later requests are the same 
 If that writer does call, and its head is beyond the bound, it fences the cell. Within the bound only the writer fails. Hashes in the record would close that part, at the cost above; it was not built.
 `test_intermediate_snapshot_with_the_reported_head_does_not_pass_as_current` is expected to fail.
 
-A second model checked this argument: it holds for a write that nobody reports, but not for [a head of a later report](later-reports.md), and the record's hashes remain a
+A second model checked this argument: it holds for a write that nobody reports, but did not for [a head of a later report](later-reports.md), and the record's hashes remain a
 fix to try for a writer that calls within the bound.

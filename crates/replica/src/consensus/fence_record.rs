@@ -47,7 +47,9 @@ impl Consensus {
             });
             let applied = self.replicas.get(shard).get_applied_head();
             entry.reset.discarded = entry.reset.discarded.with_head(&applied);
-            entry.head = entry.head.or(conflicting_head.filter(|head| head.shard == shard));
+            // Disks that hold the largest head also hold the earlier ones of its history.
+            let reported = conflicting_head.filter(|head| head.shard == shard);
+            entry.head = reported.into_iter().chain(entry.head).max_by_key(|head| head.size);
             let entries = &mut self.fences.record.0;
             self.fences.is_record_dirty |= !entries.contains(&entry);
             match index {

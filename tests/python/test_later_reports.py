@@ -7,7 +7,6 @@ from independent_verifier import messages
 from independent_verifier.borsh import U8, U64, encode_value
 from independent_verifier.connection import Connection
 from independent_verifier.records import Hash
-from known_issue import expect_result, known_issue
 from local_cluster import wait_until
 from test_known_limits import open_wire_client
 from test_recoveries import reboot_on_disks
@@ -54,7 +53,6 @@ def report_head(operator, client):
         wait_until(lambda member=member: send_report(member))
 
 
-@known_issue
 def test_snapshot_that_lacks_the_head_of_a_later_report_does_not_pass_as_current():
     with start_operator(shard_count=1) as operator:
         for document in ("plan", "notes"):
@@ -70,5 +68,4 @@ def test_snapshot_that_lacks_the_head_of_a_later_report_does_not_pass_as_current
         for reporter in (first_reporter, second_reporter):
             report_head(operator, reporter)
         reboot_on_disks(operator, "intermediate")
-        decision = operator.get_decision("notes", "user:bob")
-        expect_result(decision, right="unavailable", known="allowed")
+        assert operator.get_decision("notes", "user:bob") == "unavailable"
