@@ -37,7 +37,7 @@ The first six tests of `crates/cli/tests/commands/durable_changes.rs` all failed
 ## Cost
 
 No format or wire change. Each step waits for two syncs on three nodes, and for up to 2 s more if a node is silent. A repeated
-`add-cell --cells` needs three members of every cell. A voter whose manifest's directory is not writable, against the manual, no longer
+`add-cell --cells` needed three members of every cell, [which was a regression](wrong-exit-codes-in-outages.md). A voter whose manifest's directory is not writable, against the manual, no longer
 counts toward the three.
 
 ## The same mistake at a start

@@ -1,6 +1,5 @@
 """Known issues of changes to members, and the way out of a move whose source cell is lost."""
 
-import json
 import shutil
 import subprocess
 
@@ -73,28 +72,3 @@ def test_restore_ends_a_move_whose_source_cell_is_lost():
         operator.restore_backup()
         assert operator.run_command("cluster", "status")["shard_move"] is None
         assert operator.get_decision(document, "anyone") == "allowed"
-
-
-@known_issue
-def test_repeated_add_cell_succeeds_for_a_finished_move_while_a_cell_is_down():
-    with start_operator(node_count=10) as operator:
-        operator.stop_nodes(FIRST_CELL)
-        arguments = ("cluster", "add-cell", "--cells", 2, "--timeout", "10s")
-        result = operator.run_command(*arguments, exit_codes=ANY_EXIT_CODE)
-        expect_result(result.get("error"), right=None, known="unavailable")
-
-
-@known_issue
-def test_revoked_credential_is_unauthorized_with_the_manifest_from_before_a_restore():
-    with start_operator(shard_count=1) as operator:
-        client = operator.create_client()
-        operator.run_command("credential", "revoke", client.directory.name)
-        operator.make_backup()
-        operator.run_command("cluster", "down")
-        for path in operator.directory.glob("nodes/*/data"):
-            shutil.rmtree(path)
-        operator.run_command("cluster", "restore", "--from", operator.backup_directory, "--yes")
-        operator.run_command("cluster", "up")
-        arguments = ("check", "plan", "anyone", "--config", client.config_path, "--timeout", "5s")
-        output = run_program(*arguments, "--json", exit_codes=ANY_EXIT_CODE)
-        expect_result(json.loads(output.stdout)["error"], right="unauthorized", known="unavailable")

@@ -147,8 +147,15 @@ impl ClientState {
     }
 
     pub(crate) fn describe_timeout(&self, shard: ShardId, was_sent: bool) -> Error {
-        Error::Unavailable(match &*self.cells[self.get_cell_index(shard)].connect_failure.lock() {
-            Some(failure) => Unavailable::NoConnection(shard, failure.clone()),
+        let failure = self.cells[self.get_cell_index(shard)].connect_failure.lock().clone();
+        // No node gives a revoked credential the manifest that names the members' successors.
+        if failure.is_some()
+            && let Some(reason) = self.get_credential().search_refusal.lock().clone()
+        {
+            return Error::Unauthorized(reason);
+        }
+        Error::Unavailable(match failure {
+            Some(failure) => Unavailable::NoConnection(shard, failure),
             None if was_sent => Unavailable::Timeout(shard),
             None => Unavailable::NotSent(shard),
         })

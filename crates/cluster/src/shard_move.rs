@@ -22,6 +22,7 @@ use crate::lifecycle::require_loopback;
 use crate::move_releases::{describe_required_upgrade, is_outdated};
 use crate::new_cell::describes_newest_cell;
 use crate::quorum::list_member_ids;
+use crate::replace::PEER_TIMEOUT;
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, Topology};
 
@@ -113,14 +114,14 @@ impl ClusterDirectory {
         self.commit_next_manifest(&next, timeout)
     }
 
-    /// Performs step 3, if shards were handed over. In any phase, it installs the directory's manifest.
+    /// Performs step 3, if shards were handed over.
     pub fn finish_move(&self, timeout: Duration) -> Result<(), ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let current = self.load_manifest()?;
-        self.install_on_all_cells(&current, timeout)?;
         if current.move_phase != MovePhase::HandingOver {
             return Ok(());
         }
+        self.install_on_all_cells(&current, timeout)?;
         let cell = current.cells.last().expect("a manifest has a cell");
         let nodes = list_member_ids(cell);
         let describe_incomplete = || {
@@ -147,6 +148,27 @@ impl ClusterDirectory {
         };
         let next = self.sign_next_manifest(current.finish_move()?, wait_until_complete)?;
         self.commit_next_manifest(&next, timeout)
+    }
+
+    /// Installs the directory's manifest on every cell of which three members answer, and returns
+    /// the indexes of the other cells. Their members that do answer also get the manifest.
+    pub fn reinstall_manifest(&self, timeout: Duration) -> Result<Vec<usize>, ClusterError> {
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let (current, mut skipped_indexes) = (self.load_manifest()?, Vec::new());
+        for (index, cell) in current.cells.iter().enumerate() {
+            match self.install_on_cell(&current, cell, &current, timeout.min(PEER_TIMEOUT)) {
+                Err(ClusterError::Timeout { .. }) => {
+                    let reports = self.query_nodes(&current, &list_member_ids(cell))?;
+                    if reports.iter().filter(|it| it.manifest_version.is_some()).count() < QUORUM {
+                        skipped_indexes.push(index);
+                    } else {
+                        self.install_on_cell(&current, cell, &current, timeout)?;
+                    }
+                }
+                result => result?,
+            }
+        }
+        Ok(skipped_indexes)
     }
 
     /// Ends a move whose handover is not signed, and returns the nodes of the discarded cell.

@@ -146,6 +146,7 @@ impl Engine {
             cell.close_connection(context, replaced, Unavailable::ReplacedNode(replaced).into());
         }
         *context.state.cells[index].connect_failure.lock() = None;
+        *context.state.get_credential().search_refusal.lock() = None;
     }
 
     /// Completes an [`Action::DiscoverManifest`]: verifies `manifest`, and adopts it if it is newer.

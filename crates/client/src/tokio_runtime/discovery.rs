@@ -112,6 +112,8 @@ pub(crate) async fn discover_manifest(
     sample_size: usize,
     is_finished: impl Fn() -> bool,
 ) {
+    // Taken first, so that a late refusal never counts against a credential that has replaced it.
+    let credential = state.get_credential();
     let request_manifests = |mut addresses: Vec<String>| {
         addresses.shuffle(&mut rand::rng());
         addresses.truncate(sample_size);
@@ -129,10 +131,15 @@ pub(crate) async fn discover_manifest(
     while !is_finished()
         && let Some(response) = responses.next().await
     {
-        if let Ok(Response::Manifest(manifest)) = response
-            && let Err(error) = state.update_manifest(manifest)
-        {
-            tracing::warn!(%error, "a node sent an unusable manifest");
+        match response {
+            Ok(Response::Manifest(manifest)) => {
+                *credential.search_refusal.lock() = None;
+                if let Err(error) = state.update_manifest(manifest) {
+                    tracing::warn!(%error, "a node sent an unusable manifest");
+                }
+            }
+            Err(Error::Unauthorized(reason)) => *credential.search_refusal.lock() = Some(reason),
+            _ => {}
         }
     }
 }

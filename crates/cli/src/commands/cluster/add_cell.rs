@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use freshledger_cluster::{Address, ClusterDirectory, Topology};
+use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{Cell, InputError, Member, MovePhase};
 use serde_json::json;
 
@@ -54,13 +55,25 @@ pub(super) fn add_cell(arguments: AddCellArguments) -> anyhow::Result<Report> {
         Some(added_cell) => added_cell,
         None => cluster.begin_move(topology.as_ref(), timeout)?,
     };
-    if matches!(cluster.load_manifest()?.move_phase, MovePhase::Copying(_)) {
+    let manifest = cluster.load_manifest()?;
+    if matches!(manifest.move_phase, MovePhase::Copying(_)) {
         print_remote_steps(&cluster, &cell)?;
     }
-    (cluster.start_local_members(&cell, &build_launcher()?))
-        .and_then(|()| cluster.hand_over_shards(timeout))
-        .and_then(|()| cluster.finish_move(timeout))
-        .context("the move is unfinished; repeat the command to resume it")?;
+    let start_result = cluster.start_local_members(&cell, &build_launcher()?);
+    if manifest.move_phase == MovePhase::Complete {
+        let skipped_indexes = (start_result.and_then(|()| cluster.reinstall_manifest(timeout)))
+            .context("no move is in progress, but a cell may lack the manifest")?;
+        for index in skipped_indexes {
+            print_diagnostic(&format!(
+                "Warning: fewer than {QUORUM} members of cell {index} answer, so it may lack the \
+                 manifest. Check `cluster status` once they run."
+            ));
+        }
+    } else {
+        (start_result.and_then(|()| cluster.hand_over_shards(timeout)))
+            .and_then(|()| cluster.finish_move(timeout))
+            .context("the move is unfinished; repeat the command to resume it")?;
+    }
     cluster.require_added_cell(index, &cell)?;
     let nodes = cell.members.iter().map(|Member { id, zone, address, .. }| {
         json!({ "id": id, "zone": zone, "address": address, "config": cluster.node_config_path(*id) })
