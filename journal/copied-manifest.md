@@ -42,4 +42,4 @@ would have without the first replacement, in which the second must succeed. `tes
 
 Another independent model killed a command between its writes of `manifest` and of the stamp. The directory then counted as a copy for good, so a later `replace` failed while another cell was down.
 A matching stamp is now removed first. A copy that is made after such a kill, and before the next backup or change, goes unrecognized. `interruption_after_the_manifest_is_written_leaves_no_copy` failed without it.
-A third model showed the same kill in `restore`, which wrote the manifest by itself. It now uses that function too; only that model's script covers the call.
+A third model showed the same kill in `restore`, which wrote the manifest by itself. It now uses that function too. `directory_is_no_copy_after_a_restore_is_killed_at_its_commit` kills it there with a preloaded library, and failed without the call.

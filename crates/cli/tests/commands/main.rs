@@ -43,6 +43,7 @@ mod import_records;
 mod import_sequences;
 mod import_unmoved;
 mod init;
+mod killed_restore;
 mod late_exit;
 mod late_writes;
 mod learner_history;

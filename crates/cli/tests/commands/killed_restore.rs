@@ -1,0 +1,23 @@
+//! A restore that is killed between its writes of `manifest` and of `manifest.stamp`.
+
+use freshledger_protocol::NodeId;
+
+use crate::backup::{BACKUP, lose_all_disks};
+use crate::backup_cut::start_two_cells;
+use crate::support::{build_command, collect_output, compile_library};
+
+#[test]
+fn directory_is_no_copy_after_a_restore_is_killed_at_its_commit() {
+    let cluster = start_two_cells();
+    cluster.run_successfully(BACKUP);
+    lose_all_disks(&cluster);
+    let mut command = build_command(cluster.path(), "cluster restore --dir . --from backup --yes");
+    command.env("LD_PRELOAD", compile_library(&cluster, "killed_after_replacement"));
+    let output = collect_output(command.env("WATCHED_FILE", cluster.path().join("manifest")));
+    assert_eq!(output.code, None, "{}", output.stderr);
+
+    cluster.run_successfully("cluster up --dir .");
+    cluster.kill_nodes(&Vec::from_iter((11..=15).map(NodeId))).unwrap();
+    // A copy of the directory would need an answer from the stopped cell.
+    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 16")["id"], 21);
+}
