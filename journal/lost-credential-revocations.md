@@ -20,4 +20,29 @@ Take that execution, and one in which the command never ran. The recovered cell'
 | The nodes ask the other cells before their reset | They hold no credential, the ports between cells are open only for moves, and a cluster of one cell has nobody to ask. |
 | After a reset, refuse all but an admin until a command has copied the revocations | It closes the bug for other roles, but is the [quarantine](lossy-recoveries.md#first-design-quarantine) again: every vouched recovery would stay down for a further step that needs all cells. A revoked admin credential could lift it. |
 
-None was built. `test_recovered_cell_refuses_a_credential_that_another_cell_holds_as_revoked` is expected to fail.
+`test_recovered_cell_refuses_a_credential_that_another_cell_holds_as_revoked` is expected to fail.
+
+### The attempt
+
+We later built the first option, as [a patch](../experiments/repeated-revocations.patch). `cluster up` and `activate-filter` revoke each credential again
+that the cluster directory or any answering shard holds as revoked. They skip a silent shard, so the copying needs no other cell.
+We lost three disks of one of two cells, vouched for the others, and sent a grant with the revoked credential to that cell, once for each row:
+
+| Step after `vouch` | The grant |
+| --- | --- |
+| `cluster up` | refused |
+| `cluster activate-filter` | refused |
+| none | **applied** |
+
+The test runs `cluster up`, so the patch would hide the bug from it. But that command works only on loopback. On real hosts the cell serves as soon as the
+vouchers suffice, and the credential's holder need not wait for the operator. The patch only automates a runbook step, so it is not merged.
+
+A fix must hold the cell back until it has heard from elsewhere. If the other cells are unreachable, it cannot tell the two executions above apart.
+It then either accepts the credential in both, or refuses every valid one in both, which makes each vouched recovery depend on another cell.
+A node could still narrow the bug by asking the cells that it can reach, or a command could hand it signed revocations with the voucher.
+Each needs a new message and a leaf that no admin has written. We built neither.
+
+### The repetition fenced the cell
+
+The attempt showed a defect in the runbook. The admin's head file has seen the lost revocation, so a repeated `credential revoke` reported a fork
+and fenced the recovered cell. After we deleted that file, the command succeeded and the cell refused the credential. The runbook's step now says so.
