@@ -1,5 +1,7 @@
 # A diverged member gave its log to a new cell
 
+Since [a later fix](second-seal.md), a new member copies only while three source members report the shard.
+
 Found by an independent model.
 
 ## How it showed

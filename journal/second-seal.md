@@ -1,39 +1,59 @@
-# Lagging members of a new cell copy a second seal
+# Lagging members of a new cell copied a second seal
 
-Suspected by reading during [an earlier fix](source-lost-in-handover.md), and reproduced by an independent model. **It is open.**
+Suspected by reading during [an earlier fix](source-lost-in-handover.md), and reproduced by an independent model. Another found the fork.
 
 ## How it showed
 
 Three members of a new cell activated a shard while two lagged. The source then lost every copy of its seal with three disks, was vouched for, and sealed again.
-The two members returned, and stayed `recovering` or `catching_up`, so `cluster add-cell` timed out. The other three served, and a revoked grant stayed denied.
-After both disks were emptied, one member became active and the other was stuck again.
+The two members returned, and stayed `recovering` or `catching_up`, so `cluster add-cell` timed out. An emptied member could get stuck in the same way.
+
+If a third member was emptied, those three certified a log that conflicted with the earlier one. A client that had written before got a fork, and fenced the cell.
+No revoked grant was allowed in any run. Release 0.2.0 forks too.
 
 ## Cause
 
-Until the move ends, a new member takes committed entries from the source, even if its own cell has a leader. By reading, it commits the second seal, which conflicts with that leader's log.
-Two such members cannot certify, and the activation needed the other three.
+Until the move ended, a new member committed whatever its source sent. The source's new leader continues the terms of its surviving disks, as the new cell had done,
+so the second seal can have the index and term of an entry in the new cell's log. Raft compares nothing else, so the leader's activation and writes extended the second seal.
+The observer of the simulator shows the first step: a lagging member applies another head than its peers at the seal's index.
 
-## A third member makes it a fork
+## Fix
 
-Another independent model emptied a third member while the two correct ones were not yet active. It copied the second seal too, and those three certified a log that conflicts with the earlier one. A client that had
-written before got a fork, and fenced the cell. No revoked grant was allowed. It showed in 2 of 2 runs with a lost disk and a restart, in 3 of 5 that followed the runbook's first wording, and on release 0.2.0.
-The model inferred that Raft, which compares only index and term, lets the leader's entries extend the second seal. Emptying the members that had missed the handover first passed in 8 of 8 runs, so the runbook now says that.
-An emptied member can also copy the second seal again. The fork is a race, and has no test yet.
+A new member takes entries, snapshots and commit indexes from its source on one of two grounds:
 
-## Why it is open
+- Three source members have recently reported the shard. A member that lacks a reset reports none, so after the loss at most the two survivors do.
+- All five new members accept the seal that the source states with its resets. A member accepts only while its log holds no activation, applied or not, and discards its statements for any other seal.
 
-The first sketch let a member ignore a source that awaits a reset, until its own cell had had no leader for some time. That rests on a timeout, and was not built.
+Otherwise it waits for its own leader. Three more changes belong to this:
 
-The second was built, and needs no new message. During the handover, a restarted member ignores its source until it has a recovery target, and for good if a peer's recovery report shows the activation.
-With it, the expected failure passed, and so did three of three runs of a tester's script that otherwise got stuck in four of five. It was withdrawn for three reasons:
+- A root beyond the copied entries is not compared while the copy is stopped. Otherwise the second seal contradicts the first as soon as the leader has sent that.
+- That could let a copy with lost entries follow a leader that holds the second seal. So a follower logs an activation with a reset only after a statement has named its own root.
+- A snapshot transfer fell back to the source's members whenever its first peer failed. It now does so only if that peer is one of them.
 
-- It must ignore the source's log roots too, since they contradict the right log. By reading, a member that has copied a [diverged source member](diverged-source.md) then follows its leader after a restart, which trades a stuck member for a wrong log.
-- It stops emptied members from copying before their vouchers, so `test_handover_ends_on_emptied_disks_if_the_source_loses_writes_that_were_copied` failed.
-- A member that was only cut off repeats no log recovery, and would still copy the second seal.
+## Failed attempts
 
-A sound fix compares the copy's root with those of the activated members before it ignores the source.
-Until then, the [runbook's steps](emptied-active-cell.md) end the move without the stuck members.
+An earlier attempt let a restarted member ignore its source until it had a recovery target, and for good if a peer reported the activation. It was withdrawn: it also ignored the source's roots,
+kept emptied members from copying before their vouchers, and missed members that were only cut off.
 
-## Test
+We considered large jumps in the term after a loss and after a move. By reading, they keep the logs apart, but an emptied member still commits the second seal and is stuck.
+Three acceptances would not suffice, because a silent member may hold the first seal with three statements.
 
-`test_move_ends_if_lagging_new_members_return_after_the_source_has_sealed_again` is expected to fail.
+The first version of the follower's rule took any activation entry with two commands for one with a reset. Every entry also names its format version, so ordinary handovers stalled in the simulator.
+
+## Tests
+
+- `test_two_lagging_members_and_an_emptied_one_do_not_fork_their_cell` starts the emptied member before the two correct ones, which removes the race. Without the fix, its client reports the fork.
+- `test_move_ends_if_lagging_new_members_return_after_the_source_has_sealed_again` was the expected failure. The lagging members now stop before the source's survivors, so that they hold no entry which the source loses.
+- The simulator's `second_seals` cover a restart, a pause, an unapplied activation, a member that is down, and a follower with a wrong root. One or more fail without the two grounds, the check for an unapplied activation, the skipped comparison or the follower's rule. The discarding of statements and the age limit of a report have no test.
+- `snapshot_comes_from_the_source_of_a_move_only_if_the_preferred_peer_belongs_to_it`.
+
+## Cost
+
+- If a source loses three disks during the handover, a shard that has not activated waits until all five new nodes run, on empty disks if necessary. Three used to suffice.
+- In any move, a member copies only while it hears three source members, which the handover needed anyway. Its first entries may arrive a heartbeat later.
+- One new message within the new cell, in a frame of its own, which is sent only after such a loss. A member of release 0.2.0 accepts nothing, but its cell could not activate that shard before either. No stored format changes.
+
+## What remains
+
+- A lagging member whose copy holds entries that the source has lost is contradicted by the second seal, although its cell has those entries. It stays `recovering` until it is [emptied](emptied-active-cell.md), and then copies its leader's log.
+- New members of release 0.2.0 still copy a second seal.
+- By reading, the reports show a loss only while the reset is pending. A source that has also lost the handover's manifest, and that no new member reaches before its vouchers, applies the reset and serves the shard again. A later seal of it looks like a first one.

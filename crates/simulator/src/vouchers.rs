@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use freshledger_protocol::Cell;
+
+use crate::environment::Environment;
 use crate::{CrashKind, DiskFault, Fault, Violation, World};
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
@@ -15,6 +18,20 @@ impl World {
             self.hosts[*node].damage_disk(&mut self.environment, DiskFault::Wipe);
         }
         nodes.iter().try_for_each(|node| self.inject_fault(Fault::Start(*node)))
+    }
+
+    /// Lets the sources of the move in progress seal their shards again. The observer has one history
+    /// of each shard, which from now on only the new cell must continue. The sources' other shards may
+    /// lose their latest elections.
+    pub fn allow_second_seals(&mut self) {
+        let Environment { manifest, observer, .. } = &mut self.environment;
+        for shard_move in manifest.list_pending_moves() {
+            let Cell { members, shards, .. } = &manifest.cells[shard_move.source];
+            shards.iter().for_each(|shard| observer.discard_empty_entries(shard));
+            for shard in shard_move.shards.iter() {
+                observer.ignore_source(shard, members.iter().map(|member| member.id).collect());
+            }
+        }
     }
 
     /// Restarts the running `node` with a voucher for the damage that it finds, as `vouch` does.

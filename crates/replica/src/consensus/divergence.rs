@@ -78,7 +78,7 @@ impl Consensus {
         }
     }
 
-    /// Handles a learner frame from `from` if it is a member's part of an exchange, and returns whether it is.
+    /// Handles a learner frame from `from` if it holds or requests a member's log roots, and returns whether it is.
     pub(crate) fn handle_root_frame(
         &mut self,
         from: NodeId,
@@ -103,6 +103,7 @@ impl Consensus {
                     }
                 }
             }
+            [LearnerMessage::AcceptedSeals(roots)] => self.handle_accepted_seals(from, roots),
             _ => return Ok(false),
         }
         Ok(true)

@@ -47,6 +47,19 @@ impl Observer {
         }
     }
 
+    /// Stops comparing what `source_nodes` commit for `shard`, and the terms in which they lead it.
+    pub(crate) fn ignore_source(&mut self, shard: ShardId, source_nodes: Vec<NodeId>) {
+        self.ignored_leaders.extend(source_nodes.iter().map(|node| (shard, *node)));
+        self.shards[shard.index()].ignored_nodes = source_nodes;
+    }
+
+    /// Forgets the entries of `shard` after its last leaf, and their elections.
+    pub(crate) fn discard_empty_entries(&mut self, shard: ShardId) {
+        let last_leaf = self.shards[shard.index()].leaves.last();
+        let index = last_leaf.map(|leaf| leaf.raft_index).unwrap_or_default();
+        self.discard_entries_after(shard, index, Vec::new());
+    }
+
     /// Forgets the entries of `shard` after `index`, and their elections. No call may be in progress.
     pub(crate) fn discard_entries_after(
         &mut self,

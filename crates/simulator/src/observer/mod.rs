@@ -63,6 +63,7 @@ pub(crate) struct Observer {
     now: Timestamp,
     shards: Vec<ShardHistory>,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
+    ignored_leaders: Vec<(ShardId, NodeId)>,
     /// When a client sent each nonce.
     nonce_times: BTreeMap<[u8; 32], Timestamp>,
     writes: Writes,
@@ -79,6 +80,7 @@ impl Observer {
             now: Timestamp(0),
             shards: (0..config.shard_count).map(|_| ShardHistory::default()).collect(),
             leaders: BTreeMap::new(),
+            ignored_leaders: Vec::new(),
             nonce_times: BTreeMap::new(),
             writes: Writes::default(),
             conditions: CallConditions::default(),
@@ -119,6 +121,9 @@ impl Observer {
         term: u64,
     ) -> Result<(), Violation> {
         self.statistics.add_count(Counter::Election, 1);
+        if self.ignored_leaders.contains(&(shard, node)) {
+            return Ok(());
+        }
         let previous = self.leaders.insert((shard, term), node);
         check_property!(
             Agreement,

@@ -15,11 +15,11 @@ use freshledger_simulator::{
 
 use crate::script::*;
 
-const NEW_NODES: [u32; 5] = [6, 7, 8, 9, 10];
+pub(crate) const NEW_NODES: [u32; 5] = [6, 7, 8, 9, 10];
 const SHARD_COUNT: u8 = 6;
 /// It moves to the second cell, and from there to the third.
 const MOVED_SHARD: ShardId = ShardId(SHARD_COUNT - 1);
-const SECOND: Duration = Duration::from_secs(1);
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
 fn find_moved_document() -> u32 {
     find_document(MOVED_SHARD)
@@ -35,7 +35,7 @@ fn build_bodies(change: DocumentChange) -> Vec<WriteBody> {
     vec![build_document_write(find_moved_document(), change)]
 }
 
-fn revoke_access(world: &mut World, coordinators: &[u32]) -> ScriptResult {
+pub(crate) fn revoke_access(world: &mut World, coordinators: &[u32]) -> ScriptResult {
     complete_change(
         world,
         coordinators,
@@ -52,7 +52,11 @@ fn run_old_client_check(world: &mut World, coordinators: &[u32]) -> ScriptResult
 }
 
 /// Fails with `property` unless the old client's check gives `expected`.
-fn check_result(world: &mut World, expected: CallResult, property: Property) -> ScriptResult {
+pub(crate) fn check_result(
+    world: &mut World,
+    expected: CallResult,
+    property: Property,
+) -> ScriptResult {
     let result = run_old_client_check(world, &NODES)?;
     let detail = format!("a check gave {result:?}; expected {expected:?}");
     if result == expected { Ok(()) } else { Err(Violation { property, detail }) }
@@ -81,12 +85,12 @@ fn copy_shards(world: &mut World) -> ScriptResult<Vec<u32>> {
     Ok(nodes)
 }
 
-fn start_with_copy() -> ScriptResult<World> {
+pub(crate) fn start_with_copy() -> ScriptResult<World> {
     let mut world = start_one_cell()?;
     copy_shards(&mut world).map(|_| world)
 }
 
-fn hand_over_through(world: &mut World, node: u32) -> ScriptResult {
+pub(crate) fn hand_over_through(world: &mut World, node: u32) -> ScriptResult {
     world.sign_handover();
     world.install_manifest(node)?;
     world.run_for(SECOND)
@@ -508,7 +512,7 @@ fn corrupt_log_roots(world: &mut World, nodes: &[u32]) -> ScriptResult {
     nodes.iter().try_for_each(|node| world.inject_fault(Fault::CorruptLogRoots(*node)))
 }
 
-fn get_moved_state(world: &World, node: u32) -> ReplicaState {
+pub(crate) fn get_moved_state(world: &World, node: u32) -> ReplicaState {
     let replicas = &world.get_status(node).expect("the node is running").replicas;
     replicas.iter().find(|it| it.shard == MOVED_SHARD).expect("the node has the shard").state
 }

@@ -72,6 +72,9 @@ pub(in crate::consensus) enum LearnerMessage {
     /// Precedes [`Self::SealStatement`], and replaces it for a shard that has had a reset or lacks one.
     /// It has a frame of its own too.
     SealStatementAfterLoss(ShardId, Signature, RecoveredSeal),
+    /// Between the members of a new cell: the log roots of the seals that the sender accepts from a source
+    /// which has lost three disks. It has a frame of its own too.
+    AcceptedSeals(BTreeMap<ShardId, RootPrefix>),
 }
 
 /// What the new cell needs because its copy may come from a lost or diverged log.
@@ -200,6 +203,7 @@ impl LearnerOutbox {
                         | LearnerMessage::LogRootRequest
                         | LearnerMessage::FencedShards(_)
                         | LearnerMessage::SealStatementAfterLoss(..)
+                        | LearnerMessage::AcceptedSeals(_)
                 )
             });
             let frames = roots.map(|message| encode(&(FRAME_PREFIX, version, vec![message])));

@@ -10,13 +10,13 @@ use rand::RngExt;
 use super::state::UnconfirmedStatement;
 use crate::BrokenVariant;
 use crate::consensus::configuration::Configuration;
-use crate::consensus::learners::{LearnerMessage, Subscription, truncate_root};
+use crate::consensus::learners::{LearnerMessage, RootPrefix, Subscription, truncate_root};
 use crate::consensus::replica::Replica;
 use crate::consensus::tuning::HEARTBEAT_TICKS;
 use crate::consensus::{Consensus, FrameError, MembershipError};
 
 /// A source member counts as silent after this many ticks without a report.
-const SILENCE_TICKS: u64 = 3 * HEARTBEAT_TICKS;
+pub(super) const SILENCE_TICKS: u64 = 3 * HEARTBEAT_TICKS;
 
 impl Consensus {
     /// Runs once in each heartbeat interval.
@@ -26,6 +26,7 @@ impl Consensus {
             self.ping_source(index);
             self.send_subscriptions(index);
         }
+        self.announce_accepted_seals();
         self.request_lost_statements();
     }
 
@@ -43,6 +44,9 @@ impl Consensus {
     }
 
     fn assess_progress(&mut self, index: usize) {
+        let shards = self.context.moves.incoming[index].shards.keys().copied();
+        let copied_shards: ShardMask =
+            shards.filter(|shard| self.context.can_copy_shard(*shard)).collect();
         let (incoming, tick) = (&mut self.context.moves.incoming[index], self.context.tick);
         let expiry = self.context.now.monotonic + self.context.tuning.election_timeout;
         incoming.reports.retain(|_, (_, report_tick)| tick < *report_tick + SILENCE_TICKS);
@@ -60,7 +64,9 @@ impl Consensus {
                     has_equal_root.unwrap_or(!incoming.root_senders.contains(member));
                 report_count += usize::from(is_confirmed);
             }
-            replica.commit_copied_entries(commit_index);
+            if copied_shards.contains(*shard) {
+                replica.commit_copied_entries(commit_index);
+            }
             let cursor = replica.get_cursor();
             if report_count >= QUORUM {
                 progress.recency.record_size(commit_index, expiry, cursor.applied_index);
@@ -100,6 +106,13 @@ impl Consensus {
         let (index, public_key) = (context.moves.incoming.iter().enumerate())
             .find_map(|(index, it)| Some((index, it.source.find_member(from)?.public_key)))
             .ok_or(FrameError::UnknownPeer(from))?;
+        if let LearnerMessage::Entries { shard, .. } | LearnerMessage::Compacted { shard, .. } =
+            &message
+            && !context.can_copy_shard(*shard)
+        {
+            // The sender repeats an empty message with each heartbeat, which later restarts the stream.
+            return Ok(());
+        }
         let incoming = &mut context.moves.incoming[index];
         let shards: ShardMask = incoming.shards.keys().copied().collect();
         match message {
@@ -128,15 +141,11 @@ impl Consensus {
             }
             LearnerMessage::LogRoots(roots) => {
                 incoming.root_senders.record_root(from);
-                for (shard, (index, root)) in roots {
-                    if shards.contains(shard) && self.replicas.get(shard).is_arriving(&context.cell)
+                for (shard, (root_index, root)) in roots {
+                    if shards.contains(shard)
+                        && self.replicas.get(shard).is_arriving(&self.context.cell)
                     {
-                        self.replicas.get_mut(shard).compare_log_root(
-                            &incoming.source,
-                            from,
-                            index,
-                            root,
-                        );
+                        self.compare_source_root((index, from), shard, root_index, root);
                     }
                 }
             }
@@ -150,19 +159,52 @@ impl Consensus {
                 if shards.contains(shard) =>
             {
                 incoming.root_senders.record_root(from);
-                let replica = self.replicas.get_mut(shard);
-                // An active cell keeps its log, even if its source has lost that seal and made another.
-                if replica.configuration() >= Configuration::from_cell(&context.cell) {
-                    return Ok(());
-                }
-                replica.compare_log_root(&incoming.source, from, seal.index, seal.log_root);
                 let statement = UnconfirmedStatement { public_key, signature, seal };
-                context.moves.unconfirmed.entry(shard).or_default().insert(from, statement);
-                self.confirm_seal_statements(shard);
+                self.handle_seal_statement((index, from), shard, statement);
             }
             _ => return Err(FrameError::UnexpectedMessage(from)),
         }
         Ok(())
+    }
+
+    /// Takes the `statement` of the member `from` of the source with `index`.
+    fn handle_seal_statement(
+        &mut self,
+        (index, from): (usize, NodeId),
+        shard: ShardId,
+        statement: UnconfirmedStatement,
+    ) {
+        let (replica, cell, seal) = (self.replicas.get(shard), &self.context.cell, &statement.seal);
+        let is_after_loss = !seal.resets.is_empty();
+        // An active cell keeps its log, even if its source has lost that seal and made another.
+        if replica.configuration() >= Configuration::from_cell(cell)
+            || is_after_loss && replica.has_logged_activation(cell)
+        {
+            return;
+        }
+        if is_after_loss {
+            self.accept_seal(shard, seal.log_root);
+        }
+        self.compare_source_root((index, from), shard, seal.index, seal.log_root);
+        self.context.moves.unconfirmed.entry(shard).or_default().insert(from, statement);
+        self.confirm_seal_statements(shard);
+    }
+
+    /// Takes the `root` after `root_index` of the member `from` of the source with `index`.
+    fn compare_source_root(
+        &mut self,
+        (index, from): (usize, NodeId),
+        shard: ShardId,
+        root_index: u64,
+        root: RootPrefix,
+    ) {
+        let (replica, context) = (self.replicas.get_mut(shard), &self.context);
+        // A second seal must not contradict the first, which the replica may get from its leader.
+        let is_uncopied =
+            replica.is_arriving(&context.cell) && replica.get_copied_index() < root_index;
+        if !is_uncopied || context.can_copy_shard(shard) {
+            replica.compare_log_root(&context.moves.incoming[index].source, from, root_index, root);
+        }
     }
 
     /// Records the statements of `shard` that name the log root which its replica has applied.

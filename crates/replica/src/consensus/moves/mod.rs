@@ -5,12 +5,14 @@
 //! destination's first epoch. It neither applies nor passes on any later entry. A destination
 //! replica campaigns only once it has applied the seal, so each of its leaders has all of the
 //! source's entries, and a higher term. It signs only after the activation, which holds the
-//! statements of three source members with the same log root. [`lost_activation`] covers the loss of both.
+//! statements of three source members with the same log root. [`lost_activation`] covers the loss of both,
+//! and [`second_seal`] a source that loses its seal.
 
 mod copying_phase;
 mod destination;
 mod lost_activation;
 mod root_senders;
+mod second_seal;
 mod source;
 mod state;
 

@@ -11,6 +11,7 @@ use freshledger_protocol::{
 use super::copying_phase::CopyingWitnesses;
 use super::lost_activation::{CompleteMove, list_complete_moves};
 use super::root_senders::RootSenders;
+use super::second_seal::AcceptedSeals;
 use crate::consensus::clock::CellClock;
 use crate::consensus::clock_confirmation::ClockRequestId;
 use crate::consensus::configuration::Configuration;
@@ -44,6 +45,7 @@ pub(in crate::consensus) struct Moves {
     pub(super) resets: BTreeMap<ShardId, BTreeSet<RecoveryReset>>,
     /// The statements whose seal the replica has yet to apply.
     pub(super) unconfirmed: BTreeMap<ShardId, BTreeMap<NodeId, UnconfirmedStatement>>,
+    pub(super) accepted_seals: AcceptedSeals,
 }
 
 /// A source member's statement, which counts only for a log with the root of `seal`.
@@ -80,6 +82,7 @@ impl Moves {
             self.statements.clear();
             self.resets.clear();
             self.unconfirmed.clear();
+            self.accepted_seals.clear();
         }
     }
 

@@ -58,12 +58,17 @@ impl Replica {
 
     /// Returns the newest epoch that is applied or in the log.
     pub(super) fn find_logged_epoch(&self) -> Epoch {
+        self.list_unapplied_epochs().fold(self.configuration.epoch, Epoch::max)
+    }
+
+    /// Lists the epoch of each epoch or activation entry that the replica has yet to apply.
+    pub(super) fn list_unapplied_epochs(&self) -> impl Iterator<Item = Epoch> {
         let log = &self.raft.raft_log;
         let stored =
             (log.applied + 1..log.unstable.offset).map(|index| log.store.get_entry(index).epoch);
         let unstable =
             log.unstable.entries.iter().map(|entry| LogEntry::from_raft(entry.clone()).epoch);
-        stored.chain(unstable).flatten().fold(self.configuration.epoch, Epoch::max)
+        stored.chain(unstable).flatten()
     }
 
     /// Takes the next step toward the configuration of the node's manifest.

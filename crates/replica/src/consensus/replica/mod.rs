@@ -59,6 +59,8 @@ pub(super) struct Replica {
     history: HistoryCheck,
     /// Whether three members have had another log root at one of its indexes.
     has_diverged: bool,
+    /// The last index from before this process, from a snapshot, or from the source of a move.
+    copied_index: u64,
     configuration: Configuration,
     epoch: EpochProgress,
     /// Whether the commit index must be written even without new entries.
@@ -127,6 +129,7 @@ impl Replica {
             resets: Arc::clone(&checkpoint.resets),
             history: HistoryCheck::new(applied.index.0, truncate_root(&checkpoint.head.log_root)),
             has_diverged: false,
+            copied_index: last.index.0,
             configuration: Configuration::from_version(checkpoint),
             epoch: EpochProgress::default(),
             is_commit_dirty: false,

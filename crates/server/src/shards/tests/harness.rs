@@ -25,13 +25,20 @@ pub(super) enum Link {
     FlipBit { offset: usize },
 }
 
-/// The peers, indexed by node id.
+/// The peers, indexed by node id, and those of them that belong to the source of a move.
 #[derive(Default)]
-struct Peers(Mutex<Vec<(Weak<Shards>, Link)>>);
+struct Peers(Mutex<Vec<(Weak<Shards>, Link)>>, Mutex<Vec<NodeId>>);
 
 impl PeerConnector for Peers {
     fn list_peers(&self) -> Vec<NodeId> {
-        (0..self.0.lock().len() as u32).map(NodeId).collect()
+        (0..self.0.lock().len() as u32)
+            .map(NodeId)
+            .filter(|id| !self.1.lock().contains(id))
+            .collect()
+    }
+
+    fn list_move_sources(&self, _shard: ShardId) -> Vec<NodeId> {
+        self.1.lock().clone()
     }
 
     fn connect(&self, peer: NodeId) -> ConnectFuture {
@@ -157,6 +164,10 @@ pub(super) struct TestNode {
 impl TestNode {
     pub(super) fn add_peer(&self, peer: &Self, link: Link) {
         self.peers.0.lock().push((Arc::downgrade(&peer.shards), link));
+    }
+
+    pub(super) fn set_move_sources(&self, sources: &[u32]) {
+        *self.peers.1.lock() = sources.iter().copied().map(NodeId).collect();
     }
 
     pub(super) fn receive_event(&self) -> ShardEvent {

@@ -49,6 +49,19 @@ fn diverged_replica_serves_no_snapshot() {
 }
 
 #[test]
+fn snapshot_comes_from_the_source_of_a_move_only_if_the_preferred_peer_belongs_to_it() {
+    let disks = [Disk::new(), Disk::new(), Disk::new()];
+    let (preferred_peer, source) = (disks[0].start_node(0), disks[1].start_node(30));
+    let mut node = disks[2].start_node(0);
+    node.add_peer(&preferred_peer, Link::CloseAfter { byte_count: 0 });
+    node.add_peer(&source, Link::Intact);
+    for (sources, expected) in [(&[1][..], false), (&[0, 1], true)] {
+        node.set_move_sources(sources);
+        assert_eq!(node.fetch_snapshot(RaftIndex(30)), expected, "sources {sources:?}");
+    }
+}
+
+#[test]
 fn small_gap_is_replayed_instead_of_copied() {
     let disks = [Disk::new(), Disk::new()];
     let (source, mut node) = (disks[0].start_node(100), disks[1].start_node(99));

@@ -31,10 +31,22 @@ pub(in crate::shards) fn try_each_peer<T>(
     context: &StorageContext,
     shard: &Arc<Shard>,
     preferred_peer: Option<NodeId>,
+    transfer: impl FnMut(&mut PeerClient) -> Result<T, TransferError>,
+) -> Result<T, TransferError> {
+    let sources = context.peers.list_move_sources(shard.id);
+    try_peers_and_sources(context, shard, preferred_peer, sources, transfer)
+}
+
+/// Like [`try_each_peer`], but with only these `sources` of a move.
+pub(super) fn try_peers_and_sources<T>(
+    context: &StorageContext,
+    shard: &Arc<Shard>,
+    preferred_peer: Option<NodeId>,
+    sources: Vec<NodeId>,
     mut transfer: impl FnMut(&mut PeerClient) -> Result<T, TransferError>,
 ) -> Result<T, TransferError> {
     let mut peers = context.peers.list_peers();
-    peers.extend(context.peers.list_move_sources(shard.id));
+    peers.extend(sources);
     peers.retain(|&peer| Some(peer) != preferred_peer);
     rand::seq::SliceRandom::shuffle(&mut peers[..], &mut rand::rng());
     for peer in preferred_peer.into_iter().chain(peers) {

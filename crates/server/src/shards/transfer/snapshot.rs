@@ -23,7 +23,7 @@ use freshledger_storage::StorageError;
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 
 use super::TransferError;
-use super::client::{PeerClient, try_each_peer};
+use super::client::{PeerClient, try_each_peer, try_peers_and_sources};
 use super::messages::{CHUNK_RECORD_COUNT_MAX, PinnedHead};
 use crate::shards::cancelled::Cancelled;
 use crate::shards::context::StorageContext;
@@ -55,12 +55,18 @@ pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &Snap
     // A copy needs space beside the state that it replaces, so concurrent ones may all run out.
     let exclusive_lock = space.has_shortage().then(|| context.snapshot_lock.lock());
     space.snapshot_count.fetch_add(1, Relaxed);
-    let result = try_each_peer(context, shard, Some(request.preferred_peer), |client| {
-        space.check_transfer_space()?;
-        let current = shard.get_version();
-        let pinned = client.pin_version(request.index_min.max(current.position.index))?;
-        Snapshot { context, shard, client, pinned }.build_machine(&current, false)
-    });
+    // A source may hold a second seal, so only the core decides whether to copy from that cell.
+    let mut sources = context.peers.list_move_sources(shard.id);
+    if !sources.contains(&request.preferred_peer) {
+        sources.clear();
+    }
+    let result =
+        try_peers_and_sources(context, shard, Some(request.preferred_peer), sources, |client| {
+            space.check_transfer_space()?;
+            let current = shard.get_version();
+            let pinned = client.pin_version(request.index_min.max(current.position.index))?;
+            Snapshot { context, shard, client, pinned }.build_machine(&current, false)
+        });
     let result = match result {
         // The same read error may have stopped every replica at the same entry.
         Err(TransferError::NoSource) => {
