@@ -5,7 +5,6 @@ import signal
 
 from cluster_operator import start_operator
 from local_cluster import wait_until
-from test_known_second_seal import CURRENT_IDS, LAGGING_IDS, copy_second_seal
 from test_move_recoveries import (
     begin_copy,
     hand_over_shards,
@@ -15,6 +14,7 @@ from test_move_recoveries import (
     wait_for_state,
 )
 from test_recoveries import SECOND_CELL, reboot_on_disks, stop_current_nodes
+from test_second_seal import CURRENT_IDS, LAGGING_IDS, save_lagging_disks, seal_twice
 
 INTACT_SHARD, LOSSY_SHARD = 2, 3
 
@@ -63,9 +63,26 @@ def test_rebuild_of_one_node_at_a_time_ends_a_handover_in_which_only_one_shard_h
         operator.create_client().run_client("audit")
 
 
-def test_move_ends_without_the_members_that_have_copied_a_second_seal():
+def copy_lost_writes(operator):
+    """Return a document with writes that nodes 9 and 10 hold, and nodes 1 and 2 lack."""
+    document = operator.find_document(1)
+    operator.cluster.run_client("grant", document, "user:bob", "editor")
+    stop_current_nodes(operator, [1, 2], document)
+    begin_copy(operator)
+    operator.start_nodes(SECOND_CELL)
+    client = operator.create_client()
+    for index in range(10):
+        client.run_client("grant", document, f"user:grantee-{index}", "editor")
+    wait_until(lambda: all(has_stored_text(operator, it, "grantee-9") for it in LAGGING_IDS))
+    save_lagging_disks(operator)
+    return document
+
+
+def test_move_ends_without_the_members_that_a_second_seal_contradicts():
     with start_operator() as operator:
-        document = copy_second_seal(operator)
+        document = copy_lost_writes(operator)
+        seal_twice(operator, document)
+        operator.start_nodes(CURRENT_IDS)
         wait_for_state(operator, CURRENT_IDS, "active")
         # The command would start a stopped node on loopback.
         pids = [operator.get_node(node_id)["pid"] for node_id in LAGGING_IDS]
