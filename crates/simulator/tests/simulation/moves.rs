@@ -362,7 +362,8 @@ pub(crate) fn a_source_member_gives_no_statement_before_log_recovery() -> Script
     world.partition_network(&[&[1, 2, 3], &NEW_NODES])?;
     hand_over_through(&mut world, 1)?;
     restart_nodes(&mut world, &[3], CrashKind::PowerLoss)?;
-    world.partition_network(&[&[1, 2, 3, 6, 7, 8, 9, 10]])?;
+    // Node 4 has no seal to state, but gives the third report that the new cell needs to copy it.
+    world.partition_network(&[&[1, 2, 3, 6, 7, 8, 9, 10], &[4, 6, 7, 8, 9, 10]])?;
     let is_active =
         |world: &World| world.get_status(6).unwrap().replicas[0].state == ReplicaState::Active;
     if world.run_until(CALL_TIMEOUT, is_active)? {
