@@ -17,6 +17,7 @@ from functools import partial
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
+from urllib.parse import unquote, urlsplit
 
 from ledger import InvalidInputError, Ledger, LedgerError, RejectedError
 
@@ -262,7 +263,12 @@ class RequestHandler(BaseHTTPRequestHandler):
 
     def route_request(self) -> tuple[HTTPStatus, bytes]:
         upload = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        token, route = self.headers["X-Link-Token"], self.path.strip("/").split("/")
+        token, path = self.headers["X-Link-Token"], urlsplit(self.path).path.strip("/")
+        try:
+            # An id may hold an encoded slash, so the path is split before it is decoded.
+            route = [unquote(part.encode("ascii"), errors="strict") for part in path.split("/")]
+        except UnicodeError:
+            return HTTPStatus.BAD_REQUEST, b"expected percent-encoded UTF-8 in the path"
         if self.command == "GET" and token:
             user = f"link:{token}"
         elif self.headers["X-User"]:

@@ -279,3 +279,19 @@ def test_restored_app_server_purges_below_a_folder_that_its_backup_lacks(
     with start_app_server(database_path, agent, waits_for_purge=is_reconciled) as app:
         assert app.send_request("alice", "DELETE", outer) == (200, "")
         assert query_column(database_path, "SELECT id FROM documents") == {menu}
+
+
+@pytest.mark.parametrize(
+    ("viewer", "segment"),
+    [("kim@corp", "kim%40corp"), ("a/b%41", "a%2Fb%2541"), ("kim", "kim?notify=false")],
+)
+def test_app_server_revokes_the_viewer_that_the_url_names(
+    agent: Agent, tmp_path: Path, viewer: str, segment: str
+) -> None:
+    with start_app_server(tmp_path / "app.db", agent) as app:
+        document = app.create_shared_document("plan")
+        agent.post("/v1/grant", document=document, principal=f"user:{viewer}", role="viewer")
+        assert app.send_request(viewer, "GET", document) == (200, "plan")
+        assert app.send_request("alice", "DELETE", f"{document}/viewers/{segment}") == (200, "")
+        assert app.send_request(viewer, "GET", document) == (403, "denied")
+        assert app.send_request("alice", "DELETE", f"{document}/viewers/zo%EB")[0] == 400
