@@ -125,6 +125,7 @@ async fn run_audit(client: &Client) -> Result<usize> {
     let options = AuditOptions {
         state_directory: directory.path().to_owned(),
         archive: None,
+        skips_verified_segments: false,
         thread_count: NonZeroUsize::try_from(8)?,
         cache_bytes: 2 << 30,
     };

@@ -35,6 +35,8 @@ pub struct AuditOptions {
     pub state_directory: PathBuf,
     /// The root of a node's archive. Its segments are checked and replayed; nodes supply the rest.
     pub archive: Option<Archive>,
+    /// Whether archived segments that a checkpoint records as verified are not read again.
+    pub skips_verified_segments: bool,
     /// The number of shards that are replayed at a time.
     pub thread_count: NonZeroUsize,
     /// Memory for state pages, of all threads together.

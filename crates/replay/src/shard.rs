@@ -85,7 +85,10 @@ fn resume_shard(context: &Context, target: &CertifiedHead) -> Result<VerifiedSha
     let mut replay = ShardReplay {
         context,
         target,
-        archive_position: archive,
+        archive_position: match context.options.skips_verified_segments {
+            true => archive,
+            false => ArchivePosition::default(),
+        },
         machine: restore_machine(context, config, version, window_frontier.clone())?,
         store,
         frontiers: [window_frontier].into(),

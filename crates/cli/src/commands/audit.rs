@@ -62,6 +62,8 @@ pub(crate) fn run_audit(arguments: &AuditArguments) -> anyhow::Result<Report> {
         let options = AuditOptions {
             state_directory: arguments.state.as_ref().unwrap_or(&default_directory).clone(),
             archive: arguments.archive.as_deref().map(open_archive).transpose()?,
+            // The default directory may be left from a failed audit of any age.
+            skips_verified_segments: arguments.state.is_some(),
             thread_count: arguments.threads.unwrap_or(core_count.min(THREAD_COUNT_DEFAULT_MAX)),
             cache_bytes: u64::from(arguments.cache_mib.get()) << 20,
         };

@@ -2,9 +2,10 @@
 
 use std::fs;
 
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{LeafRead, NodeId};
 use serde_json::{Value, json};
 
+use crate::proxy::Proxy;
 use crate::storage::{get_archived_path, get_data_directory, import_documents, start_cluster};
 use crate::support::{TestCluster, copy_directory, wait_until};
 
@@ -110,4 +111,43 @@ fn any_later_index_shows_that_a_segment_is_missing() {
     copy_directory(&data_directory.join("archive"), &cluster.path().join("copy"));
     let (code, report) = audit_copy(&cluster, "");
     assert_eq!((code, &report["shards"][0]["missing_segment"]), (Some(3), &json!(0)));
+}
+
+#[test]
+fn audit_without_state_verifies_the_segments_of_a_failed_audit_again() {
+    let cluster = start_cluster("local_leaves_mib = 0");
+    import_documents(&cluster, 136_000);
+    let data_directory = get_data_directory(&cluster, NodeId(1));
+    wait_until(|| !data_directory.join("shards/00/log/000000000001.leaves").exists());
+    let (archive, copy) = (data_directory.join("archive"), cluster.path().join("copy"));
+    let first_path = get_archived_path(&cluster, NodeId(1));
+    let shard_directory = copy.join(first_path.parent().unwrap().strip_prefix(&archive).unwrap());
+    fs::create_dir_all(&shard_directory).unwrap();
+    for name in LEAVES {
+        fs::copy(first_path.with_file_name(name), shard_directory.join(name)).unwrap();
+    }
+    let fail_audit_after_archive = || {
+        let proxy = Proxy::start(&cluster);
+        proxy.edit_requests(|request| {
+            request.leaf_read.take_if(|it| matches!(it, LeafRead::Range { start: 131_072.., .. }));
+        });
+        let (code, report) = audit_copy(&cluster, " --node 1");
+        assert!(code == Some(4) && report["findings"].is_null(), "{report}");
+    };
+
+    fail_audit_after_archive();
+    let path = shard_directory.join(LEAVES[0]);
+    let original = fs::read(&path).unwrap();
+    let mut altered = original.clone();
+    *altered.last_mut().unwrap() ^= 1;
+    fs::write(&path, altered).unwrap();
+    let report = cluster.run_json("audit --archive copy").expect_json(4);
+    assert_eq!(report["findings"][0]["kind"], "altered");
+
+    // The replay still resumes.
+    fs::write(&path, original).unwrap();
+    fail_audit_after_archive();
+    let report = cluster.run_successfully("audit --archive copy");
+    assert_eq!(report["replayed_leaf_count"], 136_000 - 131_072);
+    assert_eq!(report["archived_leaf_count"], 131_072);
 }
