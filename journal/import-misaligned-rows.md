@@ -1,5 +1,7 @@
 # An import took values from the wrong columns of a table of documents
 
+A second header is now recognized by more names: see [import-mapped-second-header](import-mapped-second-header.md).
+
 Found by an independent model, on real processes. Release 0.2.0 has it too. Each import exited with 0.
 
 | Input | Result | Now refused |

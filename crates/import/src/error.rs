@@ -78,6 +78,12 @@ impl ImportError {
         Self::InvalidLine { line_number, reason: reason.to_string() }
     }
 
+    pub(crate) fn for_row_above_header(line_number: u64) -> Self {
+        let reason = "a row precedes the header; move the header to the first line, or remove \
+                      this line if it is a title";
+        Self::at_line(line_number, reason)
+    }
+
     pub(crate) fn get_line_number(&self) -> Option<u64> {
         match self {
             Self::InvalidLine { line_number, .. }

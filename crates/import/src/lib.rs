@@ -31,16 +31,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use freshledger_client::{Client, SavedHeads};
-use freshledger_protocol::Principal;
+use freshledger_protocol::{ObjectKey, ObjectStatus, Principal, Read};
 use tokio::task::spawn_blocking;
 
 pub use crate::error::ImportError;
+use crate::input::AmbiguousTitle;
 pub use crate::input::{
     ColumnMapping, IdDamage, InputRules, LineReader, TableFormat, decode_copy_text, open_text,
 };
 use crate::leaf_ranges::{LeafRange, fetch_leaf_ranges};
 use crate::passes::Passes;
 pub use crate::progress::{Progress, Summary};
+use crate::reads::read_all;
 use crate::shard::ImportContext;
 pub use crate::shard::ShardClient;
 pub use crate::validate::ConflictPolicy;
@@ -79,6 +81,7 @@ pub async fn prepare_import(
         fetch_leaf_ranges(client, &since),
         spawn_validation(client, options, progress)
     )?;
+    require_titles_without_effect(client, &file.ambiguous_titles).await?;
     Ok(PreparedImport {
         file,
         leaf_ranges,
@@ -92,6 +95,24 @@ pub async fn prepare_import(
             is_dry_run: false,
         },
     })
+}
+
+/// Fails if one of `titles`, read as a row, would clear a document's parent or untrash it.
+async fn require_titles_without_effect(
+    client: &Client,
+    titles: &[AmbiguousTitle],
+) -> Result<(), ImportError> {
+    if titles.is_empty() {
+        return Ok(());
+    }
+    let objects = titles.iter().map(|title| ObjectKey::for_document(&title.document));
+    let reads = Vec::from_iter(objects.map(|object| Read::Header { object }));
+    for (title, header) in titles.iter().zip(read_all(client, &reads).await?) {
+        if header.parent().is_some() || header.status() == ObjectStatus::Trashed {
+            return Err(ImportError::for_row_above_header(title.line_number));
+        }
+    }
+    Ok(())
 }
 
 async fn spawn_validation(

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 
 use crate::hierarchy::{Hierarchy, ParentLines, record_parent_line};
-use crate::input::{ID_COLUMN_NAMES, RoundingDetector, RowReader, open_text};
+use crate::input::{AmbiguousTitle, ID_COLUMN_NAMES, RoundingDetector, RowReader, open_text};
 use crate::record::{Attribute, Record, RecordKey, Value};
 use crate::spill_queue::{Run, RunWriter, SpillQueue};
 use crate::{IdDamage, ImportError, ImportOptions, Progress};
@@ -44,6 +44,7 @@ pub(crate) struct ValidatedFile {
     pub(crate) entry_rows: Vec<Run>,
     pub(crate) has_grants_and_memberships: bool,
     pub(crate) hierarchy: Hierarchy,
+    pub(crate) ambiguous_titles: Vec<AmbiguousTitle>,
 }
 
 /// One shard's part of a [`ValidatedFile`].
@@ -61,7 +62,9 @@ pub(crate) fn validate_file(
     progress: &Progress,
 ) -> Result<ValidatedFile, ImportError> {
     let input = open_text(path).map_err(|error| FileError::new(path, error))?;
-    let reader = Mutex::new(Some(RowReader::new(input, rules)?));
+    let mut reader = RowReader::new(input, rules)?;
+    let ambiguous_titles = std::mem::take(&mut reader.ambiguous_titles);
+    let reader = Mutex::new(Some(reader));
     let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(PARSER_COUNT_MAX);
     let detectors = map_in_parallel(0..thread_count, |_| {
@@ -82,7 +85,13 @@ pub(crate) fn validate_file(
         shard_rows.into_iter().map(|it| (it.header_rows, it.entry_rows)).unzip();
     let runs = header_rows.iter().chain(&entry_rows);
     let hierarchy = Hierarchy::from_rows(runs, &parent_lines.into_inner())?;
-    Ok(ValidatedFile { header_rows, entry_rows, has_grants_and_memberships, hierarchy })
+    Ok(ValidatedFile {
+        header_rows,
+        entry_rows,
+        has_grants_and_memberships,
+        hierarchy,
+        ambiguous_titles,
+    })
 }
 
 /// Runs `task` on a thread for each item. Of several errors it returns that of the first line.

@@ -35,6 +35,7 @@ mod import;
 mod import_failures;
 mod import_fences;
 mod import_formats;
+mod import_headers;
 mod import_hierarchy;
 mod import_ids;
 mod import_model;

@@ -16,6 +16,11 @@ pub(super) const PARENT: usize = 5;
 pub(super) const EXPIRES_AT: usize = 6;
 pub(super) const STATUS: usize = 7;
 
+/// Returns whether `text` is the status of a document or an account, in any letter case.
+pub(super) fn is_status(text: &str) -> bool {
+    ["active", "trashed", "suspended", "deleted"].iter().any(|it| it.eq_ignore_ascii_case(text))
+}
+
 /// Returns whether a row may leave `column` blank.
 pub(super) fn is_nullable(column: usize) -> bool {
     matches!(column, PARENT | EXPIRES_AT | STATUS)

@@ -8,6 +8,7 @@ use freshledger_protocol::{Principal, Role};
 use super::columns::{COLUMN_NAMES, Columns, DOCUMENT, ROLE, retain_one_kind};
 use super::csv::{CsvRecord, Field, Padding};
 use super::lines::LineReader;
+use super::preamble::{AmbiguousTitle, Preamble};
 use super::rules::{InputRules, is_column_name, trim_column_name};
 use crate::ImportError;
 
@@ -29,11 +30,11 @@ pub(super) struct Header {
 }
 
 impl Header {
-    /// Finds the header at or after the current line of `lines`.
+    /// Finds the header at or after the current line of `lines`, and the ambiguous titles above it.
     pub(super) fn read_from(
         lines: &mut LineReader<impl BufRead>,
         rules: &InputRules,
-    ) -> Result<Self, ImportError> {
+    ) -> Result<(Self, Vec<AmbiguousTitle>), ImportError> {
         let mut error = ImportError::at_line(
             lines.line_number,
             "expected the CSV header document,principal,role or group,principal or \
@@ -42,6 +43,7 @@ impl Header {
         );
         // The first skipped line with each separator and number of fields.
         let mut skipped_lines = HashMap::new();
+        let mut preamble = Preamble::default();
         loop {
             for separator in SEPARATORS {
                 let mut record = CsvRecord::new(separator);
@@ -54,13 +56,12 @@ impl Header {
                 match Self::new(separator, &names, rules) {
                     Ok(header) if header.has_grants() || first_line == lines.line_number => {
                         let paddings = fields.iter().map(|field| field.find_padding()).collect();
-                        return Ok(Self { paddings, field_count: fields.len(), ..header });
+                        let header = Self { paddings, field_count: fields.len(), ..header };
+                        let titles = preamble.validate_titles(&header, rules)?;
+                        return Ok((header, titles));
                     }
-                    // Only its number of fields tells any other kind of row from a title.
-                    Ok(_) => {
-                        let reason = "a row precedes the header; move or remove it";
-                        return Err(ImportError::at_line(first_line, reason));
-                    }
+                    // A line that fills every column is a row, whatever its values.
+                    Ok(_) => return Err(ImportError::for_row_above_header(first_line)),
                     // Skipping a grant as if it were a title would lose it silently.
                     Err(_) if count_grant_parts(&lines.line, separator) == 2 => return Err(error),
                     Err(_) if names.iter().all(|name| rules.find_column(name).is_none()) => {}
@@ -72,6 +73,7 @@ impl Header {
                     }
                 }
             }
+            preamble.push_line(lines.line_number, &lines.line);
             if lines.line_number >= HEADER_LINE_MAX || !lines.read_nonblank_line()? {
                 return Err(error);
             }
@@ -133,15 +135,15 @@ pub(super) fn count_used_fields(fields: &[Field]) -> usize {
     fields.iter().rposition(|field| !field.text.trim().is_empty()).map_or(0, |index| index + 1)
 }
 
-/// Returns whether `fields` have the default names of the columns of any kind of row.
-pub(super) fn is_default_header(fields: &[Field]) -> bool {
-    let mut columns = Columns::default();
-    for name in fields.iter().map(|field| trim_column_name(field.text)) {
-        if let Some(column) = COLUMN_NAMES.iter().position(|it| it.eq_ignore_ascii_case(name)) {
+/// Returns whether `fields` have the default or the mapped names of the columns of any kind of row.
+pub(super) fn is_header(fields: &[Field], rules: &InputRules) -> bool {
+    [&InputRules::default(), rules].into_iter().any(|rules| {
+        let mut columns = Columns::default();
+        for column in fields.iter().filter_map(|field| rules.find_column(field.text)) {
             columns[column] = Some(());
         }
-    }
-    retain_one_kind(&mut columns).is_ok()
+        retain_one_kind(&mut columns).is_ok()
+    })
 }
 
 /// Splits `text` regardless of quotes, and counts which of a principal and a role it holds: 0 to 2.

@@ -7,6 +7,7 @@ mod damaged_id;
 mod header;
 mod json_lines;
 mod lines;
+mod preamble;
 #[cfg(test)]
 mod record_tests;
 mod row;
@@ -28,6 +29,7 @@ pub use self::damaged_id::IdDamage;
 pub(crate) use self::damaged_id::RoundingDetector;
 use self::json_lines::parse_json_line;
 pub use self::lines::LineReader;
+pub(crate) use self::preamble::AmbiguousTitle;
 pub(crate) use self::row::ID_COLUMN_NAMES;
 use self::row::Row;
 pub use self::rules::{InputRules, TableFormat};
@@ -46,6 +48,7 @@ pub(crate) struct RowReader<'a, R> {
     rules: &'a InputRules,
     lines: LineReader<R>,
     format: Format<'a>,
+    pub(crate) ambiguous_titles: Vec<AmbiguousTitle>,
 }
 
 impl<'a, R: BufRead> RowReader<'a, R> {
@@ -56,13 +59,14 @@ impl<'a, R: BufRead> RowReader<'a, R> {
             return Err(ImportError::at_line(1, "the file is empty"));
         }
         let is_table = rules.format.is_some() || !rules.columns.is_empty();
-        let format = if !is_table && lines.line.trim_start().starts_with('{') {
+        let (format, ambiguous_titles) = if !is_table && lines.line.trim_start().starts_with('{') {
             lines.unread_line();
-            Format::JsonLines
+            (Format::JsonLines, Vec::new())
         } else {
-            Format::Table(Box::new(Table::open(&mut lines, rules)?))
+            let (table, titles) = Table::open(&mut lines, rules)?;
+            (Format::Table(Box::new(table)), titles)
         };
-        Ok(Self { rules, lines, format })
+        Ok(Self { rules, lines, format, ambiguous_titles })
     }
 
     /// Splits off the next whole rows, about `block_bytes` of them, without validating them.
@@ -89,6 +93,7 @@ impl<'a, R: BufRead> RowReader<'a, R> {
                     rules: self.rules,
                     lines,
                     format: self.format.clone(),
+                    ambiguous_titles: Vec::new(),
                 }));
             }
         }

@@ -113,3 +113,47 @@ fn row_whose_values_may_be_in_other_columns_is_refused() {
         assert_eq!(read_rows(text).unwrap(), ["a|Active|in b"], "{text:?}");
     }
 }
+
+#[test]
+fn row_above_the_header_is_refused_whatever_its_blank_fields() {
+    for (line, header) in [
+        ("a,b,", "document,parent,status"),
+        ("a,b", "document,parent,status"),
+        ("a, b,", "document, parent, status"),
+        ("a\t\\N\t", "document\tparent\tstatus"),
+        ("a;Active;", "document;status;parent"),
+        ("a,b,", "document,parent,note"),
+        ("a,\"x\ny\",b,", "document,note,parent,status"),
+        ("group:g,user:a,", "group,principal,expires_at"),
+        ("user:a,", "account,status"),
+        ("group:g,user:a", "document,principal,role"),
+        ("user:a;suspended", "document,principal,role"),
+        ("document,deleted_at\na,2030-01-31", "document,principal,role"),
+    ] {
+        let error = read_rows(format!("{line}\n{header}\n")).unwrap_err();
+        assert!(error.starts_with("line 1: ") && error.contains("precedes the header"), "{error}");
+    }
+}
+
+#[test]
+fn titles_above_the_header_are_skipped() {
+    for titles in [
+        "Export",
+        "sep=,\nExport,,\n,,",
+        ",Export,",
+        "Documents, May 2030",
+        "\"Documents, May 2030\",,",
+        "\"Draft",
+        "Exported by:,user:admin,\nStatus:,Deleted,",
+    ] {
+        for table in
+            ["document,parent,status\na,b,\n", "group,principal,expires_at\ngroup:g,user:a,\n"]
+        {
+            assert_eq!(read_rows(format!("{titles}\n{table}")), read_rows(table), "{titles:?}");
+        }
+    }
+    let grants = "document,principal,role\na,anyone,viewer\n";
+    for titles in ["Document,Permissions\nAccount,Acme\nStatus,Active", "id,user,access"] {
+        assert_eq!(read_rows(format!("{titles}\n{grants}")), read_rows(grants), "{titles:?}");
+    }
+}

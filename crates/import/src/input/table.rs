@@ -10,21 +10,21 @@ use freshledger_protocol::Role;
 
 use super::columns::{
     ACCOUNT, COLUMN_NAMES, Columns, DOCUMENT, EXPIRES_AT, GROUP, PARENT, PRINCIPAL, ROLE, STATUS,
-    is_nullable,
+    is_nullable, is_status,
 };
 use super::copy_text::{NULL_FIELD, decode_nullable_fields, is_bytea};
 use super::csv::{CsvRecord, Field, Padding, Quoting, TEXT_FORMAT_HINT};
-use super::header::{Header, count_grant_parts, count_used_fields, is_default_header};
+use super::header::{Header, count_grant_parts, count_used_fields, is_header};
 use super::lines::LineReader;
+use super::preamble::AmbiguousTitle;
 use super::row::has_short_offset;
-use super::rules::{holds_value, is_column_name};
+use super::rules::{holds_value, is_column_name, trim_column_name};
 use super::separator::select_separator;
 use super::{InputRules, Row, TableFormat};
 use crate::ImportError;
 
 const FORMAT_HINT: &str = "pass --format text if backslashes escape and quotes are ordinary \
                            characters, as in PostgreSQL's COPY, and otherwise --format csv";
-const STATUS_NAMES: [&str; 4] = ["active", "trashed", "suspended", "deleted"];
 
 #[derive(Clone)]
 pub(super) struct Table<'a> {
@@ -49,14 +49,15 @@ impl<'a> Table<'a> {
     pub(super) fn open(
         lines: &mut LineReader<impl BufRead>,
         rules: &'a InputRules,
-    ) -> Result<Self, ImportError> {
-        let header = if rules.columns.is_empty() {
+    ) -> Result<(Self, Vec<AmbiguousTitle>), ImportError> {
+        let (header, titles) = if rules.columns.is_empty() {
             Header::read_from(lines, rules)?
         } else {
             lines.unread_line();
-            Header::from_columns(rules, select_separator(rules, &lines.line, lines.line_number)?)?
+            let separator = select_separator(rules, &lines.line, lines.line_number)?;
+            (Header::from_columns(rules, separator)?, Vec::new())
         };
-        Ok(Self { requires_alignment: true, ..Self::new(rules, header) })
+        Ok((Self { requires_alignment: true, ..Self::new(rules, header) }, titles))
     }
 
     pub(super) fn new(rules: &'a InputRules, header: Header) -> Self {
@@ -151,7 +152,6 @@ impl<'a> Table<'a> {
         {
             return Err(self.describe_field_count(field_count));
         }
-        let is_status = |text: &str| STATUS_NAMES.iter().any(|it| it.eq_ignore_ascii_case(text));
         if field_count < column_count
             && header.has_documents()
             && (header.has_other_columns() || reading.values[PARENT].is_some_and(is_status))
@@ -234,16 +234,9 @@ impl<'a> Table<'a> {
             let reason = "this header differs from the first one; import each table by itself";
             return if is_same { Ok(None) } else { Err(reason.to_owned()) };
         }
-        // Titles and types can have the names of columns, but then the row's document has none.
-        let document_field = column_indexes[DOCUMENT].and_then(|index| fields.get(index));
         if self.header.has_documents()
             && !self.rules.has_verbatim_ids
-            && document_field.is_some_and(|field| {
-                let mut all_names =
-                    COLUMN_NAMES.into_iter().chain(names.iter().map(String::as_str));
-                all_names.any(|name| is_column_name(field.text, name))
-            })
-            && is_default_header(fields)
+            && self.is_other_header(fields)
         {
             return Err("the row looks like the header of another table; import each table by \
                         itself, or pass --verbatim-ids if it is a row"
@@ -271,6 +264,19 @@ impl<'a> Table<'a> {
         let valued_indexes = (0..field_count).filter(|index| holds_value(fields[*index].text));
         let unknown_columns = self.list_unknown_columns(valued_indexes);
         Ok(Some(Reading { values, unknown_columns }))
+    }
+
+    /// Returns whether `fields`, in a table of documents, resemble the header of another table.
+    fn is_other_header(&self, fields: &[Field]) -> bool {
+        let Header { names, column_indexes, .. } = &self.header;
+        let Some(index) = column_indexes[DOCUMENT].filter(|it| *it < fields.len()) else {
+            return false;
+        };
+        // Titles and types can have the names of columns, but then the row's document has none.
+        let document = trim_column_name(fields[index].text);
+        let mut all_names = COLUMN_NAMES.into_iter().chain(names.iter().map(String::as_str));
+        all_names.any(|name| is_column_name(document, name))
+            && (document == names[index] || is_header(fields, self.rules))
     }
 
     fn describe_field_count(&self, field_count: usize) -> String {
