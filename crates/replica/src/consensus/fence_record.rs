@@ -8,7 +8,10 @@
 //! certified head, so the entries of any three members bound the whole discarded history.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{DiscardedHistory, Head, NodeId, RecoveryReset, ShardMask};
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{
+    DiscardedHistory, Head, NodeId, RecoveryReset, ReplicaState, ShardMask,
+};
 use rand::RngExt;
 
 use super::Consensus;
@@ -66,14 +69,38 @@ impl Consensus {
     pub(super) fn is_on_discarded_disk(&mut self, from: NodeId, is_fenced: bool) -> bool {
         let is_recorded = |it: &RequiredReset| it.reset.discarded != DiscardedHistory::default();
         if !self.resets.list_pending().iter().any(is_recorded) {
-            return false;
+            return self.awaits_peer_records(from, is_fenced) && is_fenced;
         }
         if !is_fenced {
             self.fences.unfenced_peers.insert(from);
         }
-        !self.fences.unfenced_peers.contains(&from)
-            && self.get_fenced_shards().is_empty()
+        !self.fences.unfenced_peers.contains(&from) && self.may_be_on_current_disk()
+    }
+
+    fn may_be_on_current_disk(&self) -> bool {
+        self.get_fenced_shards().is_empty()
             && (self.node_state.damaged_shards & self.replicas.shards()).is_empty()
+    }
+
+    /// Returns whether an unfenced peer may still tell this starting node that its disk was put back.
+    ///
+    /// A node that was down during a fence has no record. At most two were, so it inherits one from
+    /// any two unfenced peers. It signs nothing before their answers, and waits once per process.
+    fn awaits_peer_records(&mut self, from: NodeId, is_fenced: bool) -> bool {
+        if self.fences.has_awaited_records {
+            return false;
+        }
+        if is_fenced {
+            self.fences.deferred_peers.insert(from);
+        }
+        let awaited = self.list_awaited_peers();
+        let is_waiting = self.may_be_on_current_disk()
+            && self.vouching.shards.is_empty()
+            && self.replicas.iter().all(|it| it.state() == ReplicaState::Waiting)
+            && self.peers.iter().filter(|it| !awaited.contains(it)).count() < QUORUM - 1
+            && awaited.iter().any(|it| !self.fences.deferred_peers.contains(it));
+        self.fences.has_awaited_records = !is_waiting;
+        is_waiting
     }
 
     /// See [`Node::poll_fence_record`](crate::Node::poll_fence_record).

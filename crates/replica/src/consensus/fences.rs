@@ -25,6 +25,9 @@ pub(super) struct Fences {
     pub(super) is_record_dirty: bool,
     /// The peers that have sent a frame without a fence while a recorded reset was pending.
     pub(super) unfenced_peers: BTreeSet<NodeId>,
+    /// The fenced peers whose frames were dropped while this node awaited the others' records.
+    pub(super) deferred_peers: BTreeSet<NodeId>,
+    pub(super) has_awaited_records: bool,
 }
 
 impl Fences {
