@@ -1,5 +1,7 @@
 # A fast clock prolonged a relative expiry
 
+The correction now uses the [earliest signer's time](relative-expiry-signers.md).
+
 Found by an independent model.
 
 ## How it showed

@@ -70,6 +70,12 @@ impl Certificate {
         let times = self.signatures.iter().map(|signer| signer.time);
         times.reduce(|left, right| Some(left?.max(right?)))?
     }
+
+    /// Returns the earliest of the signers' clocks, if all of them state one.
+    pub fn find_earliest_time(&self) -> Option<UnixTime> {
+        // `None` is less than every time.
+        self.signatures.iter().map(|signer| signer.time).min()?
+    }
 }
 
 /// Writes a `u16` count of signatures, and one of the times that follow them. Without times, that is

@@ -1,7 +1,7 @@
 //! Wall-clock times: the expiry of a grant or membership, and a signer's clock.
 
 use std::fmt;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Serialize, Serializer};
@@ -75,15 +75,15 @@ impl UnixTime {
 pub struct ParsedExpiry {
     /// The expiry.
     pub time: UnixTime,
-    /// Whether the text was a duration, so that `time` has the error of this host's clock.
-    pub is_relative: bool,
+    /// The duration, if the text was one. `time` then has the error of this host's clock.
+    pub duration: Option<Duration>,
 }
 
 impl ParsedExpiry {
     /// Parses `text` at the present time. An error names `field`.
     pub fn parse(field: &'static str, text: &str) -> Result<Self, InputError> {
         let time = UnixTime::parse_expiry(field, text, SystemTime::now().into())?;
-        Ok(Self { time, is_relative: parse_duration(text).is_ok() })
+        Ok(Self { time, duration: parse_duration(text).ok() })
     }
 }
 

@@ -90,10 +90,16 @@ impl Node {
 
     /// Advances the clock. `now.monotonic` must not decrease.
     pub fn handle_time(&mut self, now: Time) {
-        dispatch!(&mut self.role, (log, rounds) => {
-            log.handle_time(now);
-            rounds.handle_time(now);
-        });
+        match &mut self.role {
+            Role::Voter(Voter { consensus, certification, .. }) => {
+                consensus.handle_time(now);
+                certification.handle_time(Time { unix_ms: consensus.get_signer_time_ms(), ..now });
+            }
+            Role::Learner(follower, coordinator) => {
+                follower.handle_time(now);
+                coordinator.handle_time(now);
+            }
+        }
     }
 
     /// Returns the monotonic time at which [`Self::handle_time`] and a flush are due.

@@ -23,7 +23,8 @@ pub struct ProvenRead {
     size: u64,
     /// The hash of a subtree that holds the whole account filter at that size.
     filter_hash: Option<Hash>,
-    signers_time: Option<UnixTime>,
+    /// The earliest and the latest clock of the signers of a timed round.
+    signer_times: Option<(UnixTime, UnixTime)>,
     start: Arc<RequestStart>,
 }
 
@@ -76,19 +77,24 @@ impl ProvenRead {
 
     /// Returns the latest clock of the head's signers, if their round was timed.
     pub fn signers_time(&self) -> Option<UnixTime> {
-        self.signers_time
+        self.signer_times.map(|(_, latest)| latest)
+    }
+
+    /// Returns the earliest clock of the head's signers, if their round was timed.
+    pub fn get_earliest_signer_time(&self) -> Option<UnixTime> {
+        self.signer_times.map(|(earliest, _)| earliest)
     }
 
     /// Returns whether `entry` expires, and this read's certificate cannot tell whether it has.
     pub(crate) fn lacks_time_for(&self, entry: &Entry) -> bool {
         entry.expires_at.is_some()
-            && self.signers_time.is_none()
+            && self.signer_times.is_none()
             && !BrokenVariant::UntimedExpiry.is_enabled()
     }
 
     /// Returns whether a client of format version 2 could not verify this result.
     pub(crate) fn needs_version_3(&self) -> bool {
-        self.signers_time.is_some()
+        self.signer_times.is_some()
             || self.header().is_some_and(Header::needs_version_3)
             || self.entries().iter().any(|entry| entry.expires_at.is_some())
     }
@@ -230,8 +236,9 @@ pub(crate) fn verify_reads(
     start: &Arc<RequestStart>,
 ) -> Result<Vec<ProvenRead>, InvalidProof> {
     let (shard, size) = (head.shard, head.size);
-    let signers_time = head.certification().certificate.find_latest_time();
-    if signers_time.is_none() && reads.iter().any(|read| matches!(read, Read::Time { .. })) {
+    let certificate = &head.certification().certificate;
+    let signer_times = certificate.find_earliest_time().zip(certificate.find_latest_time());
+    if signer_times.is_none() && reads.iter().any(|read| matches!(read, Read::Time { .. })) {
         return Err(InvalidProof::MissingTime(shard));
     }
     let build_result = |read, records, filter_hash| ProvenRead {
@@ -240,7 +247,7 @@ pub(crate) fn verify_reads(
         shard,
         size,
         filter_hash,
-        signers_time,
+        signer_times,
         start: Arc::clone(start),
     };
     let mut queries = Vec::with_capacity(2 * reads.len());

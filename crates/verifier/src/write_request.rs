@@ -1,7 +1,10 @@
 //! A write as its caller states it.
 
+use std::time::Duration;
+
 use freshledger_protocol::{
-    DocumentChange, GroupChange, NewParent, Principal, RequestId, Version, Write, WriteBody,
+    DocumentChange, GroupChange, NewParent, Principal, RequestId, UnixTime, Version, Write,
+    WriteBody,
 };
 
 /// One atomic write to one object.
@@ -14,8 +17,8 @@ pub struct WriteRequest {
     pub(crate) identity: Option<(RequestId, u64)>,
     /// The `request_id` of the one reissue of a write with an `identity`.
     pub(crate) reissue_id: Option<RequestId>,
-    /// The indexes of the changes whose expiries were counted from this host's clock.
-    relative_indexes: Vec<usize>,
+    /// The index and duration of each change whose expiry was counted from this host's clock.
+    relative_expiries: Vec<(usize, Duration)>,
 }
 
 impl WriteRequest {
@@ -69,23 +72,26 @@ impl WriteRequest {
         Self { reissue_id: Some(request_id), ..self }
     }
 
-    /// States that the changes at `indexes` expire a duration from now, by this host's clock. The
-    /// client then reads the nodes' clocks first, so that a fast clock does not prolong the access.
-    /// It has no effect on a request made from a [`Write`].
+    /// States that the change at each index of `expiries` expires that duration from now, by this
+    /// host's clock. The client then reads the nodes' clocks first, so that a fast clock does not
+    /// prolong the access. It has no effect on a request made from a [`Write`].
     #[must_use]
-    pub fn with_relative_expiries(self, indexes: impl IntoIterator<Item = usize>) -> Self {
-        let indexes = indexes.into_iter().filter(|_| self.identity.is_none());
-        Self { relative_indexes: indexes.collect(), ..self }
+    pub fn with_relative_expiries(
+        self,
+        expiries: impl IntoIterator<Item = (usize, Duration)>,
+    ) -> Self {
+        let expiries = expiries.into_iter().filter(|_| self.identity.is_none());
+        Self { relative_expiries: expiries.collect(), ..self }
     }
 
-    /// Returns whether [`Self::advance_relative_expiries`] has anything to change.
+    /// Returns whether [`Self::limit_relative_expiries`] has anything to change.
     pub fn has_relative_expiry(&self) -> bool {
-        !self.relative_indexes.is_empty()
+        !self.relative_expiries.is_empty()
     }
 
-    /// Makes the expiries of [`Self::with_relative_expiries`] earlier by `duration_ms`, once.
-    pub fn advance_relative_expiries(&mut self, duration_ms: u64) {
-        for index in std::mem::take(&mut self.relative_indexes) {
+    /// Limits each expiry of [`Self::with_relative_expiries`] to its duration after `now`, once.
+    pub fn limit_relative_expiries(&mut self, now: UnixTime) {
+        for (index, duration) in std::mem::take(&mut self.relative_expiries) {
             let expires_at = match &mut self.body {
                 WriteBody::Document { changes, .. } => match changes.get_mut(index) {
                     Some(DocumentChange::GrantUntil(.., time)) => time,
@@ -97,7 +103,8 @@ impl WriteRequest {
                 },
                 _ => continue,
             };
-            expires_at.0 = expires_at.0.saturating_sub(duration_ms);
+            let duration_ms = duration.as_millis().try_into().unwrap_or(u64::MAX);
+            expires_at.0 = expires_at.0.min(now.0.saturating_add(duration_ms));
         }
     }
 
@@ -127,7 +134,7 @@ impl From<WriteBody> for WriteRequest {
             actor: None,
             identity: None,
             reissue_id: None,
-            relative_indexes: Vec::new(),
+            relative_expiries: Vec::new(),
         }
     }
 }

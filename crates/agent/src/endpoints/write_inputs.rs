@@ -1,5 +1,7 @@
 //! The requests of the write endpoints, and the write that each stands for.
 
+use std::time::Duration;
+
 use freshledger_client::WriteRequest;
 use freshledger_protocol::{DocumentChange, GroupChange, WriteBody};
 use serde::{Deserialize, Deserializer};
@@ -13,8 +15,8 @@ pub(crate) struct WriteOptions {
     if_version: IfVersion,
     actor: Optional<Grantee>,
     pub(super) deadline_ms: Deadline,
-    /// The indexes of the changes whose `expires_at` is a duration.
-    relative_indexes: Vec<usize>,
+    /// The index of each change whose `expires_at` is a duration, and that duration.
+    relative_expiries: Vec<(usize, Duration)>,
 }
 
 impl WriteOptions {
@@ -24,12 +26,12 @@ impl WriteOptions {
         expiries: impl IntoIterator<Item = Option<&'a Expiry>>,
     ) {
         let expiries = expiries.into_iter().enumerate();
-        let relative = expiries.filter(|(_, expiry)| expiry.is_some_and(|it| it.0.is_relative));
-        self.relative_indexes = relative.map(|(index, _)| index).collect();
+        self.relative_expiries =
+            expiries.filter_map(|(index, expiry)| Some((index, expiry?.0.duration?))).collect();
     }
 
     pub(super) fn build_request(self, body: WriteBody) -> WriteRequest {
-        let mut request = WriteRequest::from(body).with_relative_expiries(self.relative_indexes);
+        let mut request = WriteRequest::from(body).with_relative_expiries(self.relative_expiries);
         if let Some(version) = self.if_version.0 {
             request = request.if_version(version);
         }
@@ -59,8 +61,8 @@ macro_rules! define_input {
         impl $name {
             pub(super) fn into_parts(self) -> ($($type,)* WriteOptions) {
                 let Self { $($field,)* if_version, actor, deadline_ms } = self;
-                let relative_indexes = Vec::new();
-                ($($field,)* WriteOptions { if_version, actor, deadline_ms, relative_indexes })
+                let relative_expiries = Vec::new();
+                ($($field,)* WriteOptions { if_version, actor, deadline_ms, relative_expiries })
             }
         }
     };

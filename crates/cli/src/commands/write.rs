@@ -136,8 +136,8 @@ pub(crate) fn submit_write(
     body: WriteBody,
     expiry: Option<ParsedExpiry>,
 ) -> anyhow::Result<Report> {
-    let relative_index = expiry.filter(|expiry| expiry.is_relative).map(|_| 0);
-    let mut request = WriteRequest::from(body.clone()).with_relative_expiries(relative_index);
+    let relative_expiry = expiry.and_then(|expiry| Some((0, expiry.duration?)));
+    let mut request = WriteRequest::from(body.clone()).with_relative_expiries(relative_expiry);
     if let Some(ExpectedVersion(version)) = condition.if_version {
         request = request.if_version(version);
     }

@@ -145,19 +145,19 @@ impl WritePipeline<'_> {
 }
 
 impl CallContext<'_> {
-    /// Moves the relative expiries of `request` back by as much as this host's clock is ahead of the
-    /// signers'. A clock that is behind only ends access early.
+    /// Limits the relative expiries of `request` by the earliest signer's clock, since this host's
+    /// and two signers' may all be fast. A clock that is behind only ends access early.
     pub(super) async fn correct_relative_expiries(
         self,
         request: &mut WriteRequest,
     ) -> Result<(), Error> {
-        let (started_at, host_time) = (self.runtime.get_time(), self.runtime.get_unix_time());
+        let started_at = self.runtime.get_time();
         let read = Read::Time { object: request.body().compute_object_key() };
-        if let Some(signers_time) = self.read_one(read).await?.signers_time() {
+        if let Some(signers_time) = self.read_one(read).await?.get_earliest_signer_time() {
             let (now, duration) =
                 (self.runtime.get_unix_time(), self.runtime.get_time() - started_at);
             self.state.clock_alert.compare_clocks(signers_time, now, duration);
-            request.advance_relative_expiries(host_time.0.saturating_sub(signers_time.0));
+            request.limit_relative_expiries(signers_time);
         }
         Ok(())
     }
