@@ -38,6 +38,12 @@ fn shift_ledger_time(harness: &mut Harness, offset_ms: u64) {
     }
 }
 
+/// Sets the client's wall clock to the Unix epoch, at which the clock of a new ledger starts.
+fn synchronize_wall_clock(harness: &Harness) {
+    let wall_time = harness.runtime.get_wall_time().unwrap().duration_since(UNIX_EPOCH).unwrap();
+    harness.runtime.shift_wall_time(-(wall_time.as_millis() as i64));
+}
+
 #[test]
 fn grant_is_not_sent_after_a_suspend_beyond_its_deadline() {
     let mut harness = build_harness();
@@ -130,9 +136,7 @@ fn send_time_from_one_cell_reaches_another_only_while_they_compare_clocks() {
 #[should_panic(expected = "known issue")]
 fn first_write_of_a_client_with_a_slow_clock_is_reissued() {
     let mut harness = Harness::new(0);
-    // The client's wall clock shows the Unix epoch, and the ledger's is 10 s ahead of it.
-    let wall_time = harness.runtime.get_wall_time().unwrap().duration_since(UNIX_EPOCH).unwrap();
-    harness.runtime.shift_wall_time(-(wall_time.as_millis() as i64));
+    synchronize_wall_clock(&harness);
     shift_ledger_time(&mut harness, 10_000);
     for shard in 0..3 {
         harness.start_head_call(shard);
@@ -151,6 +155,7 @@ fn first_write_of_a_client_with_a_slow_clock_is_reissued() {
 #[should_panic(expected = "the late grant was applied")]
 fn grant_whose_base_is_fetched_after_both_clocks_stood_still_is_not_applied() {
     let mut harness = Harness::new(0);
+    synchronize_wall_clock(&harness);
     let result = start_grant(&mut harness);
     shift_ledger_time(&mut harness, DEADLINE_MS + 1);
     revoke_user(&mut harness, 1);
