@@ -44,8 +44,21 @@ leader enforces, which is a new format, or a read of the signers' time before ev
 `grant_whose_base_is_fetched_after_both_clocks_stood_still_is_not_applied` is expected to fail. Two clocks that jump forward together
 still overstate a send time.
 
-A second model checked this: no existing field helps, because an expiry only relaxes the rule for late writes, but neither of those two fixes has been tried, and the time
-read would break release 0.1.0 as the patch below did.
+A second model checked this: no existing field helps, because an expiry only relaxes the rule for late writes, and the time read would break release 0.1.0 as the patch below did.
+
+A third model then built a read that needs no timed round, as `experiments/base-time.patch`. A base can only include a narrowing from after the deadline if its last leaf
+is stamped after the deadline. So a grant with an explicit deadline first reads that leaf, and fails if it is. With the patch the late grant was refused, and
+clients of 0.1.0 and 0.2.0 still checked access in a cell with nodes of both programs. It was withdrawn, because:
+
+- An agent whose clock was 60 s slow answered 10 of 10 uncontended grants with 503, against none without the patch. A refused grant brings no receipt that would correct the conversion.
+- Exempting clients without a receipt would not be enough. After one pause, a client that had a receipt refused its next three grants too, for the same reason.
+- Every grant with `deadline_ms` took one more round trip: a median of 8.4 ms instead of 5.4 ms over 200 grants, in one run of a debug build on a busy host.
+  Four other tests of `clock_faults.rs` failed; they do not expect that request, or that refusal.
+
+The attempt also showed that the expected failure started with a wall clock decades ahead of the mock ledger's, so that the patch did not change its result. Both clocks now agree at its start.
+
+Before its first receipt, a client cannot tell the two cases apart. In one, its clocks stop for 10 s, and a revocation follows its deadline. In the other, its clock is 10 s slow, and the revocation
+precedes its call. It has the same readings and gets the same leaves. A deadline that the leader enforces would get the same value in both. That fix needs a new leaf format, and has not been tried.
 
 The price of fix 2 also remains: a client that has no receipt yet, and whose clock is behind by more than its deadline, fails its first
 contended write as unavailable. Its inputs are those of a client whose clocks both stopped during the call, and only a sample of the ledger's time from

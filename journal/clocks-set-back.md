@@ -24,5 +24,17 @@ Three tests in `consensus/tests/clocks.rs` cover a set-back, a forward jump and 
 
 After a corrected forward jump, one restart no longer ends the suspension unless a write preceded it. A node cannot notice a set-back that stays above its last entry, nor one after its WAL has no entry left. An unplanned second restart after a write also ends the suspension.
 
-A second model found that this limit is unavoidable only for time that passed while the nodes were stopped: a running node could store a bound ahead of the cell's time
-and resume from it, which would close the case in `test_known_clocks.py`, and has not been tried.
+## A withdrawn attempt
+
+A second model found that this limit is unavoidable only for time that passed while the nodes were stopped: running nodes could store the cell's time.
+
+A third model built that without a new format, as `experiments/idle-timestamps.patch`. While it accepts expiries, the leader of a cell's first shard appends an entry without a leaf
+after each second without one. The case in `test_known_clocks.py` then passed, as did `test_clocks_set_back.py` and the simulator's tests. Nodes of 0.2.0 ran in the same cell,
+and clients of 0.1.0 and 0.2.0 checked access. It was withdrawn, because:
+
+- It changes a corrected forward jump. All five clocks of an idle cell jumped a year ahead for 4 s. Without the patch, a restart then ended the suspension. With it, expiries stayed suspended
+  until a write and another restart. A node stores the same times in that case as when its clocks were right and are set back, so any stored time has this cost.
+- Every member of an idle cell would have to sync its WAL each second. Five tests of the replica failed, of which four compare indexes or counts of entries.
+- It only narrows the limit. The last second before a stop, and all time while the nodes are stopped, stay unrecorded.
+
+A stored bound *ahead* of the cell's time would also cover that last second. It needs a new stored field, has the same two costs, and was not built.
