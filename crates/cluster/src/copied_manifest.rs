@@ -2,6 +2,7 @@
 //!
 //! A replacement needs only its own cell. So two of them, each during an outage of the other's cell,
 //! have no node in common, and only the directory keeps them from taking one id and manifest version.
+//! The same holds for two removals of learners, and the version of the list.
 //!
 //! A stamp holds the inode number and the change time of `manifest`, which no program can set. They
 //! differ in any copy of the file, even one that is written back to the same path.

@@ -149,6 +149,26 @@ impl ClusterDirectory {
         Ok(())
     }
 
+    /// Fails if `successor`, which is already signed, does not promote `learner`.
+    pub(crate) fn require_promotion(
+        &self,
+        successor: &Member,
+        learner: NodeId,
+    ) -> Result<(), ClusterError> {
+        // A finished promotion is recorded only in the successor's configuration.
+        let is_unknown = !is_present(&self.node_config_path(successor.id))?
+            && self.load_learners()?.find_learner(learner).is_none();
+        if is_unknown || self.find_promoted_learner(successor)? == Some(learner) {
+            return Ok(());
+        }
+        let reason = format!(
+            "the successor is node {}, which does not promote learner {learner}; repeat the \
+             command without --learner",
+            successor.id
+        );
+        Err(InputError::new("learner", reason).into())
+    }
+
     fn find_promoted_learner(&self, successor: &Member) -> Result<Option<NodeId>, ClusterError> {
         if is_present(&self.node_config_path(successor.id))? {
             return Ok(self.load_node_config(successor.id)?.promoted_from);
@@ -179,6 +199,7 @@ impl ClusterDirectory {
         }
         self.confirm_directory(manifest, cells, timeout)?;
         if is_listed {
+            self.confirm_copied_manifest(manifest)?;
             let key = self.load_root_private_key()?.to_signing_key();
             SignedLearnerList::new(list.remove_learner(node), &key)
                 .save(&self.path.join(LEARNERS_FILE))?;

@@ -39,8 +39,20 @@ impl ClusterDirectory {
     ) -> Result<Member, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let current = self.load_manifest()?;
+        let require_match = |successor: &Member| {
+            options.learner.map_or(Ok(()), |learner| self.require_promotion(successor, learner))?;
+            options.require_match(successor)
+        };
         if let Some(successor) = find_successor(&current, retired) {
-            return options.require_match(successor);
+            if self.is_restored_member(successor)? {
+                let reason = format!(
+                    "a restore has replaced node {retired} by node {id}; to replace that member, \
+                     pass --node {id}",
+                    id = successor.id
+                );
+                return Err(InputError::new("node", reason).into());
+            }
+            return require_match(successor);
         }
         get_member(&current, retired)?;
         let current = self.abandon_blocked_replacement(current, retired)?;
@@ -52,7 +64,7 @@ impl ClusterDirectory {
         let Some(successor) = find_successor(&next, retired) else {
             return Err(InputError::new("node", describe_unfinished(&current, &next)).into());
         };
-        let successor = options.require_match(successor)?;
+        let successor = require_match(successor)?;
         self.install_on_cell(&current, get_cell(&current, retired), &next, timeout)?;
         self.rename_next_manifest()?;
         Ok(successor)
@@ -85,7 +97,14 @@ impl ClusterDirectory {
             reports.retain(|node| node.id == successor.id || !node.replicas.is_empty());
             let is_in_epoch =
                 |node: &NodeReport| node.replicas.iter().all(|it| it.epoch == cell.epoch);
-            let is_complete = reports.len() > QUORUM && reports.iter().all(is_in_epoch);
+            let are_all_in_epoch = reports.iter().all(is_in_epoch);
+            // A peer with a damaged file may stay in this state until it is replaced too. It signs
+            // and has every segment, so counting it as down is conservative.
+            reports.retain(|node| {
+                node.id == successor.id
+                    || (node.state, node.missing_segment_count) != (NodeState::Backfilling, Some(0))
+            });
+            let is_complete = reports.len() > QUORUM && are_all_in_epoch;
             let pending =
                 (!is_complete).then(|| format!("epoch {} is not active everywhere", cell.epoch));
             // Otherwise consecutive replacements could retire every copy of an old segment.

@@ -53,6 +53,7 @@ mod listings;
 mod lost_activation;
 mod lost_disks;
 mod lost_segment;
+mod member_changes;
 mod missed_changes;
 mod mock_s3;
 mod name_lookup;

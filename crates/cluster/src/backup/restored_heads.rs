@@ -7,7 +7,7 @@
 
 use freshledger_client::{CertifiedHead, SavedHeads};
 use freshledger_proof::Hash;
-use freshledger_protocol::{Manifest, PublicKey, ShardMask};
+use freshledger_protocol::{Manifest, Member, PublicKey, ShardMask};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{is_present, read_toml, write_toml};
@@ -72,12 +72,21 @@ impl ClusterDirectory {
         manifest: &Manifest,
         head: &CertifiedHead,
     ) -> Result<bool, ClusterError> {
+        Ok(self.load_restored_heads()?.is_some_and(|RestoredHeads { member_keys, log_roots }| {
+            has_any_member(manifest, &member_keys)
+                && log_roots.get(head.shard.index()) == Some(&head.log_root)
+        }))
+    }
+
+    /// Returns whether the last restore is known to have built `member`.
+    pub(crate) fn is_restored_member(&self, member: &Member) -> Result<bool, ClusterError> {
+        Ok(self
+            .load_restored_heads()?
+            .is_some_and(|it| it.member_keys.contains(&member.public_key)))
+    }
+
+    fn load_restored_heads(&self) -> Result<Option<RestoredHeads>, ClusterError> {
         let path = self.path.join(RESTORED_HEADS_FILE);
-        if !is_present(&path)? {
-            return Ok(false);
-        }
-        let RestoredHeads { member_keys, log_roots } = read_toml(&path)?;
-        Ok(has_any_member(manifest, &member_keys)
-            && log_roots.get(head.shard.index()) == Some(&head.log_root))
+        is_present(&path)?.then(|| read_toml(&path)).transpose()
     }
 }

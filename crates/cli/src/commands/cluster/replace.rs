@@ -53,11 +53,18 @@ pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report>
             "warning: every member lacks {lost_segment_count} or more old log segments. Keep the data of node {retired}, which may hold the last copy."
         ));
     }
+    let manifest = cluster.load_manifest()?;
+    let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
+    let keeps_address =
+        replacements.any(|it| it.retired.id == retired && it.retired.address == *address);
     let next_step = match (cluster.has_hosted_node(retired), lost_segment_count) {
         (true, 0) => format!(
             "Node {retired} is stopped and its keys are deleted; its data may now be deleted."
         ),
         (true, _) => format!("Node {retired} is stopped and its keys are deleted."),
+        (false, _) if keeps_address => format!(
+            "Node {id} has the address of node {retired}, so delete no file of node {id}. If node {retired} still runs or has keys anywhere, stop it, and delete those keys before any of its data."
+        ),
         (false, 0) => format!(
             "On the host of node {retired}: stop it, delete its keys, and only then its data."
         ),

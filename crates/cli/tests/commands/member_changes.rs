@@ -1,0 +1,95 @@
+//! `replace` and `remove-learner` after a restore, from a copied directory, and beside damage.
+
+use std::ops::RangeInclusive;
+
+use freshledger_cluster::SuccessorOptions;
+use freshledger_protocol::NodeId;
+
+use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
+use crate::backup_cut::start_two_cells;
+use crate::storage::start_cluster;
+use crate::support::{TIMEOUT, TestCluster, list_field, wait_until};
+
+fn list_ids(ids: RangeInclusive<u32>) -> Vec<NodeId> {
+    ids.map(NodeId).collect()
+}
+
+#[test]
+fn old_copy_of_the_directory_removes_no_learner_while_another_cell_is_down() {
+    let cluster = start_two_cells();
+    cluster
+        .run_script("cluster add-learner --dir . --cell 0; cluster add-learner --dir . --cell 1");
+    let old_files = ["manifest", "learners"].map(|name| (name, cluster.read_file(name)));
+    cluster.kill_nodes(&[list_ids(1..=5), list_ids(11..=12)].concat()).unwrap();
+    cluster.run_successfully("cluster remove-learner --dir . --node 12");
+    cluster.kill_nodes(&list_ids(6..=10)).unwrap();
+    list_ids(1..=5).into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    old_files.iter().for_each(|(name, contents)| cluster.write_file(name, contents));
+
+    let command = "cluster remove-learner --dir . --node 11";
+    cluster.run_json(command).expect_error(3, "manifest is a copy");
+    assert_eq!(cluster.read_file("learners"), old_files[1].1);
+    list_ids(6..=10).into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    wait_until(|| cluster.read_status()["cells"][1]["active_replica_count"] == 5);
+    cluster.run_json(command).expect_error(2, "has a newer learners file");
+}
+
+#[test]
+fn replacement_of_a_node_that_a_restore_has_retired_is_refused() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(&format!("grant plan user:alice editor; {BACKUP}"));
+    lose_all_disks(&cluster);
+    restore_and_start(&cluster);
+    cluster
+        .run_json("cluster replace --dir . --node 2")
+        .expect_error(2, "a restore has replaced node 2 by node 7");
+    for _ in 0..2 {
+        assert_eq!(cluster.run_successfully("cluster replace --dir . --node 7")["id"], 11);
+    }
+}
+
+#[test]
+fn report_does_not_ask_to_clear_the_host_whose_address_the_successor_has() {
+    let cluster = TestCluster::start_one_shard();
+    let address = cluster.load_node_config(NodeId(1)).unwrap().listen_address;
+    cluster.kill_node(NodeId(1)).unwrap();
+    // The directory then has no trace of a local process, as for a node on another host.
+    let (directory, config) =
+        (cluster.node_directory(NodeId(1)), cluster.read_file("nodes/1/node.toml"));
+    std::fs::remove_dir_all(&directory).and_then(|()| std::fs::create_dir(&directory)).unwrap();
+    cluster.write_file("nodes/1/node.toml", config);
+    let command = format!("cluster replace --dir . --node 1 --address {address} --timeout 2m");
+    let stdout = cluster.run_command(&command).expect_code(0).stdout;
+    assert!(
+        !stdout.contains("On the host") && stdout.contains("Node 6 has the address"),
+        "{stdout}"
+    );
+}
+
+#[test]
+fn repeated_replacement_refuses_a_learner_that_it_does_not_promote() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("cluster add-learner --dir . --cell 0");
+    cluster.begin_replacement(NodeId(1), &SuccessorOptions::default(), TIMEOUT).unwrap();
+    let command = "cluster replace --dir . --node 1 --learner 6";
+    let expected = "node 7, which does not promote learner 6";
+    cluster.run_json(command).expect_error(2, expected);
+
+    // The operator may have moved the successor's configuration to its host.
+    let config = cluster.read_file("nodes/7/node.toml");
+    std::fs::remove_file(cluster.node_config_path(NodeId(7))).unwrap();
+    cluster.run_json(command).expect_error(2, expected);
+    cluster.write_file("nodes/7/node.toml", config);
+    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 1")["id"], 7);
+}
+
+#[test]
+fn two_members_with_a_damaged_key_are_replaced() {
+    let cluster = start_cluster("scrub_interval_seconds = 1");
+    cluster.run_successfully("grant plan user:alice editor");
+    (1..=2).for_each(|node| cluster.write_file(&format!("nodes/{node}/signing.key"), [0; 64]));
+    wait_until(|| list_field(&cluster.read_status()["nodes"], "state")[..2] == ["backfilling"; 2]);
+    cluster.run_script("cluster replace --dir . --node 1; cluster replace --dir . --node 2");
+    wait_until(|| list_field(&cluster.read_status()["nodes"], "state") == ["active"; 5]);
+    assert_eq!(cluster.check_access("plan user:alice --node 7"), "editor");
+}
