@@ -1,12 +1,15 @@
 //! Maintenance beside a log segment of which no intact copy is left.
 
 use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use freshledger_cluster::ClusterError;
 use serde_json::json;
 
 use crate::add_cell::{fill_archived_segment, start_with_archive, start_with_archived_segment};
 use crate::backup::BACKUP;
-use crate::support::wait_until;
+use crate::support::{TIMEOUT, TestCluster, list_field, wait_until};
 
 #[test]
 fn damaged_only_copy_in_a_shared_archive_does_not_block_a_move() {
@@ -60,4 +63,48 @@ fn backup_updates_the_shards_whose_leaves_it_can_read() {
     });
     fs::rename(archive.path().join("segment"), &path).unwrap();
     cluster.run_successfully(&format!("{BACKUP} --verify-all"));
+}
+
+/// Begins the move of a shard whose segment `archive` has lost, and returns the segment's path.
+fn begin_move_without_segment(archive: &Path) -> (TestCluster, PathBuf) {
+    let cluster = start_with_archived_segment(&format!("archive.directory = {archive:?}"));
+    let cluster_id = hex::encode(cluster.root_key().to_cluster_id().0);
+    let path = archive.join(cluster_id).join("01/000000000000.leaves");
+    // A running node may still have the file open.
+    cluster.stop_all_nodes().unwrap();
+    fs::remove_file(&path).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    let (_, cell) = cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.start_local_members(&cell, cluster.launcher()).unwrap();
+    wait_until(|| {
+        let status = cluster.read_status();
+        list_field(&status["nodes"], "state")[5..] == ["catching_up"; 5]
+    });
+    (cluster, path)
+}
+
+/// A known failure: see `journal/move-without-segment.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn segment_that_a_shared_archive_has_lost_does_not_block_a_move() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, _) = begin_move_without_segment(archive.path());
+    match cluster.hand_over_shards(Duration::from_secs(15)) {
+        Err(error @ ClusterError::Timeout { .. }) => panic!("known issue: {error}"),
+        result => result.unwrap(),
+    }
+}
+
+#[test]
+fn empty_object_in_place_of_a_lost_segment_lets_a_move_end() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, path) = begin_move_without_segment(archive.path());
+    fs::write(&path, []).unwrap();
+    cluster.run_successfully("cluster add-cell --dir .");
+    fs::remove_file(&path).unwrap();
+    wait_until(|| {
+        let nodes = cluster.read_status()["nodes"].take();
+        list_field(&nodes, "state") == ["active"; 10]
+            && list_field(&nodes, "missing_segment_count")[5..] == [1; 5]
+    });
 }
