@@ -99,6 +99,8 @@ fn segment_that_a_shared_archive_has_lost_does_not_block_a_move() {
 fn empty_object_in_place_of_a_lost_segment_lets_a_move_end() {
     let archive = tempfile::tempdir().unwrap();
     let (cluster, path) = begin_move_without_segment(archive.path());
+    let output = cluster.run_command("cluster add-cell --dir . --timeout 1s");
+    output.expect_error(3, "is lost for good, `cluster restore` ends the move");
     fs::write(&path, []).unwrap();
     cluster.run_successfully("cluster add-cell --dir .");
     fs::remove_file(&path).unwrap();

@@ -72,7 +72,10 @@ pub(super) fn add_cell(arguments: AddCellArguments) -> anyhow::Result<Report> {
     } else {
         (start_result.and_then(|()| cluster.hand_over_shards(timeout)))
             .and_then(|()| cluster.finish_move(timeout))
-            .context("the move is unfinished; repeat the command to resume it")?;
+            .context(
+                "the move is unfinished; repeat the command to resume it (if a cell that owns \
+                 shards is lost for good, `cluster restore` ends the move)",
+            )?;
     }
     cluster.require_added_cell(index, &cell)?;
     let nodes = cell.members.iter().map(|Member { id, zone, address, .. }| {
