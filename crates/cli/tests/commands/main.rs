@@ -72,6 +72,7 @@ mod records;
 mod refused_credential;
 mod removed_nodes;
 mod replace;
+mod restore_after_rollback;
 mod restore_guards;
 mod restored_parents;
 mod rollback;

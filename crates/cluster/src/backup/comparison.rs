@@ -3,12 +3,13 @@
 //! The nodes are stopped during a restore. So its preview saves their heads in the cluster directory,
 //! and the restore compares those with the backup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use freshledger_client::{Error, Unavailable};
 use freshledger_proof::Hash;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, ShardId};
+use freshledger_protocol::{Cell, ShardId, ShardMask};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,18 @@ pub(super) const OBSERVED_HEADS_FILE: &str = "restore-preview.toml";
 /// The last head of each shard that a preview has fetched.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ObservedHeads {
+    /// The shards that a preview found fenced, and that have certified no head to a later one.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    fenced_shards: BTreeSet<u8>,
     heads: Vec<ObservedHead>,
+}
+
+impl ObservedHeads {
+    /// Returns the shards that a preview found fenced.
+    pub fn get_fenced_shards(&self) -> ShardMask {
+        let is_fenced = |shard: &ShardId| self.fenced_shards.contains(&shard.0);
+        ShardMask(u64::MAX).iter().filter(is_fenced).collect()
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,6 +95,15 @@ impl ClusterDirectory {
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let results =
             block_on(async || join_all(shards.iter().map(|it| client.fetch_head(*it))).await);
+        for (shard, result) in shards.iter().zip(&results) {
+            match result {
+                Ok(_) => _ = observed.fenced_shards.remove(&shard.0),
+                Err(Error::Unavailable(Unavailable::Fenced(_))) => {
+                    observed.fenced_shards.insert(shard.0);
+                }
+                Err(_) => {}
+            }
+        }
         let fresh = results.into_iter().flatten().map(|head| ObservedHead {
             shard: head.shard.0,
             time_ms: time.as_millis() as u64,

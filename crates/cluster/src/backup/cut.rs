@@ -31,8 +31,6 @@ use crate::ClusterError;
 
 /// The last byte is the version of the format.
 const CUT_MAGIC: [u8; 8] = *b"FLDGCUT1";
-/// Where a backup without a cut has its mask of fenced shards.
-const FENCED_SHARDS_OBJECT: &str = "fenced-shards";
 const LEAF_BYTES_MAX: usize = OBJECT_BYTES_MAX as usize / 2;
 /// A restore must deny a document that moved or left the trash during the cut, so a backup seeks a
 /// cut without either.
@@ -197,10 +195,7 @@ impl BackupStore {
     ) -> Result<Cut, ClusterError> {
         let Some(bytes) = self.archive.read_object(&get_cut_name(&heads), OBJECT_BYTES_MAX)? else {
             self.require_not_partial(&heads, root_key)?;
-            let mask = self.archive.read_object(FENCED_SHARDS_OBJECT, OBJECT_BYTES_MAX)?;
-            // A damaged mask stands for every shard.
-            let fenced = mask
-                .map_or(ShardMask::EMPTY, |bytes| decode(&bytes).unwrap_or(ShardMask(u64::MAX)));
+            let fenced = self.load_fenced_shards()?;
             return Ok(Cut {
                 later_heads: heads.clone(),
                 heads,

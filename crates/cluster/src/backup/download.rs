@@ -48,6 +48,7 @@ impl ClusterDirectory {
             let mut cut =
                 store.runtime.block_on(Cut::fetch_cut(&client, previous_heads, skipped_shards))?;
             let stale_shards = cut.stale_shards;
+            store.record_fenced_shards(stale_shards.fenced)?;
             if let Some(heads) =
                 previous_heads.filter(|_| stale_shards.to_mask() != ShardMask::EMPTY)
             {
@@ -85,6 +86,9 @@ impl ClusterDirectory {
         store.save_cut(&cut)?;
         store.save_heads(previous.as_ref(), &cut.heads)?;
         self.record_location(store, &cut.heads)?;
+        if cut.stale_shards == StaleShards::NONE {
+            store.clear_fenced_shards()?;
+        }
         Ok(BackupSummary { heads: cut.heads, added_leaf_count, stale_shards: cut.stale_shards })
     }
 

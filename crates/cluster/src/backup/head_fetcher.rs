@@ -22,7 +22,7 @@ impl StaleShards {
     }
 
     /// All shards of a cell share its disks, but a node of release 0.2.0 fences only the reported one.
-    fn extend_fences_to_cells(&mut self, manifest: &Manifest) {
+    pub(super) fn extend_fences_to_cells(&mut self, manifest: &Manifest) {
         for cell in &manifest.cells {
             if cell.shards & self.fenced != ShardMask::EMPTY {
                 self.fenced = self.fenced | cell.shards;

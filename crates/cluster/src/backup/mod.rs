@@ -13,6 +13,7 @@ mod narrowings;
 mod rehearsal;
 mod restore;
 mod restored_heads;
+mod rollbacks;
 mod stopped_nodes;
 mod store;
 mod untrashes;

@@ -28,6 +28,7 @@ pub struct VerifiedBackup<'a> {
     pub(super) concurrent_moves: Vec<ConcurrentMove>,
     pub(super) uncertain_parents: Vec<ConcurrentMove>,
     stale_shards: StaleShards,
+    rolled_back_shards: ShardMask,
     pub(super) complete_heads: Option<SavedHeads>,
     start_ms: Option<u64>,
     has_cut: bool,
@@ -51,10 +52,15 @@ impl VerifiedBackup<'_> {
     }
 
     /// Returns a Unix time before which no acknowledged write is lost, or `None` if none is known.
+    pub fn find_last_timestamp_ms(&self) -> Option<u64> {
+        self.find_last_timestamp_max_ms().filter(|_| self.rolled_back_shards.is_empty())
+    }
+
+    /// Like [`Self::find_last_timestamp_ms`], but ignores the writes that a rollback has lost.
     ///
     /// A head was fetched after its shard's last leaf, which is all that is known of a stale shard
     /// or a backup without a cut. The latest leaf bounds a start time from a fast clock.
-    pub fn find_last_timestamp_ms(&self) -> Option<u64> {
+    pub fn find_last_timestamp_max_ms(&self) -> Option<u64> {
         let timestamps = self.shards.iter().map(|shard| shard.last_timestamp_ms);
         if self.start_ms.is_none() {
             return timestamps.min()?;
@@ -63,7 +69,7 @@ impl VerifiedBackup<'_> {
         stale_shards.map(|(_, time_ms)| time_ms).chain([self.find_newer_timestamp_ms()]).min()?
     }
 
-    /// Like [`Self::find_last_timestamp_ms`], for the shards that are not stale in a backup with a cut.
+    /// Like [`Self::find_last_timestamp_max_ms`], for the shards that are not stale in a backup with a cut.
     pub fn find_newer_timestamp_ms(&self) -> Option<u64> {
         self.start_ms.min(self.shards.iter().map(|shard| shard.last_timestamp_ms).max()?)
     }
@@ -89,6 +95,19 @@ impl VerifiedBackup<'_> {
     /// Returns the shards that the last backup could not update, and so are older than the others.
     pub fn get_stale_shards(&self) -> StaleShards {
         self.stale_shards
+    }
+
+    /// Returns the shards that may lack writes from before their last leaf, because their cell was fenced.
+    pub fn get_rolled_back_shards(&self) -> ShardMask {
+        self.rolled_back_shards
+    }
+
+    /// Adds the cells of `fenced_shards` to [`Self::get_rolled_back_shards`].
+    pub fn add_rolled_back_shards(&mut self, fenced_shards: ShardMask) {
+        let mut shards = StaleShards { fenced: fenced_shards, ..StaleShards::NONE };
+        shards.extend_fences_to_cells(self.heads.manifest());
+        self.rolled_back_shards =
+            self.rolled_back_shards | (shards.fenced & self.heads.manifest().shards());
     }
 
     /// Lists each of `shards` with the Unix time of its last leaf.
@@ -161,7 +180,9 @@ impl BackupStore {
             .for_each(|it| cross_shard.record_leaf(it));
         let heads = heads.with_newer_manifest(cut.heads.manifest());
         let damage = results.into_iter().filter_map(Result::err).collect();
-        Ok((self.verify_heads(heads, root_key, cross_shard)?, damage))
+        let mut backup = self.verify_heads(heads, root_key, cross_shard)?;
+        backup.add_rolled_back_shards(cut.stale_shards.fenced);
+        Ok((backup, damage))
     }
 
     fn require_heads(&self, root_key: &PublicKey) -> Result<SavedHeads, ClusterError> {
@@ -185,7 +206,7 @@ impl BackupStore {
         let concurrent_moves = list_concurrent_moves(&shards);
         let Cut { heads, stale_shards, complete_heads, start_ms, .. } = cut;
         let has_cut = start_ms.is_some() && complete_heads.iter().all(|it| self.has_cut(it));
-        Ok(VerifiedBackup {
+        let mut backup = VerifiedBackup {
             store: self,
             heads,
             shards,
@@ -193,10 +214,13 @@ impl BackupStore {
             concurrent_moves,
             uncertain_parents: Vec::new(),
             stale_shards,
+            rolled_back_shards: ShardMask::EMPTY,
             complete_heads,
             start_ms,
             has_cut,
-        })
+        };
+        backup.add_rolled_back_shards(stale_shards.fenced | self.load_fenced_shards()?);
+        Ok(backup)
     }
 
     fn verify_shard(

@@ -24,6 +24,8 @@ const LOSS_WARNING: &str = "A restore loses later writes. Before you admit users
     credentials, lower roles, earlier expiries, trash, suspensions, deletions and moves.";
 const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are from different instants. Until those narrowings are \
     repeated, it may allow what the ledger never allowed.";
+const ROLLBACK_ADVICE: &str = "were rolled back, so the backup may lack their writes since the disk snapshot that they returned to. \
+    Repeat those, also if the backup has later ones";
 const CONCURRENT_MOVE_ADVICE: &str =
     "moved or left the trash during the backup, and is denied until you run";
 const UNCERTAIN_PARENT_ADVICE: &str = "is denied, because it may never have been in a deleted or trashed folder. If no lost write \
@@ -183,6 +185,16 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     }
     backup.add_revocations(cluster.list_revocations()?);
     backup.resolve_parents()?;
+    let mut observed = cluster.load_observed_heads()?;
+    if !arguments.yes && arguments.rehearse.is_none() {
+        mark_outdated_archives(&cluster);
+        cluster.validate_restore(&backup)?;
+        let result = cluster.update_observed_heads(&mut observed, &backup, arguments.timeout);
+        if let Err(error) = cluster.save_observed_heads(&observed).and(result) {
+            print_diagnostic(&format!("warning: the cluster's heads are not saved: {error}"));
+        }
+    }
+    backup.add_rolled_back_shards(observed.get_fenced_shards());
     let (mut lines, mut json) = describe_backup(&backup);
     json["is_older_than_last_backup"] = json!(warn_of_newer_backup(&cluster, &store));
     json["restored"] = json!(arguments.yes);
@@ -193,15 +205,6 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
             "The real cluster is unchanged. Start the restored copy with `freshledger cluster up --dir {path:?}`."
         ));
         return Ok(Report::new(lines.join("\n"), json));
-    }
-    let mut observed = cluster.load_observed_heads()?;
-    if !arguments.yes {
-        mark_outdated_archives(&cluster);
-        cluster.validate_restore(&backup)?;
-        let result = cluster.update_observed_heads(&mut observed, &backup, arguments.timeout);
-        if let Err(error) = cluster.save_observed_heads(&observed).and(result) {
-            print_diagnostic(&format!("warning: the cluster's heads are not saved: {error}"));
-        }
     }
     let comparisons = backup.compare_heads(&observed)?;
     let mut rows = Vec::new();
@@ -287,13 +290,26 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
         }
         json[field] = json!(rows);
     }
+    let rolled_back_shards = backup.get_rolled_back_shards();
+    let last_write_time_max = backup.find_last_timestamp_max_ms().map(format_time);
+    if !rolled_back_shards.is_empty() {
+        let shards = Vec::from_iter(rolled_back_shards.iter().map(|shard| shard.to_string()));
+        lines.push(format!(
+            "Shards {} {ROLLBACK_ADVICE}. Begin no later than {}.",
+            shards.join(", "),
+            last_write_time_max.as_deref().unwrap_or("the ledger's creation")
+        ));
+    }
+    json["rolled_back_shards"] = json!(Vec::from_iter(rolled_back_shards.iter()));
+    json["last_write_time_max"] = json!(last_write_time_max);
     for (state, shards) in [("fenced", stale.fenced), ("unavailable", stale.unavailable)] {
         let mut rows = Vec::new();
         for (shard, timestamp_ms) in backup.list_shard_times(shards) {
-            let time = timestamp_ms.map(format_time);
+            let time =
+                timestamp_ms.filter(|_| !rolled_back_shards.contains(shard)).map(format_time);
             lines.push(format!(
-                "Shard {shard} was {state}, so it is from an earlier backup. Its last write: {}.",
-                time.as_deref().unwrap_or("none")
+                "Shard {shard} was {state}, so it is from an earlier backup. It holds every write before {}.",
+                time.as_deref().unwrap_or("an unknown time")
             ));
             rows.push(json!({ "shard": shard, "last_write_time": time }));
         }

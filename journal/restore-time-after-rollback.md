@@ -1,0 +1,15 @@
+# After a fence, a restore reported a time after revocations that the backup lacked
+
+Found by an independent model.
+
+- **How it showed:** a cell was rolled back to before a revocation and took a write. The scheduled backup ran, and a client then fenced the cell. `restore` reported a `last_write_time` 3 s after the revocation and no fenced shard, so the guide's step 6 omitted the revocation, and the user stayed allowed.
+- **Cause:** the time came from leaves of the rolled-back history, which follow the lost writes. A run that met the fence recorded nothing if no head had changed. By reading, a later partial backup also dropped a recorded fence once the cell was stopped, and `--last-complete` never saw it.
+- **Fix:** every run adds the fenced shards to `fenced-shards`, the object that 0.2.0 already writes, and only a complete backup clears it. The preview saves the fences that it meets in `restore-preview.toml`, for the case in which no backup runs after the fence. The restore lists those cells' shards under `rolled_back_shards`, and reports null for their times and for `last_write_time`. `last_write_time_max` has the former value, and the guide begins step 6 at the earlier of that and the disk snapshot's time.
+- **Rejected:** marking the shards as fenced in the cut. That would turn a complete backup into a partial one with no complete one before it.
+- **Test:** the three tests in `crates/cli/tests/commands/restore_after_rollback.rs` failed before the fix, each with a time instead of null.
+- **Cost:** one more read for each complete backup and each restore. The time is also null if the backup precedes the rollback, because the backup cannot tell.
+- **Remaining:** if the fenced nodes are gone before any backup or preview meets the fence, the restore still prints a time. It then reads the same objects as after a loss of disks without a rollback, in which the lost revocation was never sent. Only the operator knows of the rollback, so the guide's rule covers every rollback, listed or not.
+
+## A partial backup and release 0.2.0
+
+The same model read that `restore` of 0.2.0 takes a partial backup for a complete one. That is so: it reads neither the cut nor `complete-heads.json`. It now lists the fenced shards, but not the unavailable ones. Making it refuse would need a `heads.json` that it cannot read, so the guide and the upgrade steps forbid that restore instead.
