@@ -1,5 +1,7 @@
 # A restore allowed what the ledger never allowed
 
+The bound on the reported time is replaced in [backup-with-fast-clock.md](backup-with-fast-clock.md) and [restore-time-after-rollback.md](restore-time-after-rollback.md).
+
 Found by an independent model.
 
 ## How it showed

@@ -10,6 +10,7 @@ mod audit_archive;
 mod audit_forks;
 mod audit_gaps;
 mod backup;
+mod backup_clock;
 mod backup_cut;
 mod backup_location;
 mod blocked_replacements;

@@ -22,11 +22,11 @@ use freshledger_proof::Hash;
 use freshledger_proof::log::{Frontier, hash_leaf};
 use freshledger_protocol::{Leaf, ObjectStatus, PublicKey, ShardId, ShardMask, decode, encode};
 
-use super::BackupStore;
 use super::head_fetcher::{HeadFetcher, StaleShards};
 use super::narrowings::{find_move, is_inherited};
 use super::store::{COMPLETE_HEADS_OBJECT, LogPrefix, OBJECT_BYTES_MAX};
 use super::untrashes::find_status;
+use super::{BackupStore, map_in_parallel};
 use crate::ClusterError;
 
 /// The last byte is the version of the format.
@@ -47,8 +47,7 @@ type StoredPartialCut = (ShardMask, String);
 #[derive(Debug)]
 pub(super) struct Cut {
     pub(super) heads: SavedHeads,
-    /// The Unix time on the backup's machine before it fetched `heads`. It is `None` in a backup
-    /// that has no cut.
+    /// A Unix time before the backup fetched `heads`. It is `None` in a backup that has no cut.
     pub(super) start_ms: Option<u64>,
     pub(super) stale_shards: StaleShards,
     /// The heads of the last complete backup, if this one is partial and has a cut.
@@ -66,15 +65,16 @@ pub(super) struct CutLeaves {
 }
 
 impl Cut {
-    /// Returns a fresh cut whose heads extend `previous`, which `client` trusts.
+    /// Returns a fresh cut whose heads extend `previous`, which `client` trusts, and the heads of a
+    /// fetch that ended before its start.
     pub(super) async fn fetch_cut(
         client: &Client,
         previous: Option<&SavedHeads>,
         skipped_shards: StaleShards,
-    ) -> Result<Self, ClusterError> {
+    ) -> Result<(Self, SavedHeads), ClusterError> {
         let mut fetcher = HeadFetcher::new(client, previous, skipped_shards);
         // This connects the client to every cell, so few leaves lie between two later fetches.
-        fetcher.fetch_heads().await?;
+        let earlier_heads = fetcher.fetch_heads().await?;
         let mut best: Option<(usize, Self)> = None;
         for _ in 0..ATTEMPT_COUNT_MAX {
             let Some(cut) = Self::attempt_cut(client, &mut fetcher).await? else { continue };
@@ -84,13 +84,13 @@ impl Cut {
                 |leaf: &Leaf| matches!(find_status(leaf), Some((_, ObjectStatus::Active)));
             let move_count = leaves.filter(|it| find_move(it).is_some() || is_untrash(it)).count();
             if move_count == 0 {
-                return Ok(cut);
+                return Ok((cut, earlier_heads));
             }
             if best.as_ref().is_none_or(|(best_count, _)| move_count < *best_count) {
                 best = Some((move_count, cut));
             }
         }
-        best.map(|(_, cut)| cut).ok_or_else(|| ClusterError::Unavailable {
+        best.map(|(_, cut)| (cut, earlier_heads)).ok_or_else(|| ClusterError::Unavailable {
             reason: format!(
                 "in each of {ATTEMPT_COUNT_MAX} attempts, over {LEAF_BYTES_MAX} bytes were written \
                  between two fetches of the heads, or a shard stopped answering; repeat the command"
@@ -180,6 +180,23 @@ impl BackupStore {
         }
         bytes.extend(hash_leaf(&bytes));
         Ok(self.archive.replace_object(&get_cut_name(&cut.heads), &bytes)?)
+    }
+
+    /// Lowers the start time of `cut` to the newest leaf of `earlier_heads`, which preceded its start
+    /// even if this machine's clock is fast. The store must hold every chunk of the cut's heads.
+    pub(super) fn bound_start_time(
+        &self,
+        cut: &mut Cut,
+        earlier_heads: &SavedHeads,
+    ) -> Result<(), ClusterError> {
+        let timestamps = map_in_parallel(cut.heads.heads(), |head| {
+            // A shard that has become stale since has a smaller head.
+            let size = earlier_heads.get_head(head.shard).map_or(0, |it| it.size.min(head.size));
+            let Some(index) = size.checked_sub(1) else { return Ok(0) };
+            Ok(self.load_leaf(LogPrefix::from_head(head), index)?.timestamp_ms)
+        })?;
+        cut.start_ms = cut.start_ms.min(timestamps.into_iter().max());
+        Ok(())
     }
 
     /// Returns whether the backup of `heads` has a cut that can be read.

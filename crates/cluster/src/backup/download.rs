@@ -45,7 +45,7 @@ impl ClusterDirectory {
         let mut skipped_shards = StaleShards { fenced: forked_shards, ..StaleShards::NONE };
         // Each repetition skips more shards.
         let (cut, added_leaf_count) = loop {
-            let mut cut =
+            let (mut cut, earlier_heads) =
                 store.runtime.block_on(Cut::fetch_cut(&client, previous_heads, skipped_shards))?;
             let stale_shards = cut.stale_shards;
             store.record_fenced_shards(stale_shards.fenced)?;
@@ -73,6 +73,7 @@ impl ClusterDirectory {
                 }
             })?;
             if let Some(leaf_count) = leaf_counts.iter().copied().sum() {
+                store.bound_start_time(&mut cut, &earlier_heads)?;
                 break (cut, leaf_count);
             }
             skipped_shards = stale_shards;

@@ -9,7 +9,7 @@ use std::path::Path;
 use freshledger_client::SavedHeads;
 use freshledger_proof::Hash;
 use freshledger_proof::log::{Frontier, hash_leaf};
-use freshledger_protocol::{Head, InputError, PublicKey, ShardId, decode, encode};
+use freshledger_protocol::{Head, InputError, Leaf, PublicKey, ShardId, decode, encode};
 use freshledger_storage::archive::Archive;
 use tokio::runtime::{Builder, Runtime};
 
@@ -158,6 +158,18 @@ impl BackupStore {
         let bytes = bytes.ok_or_else(|| self.build_chunk_error(end, "the chunk is missing"))?;
         Chunk::decode_verified(&bytes, end)
             .ok_or_else(|| self.build_chunk_error(end, "the chunk is truncated or altered"))
+    }
+
+    /// Returns the verified leaf `index` of the log `end`, whose size must exceed `index`.
+    pub(super) fn load_leaf(&self, mut end: LogPrefix, index: u64) -> Result<Leaf, ClusterError> {
+        loop {
+            let chunk = self.load_chunk(end)?;
+            if let Some(offset) = index.checked_sub(chunk.start.size()) {
+                let leaf = decode(&chunk.leaves[offset as usize]);
+                return leaf.map_err(|error| self.build_chunk_error(end, error));
+            }
+            end = LogPrefix::from_frontier(end.shard, &chunk.start);
+        }
     }
 
     /// Stores `chunk`, verifies the stored copy, and returns the frontier after it.

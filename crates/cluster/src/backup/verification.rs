@@ -59,7 +59,7 @@ impl VerifiedBackup<'_> {
     /// Like [`Self::find_last_timestamp_ms`], but ignores the writes that a rollback has lost.
     ///
     /// A head was fetched after its shard's last leaf, which is all that is known of a stale shard
-    /// or a backup without a cut. The latest leaf bounds a start time from a fast clock.
+    /// or a backup without a cut. No time is later than the latest leaf.
     pub fn find_last_timestamp_max_ms(&self) -> Option<u64> {
         let timestamps = self.shards.iter().map(|shard| shard.last_timestamp_ms);
         if self.start_ms.is_none() {
