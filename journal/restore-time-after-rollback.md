@@ -12,4 +12,4 @@ Found by an independent model.
 
 ## A partial backup and release 0.2.0
 
-The same model read that `restore` of 0.2.0 takes a partial backup for a complete one. That is so: it reads neither the cut nor `complete-heads.json`. It now lists the fenced shards, but not the unavailable ones. Making it refuse would need a `heads.json` that it cannot read, so the guide and the upgrade steps forbid that restore instead.
+The same model read that `restore` of 0.2.0 takes a partial backup for a complete one. A run confirmed it: with one cell down, it printed a last write 3 s after a revocation that the backup lacked, and no warning. It reads neither the cut nor `complete-heads.json`. Making it refuse would need a `heads.json` that it cannot read, so the guide and the upgrade steps forbid that restore instead.
