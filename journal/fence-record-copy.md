@@ -39,11 +39,28 @@ B's hosts hold the same bytes in both, and a check of B's document sends nothing
 | Compare filters with the other cells at a cold start | Nodes hold no credential, and the ports between cells are open only for moves. While A is down, B must wait or reset, although it is almost always right. |
 | A client compares the filters of all cells on each new connection | Any unfinished deletion makes them differ, each restore would need all cells, and released clients would not do it. |
 
-None was built, because each makes a plain power loss worse. `audit` reports the unmarked account, and `cluster activate-filter` repairs it.
+Each makes a plain power loss worse, and only the first [was built](#failed-attempt-a-reset-at-each-cold-start). `audit` reports the unmarked account, and `cluster activate-filter` repairs it.
 
 The second fence has no such option. Without a record, a head that the current disks lack is exactly the evidence of a first rollback, with the two histories exchanged.
 After a fence of 0.2.0 there is a record but no reported head, and the returned disks may be the old ones, for which that evidence must count.
 `test_known_lost_writes.py` and `test_known_recoveries.py` have an expected failure for each case.
 
-A second model checked both arguments: the one for the second fence holds, but the one for the deleted account shows only that a cell cannot decide alone, so a reset at
-each cold start of a cluster with several cells is a fix that has not been tried.
+A second model checked both arguments: the one for the second fence holds, but the one for the deleted account shows only that a cell cannot decide alone.
+
+## Failed attempt: a reset at each cold start
+
+In [the patch](../experiments/cold-start-reset.patch), a member of a cluster with several cells requires a reset if no answering voter has completed log recovery and a log has entries.
+Both expected failures for the deleted account then passed. We also stopped one of two cells, emptied its runtime directories, and started it on the same disks, once with each program:
+
+| After that power loss | Without the patch | With it |
+| --- | --- | --- |
+| A check by the client of format 1 | allowed | exit code 2, until `activate-filter` |
+| A check by the clients of format 2 and of 0.2.0 | allowed | allowed |
+| `audit` of 0.2.0 | valid | `invalid_head` with exit code 4, also after `activate-filter` |
+| `activate-filter` of 0.2.0 | succeeds | exit code 3 |
+| A current client's check while the account's cell is down | allowed | unavailable |
+
+It was withdrawn, because a power loss is within the fault model, and would make a released auditor report a correct ledger as invalid. We did not run a learner of 0.2.0.
+
+One narrower trigger has not been tried: each start could record its incarnation in the host directory, and a start on a disk with another one could require the reset.
+That needs a new stored file, and would not help on replaced hosts.

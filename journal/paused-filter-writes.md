@@ -38,8 +38,25 @@ Only a permit that names the activation would tell them apart, and requiring one
 A first activation that runs on rolled-back disks lists only the deletions that they hold. When the current disks return, only their own cell is reset, and the other cells' complete filters lack its earlier deletions until the next activation.
 Those cells receive nothing in that recovery, so they cannot tell it from an activation on current disks. It has an expected failure too.
 
-A second model checked both arguments: the first holds while deletions of 0.2.0 must succeed, and the second only while a check asks no other cell, so a comparison of the
-cells' resets by the client is a fix that has not been tried.
+A second model checked both arguments: the first holds while deletions of 0.2.0 must succeed, and the second only while a check asks no other cell.
+
+## Failed attempt: the client compares the cells
+
+In [the patch](../experiments/compared-filter-stages.patch), a client's checks use no filter until it has read the stage `Complete` on one shard of every cell. A reset lowers the stage, so this needs no new message.
+A cell that gives no answer within 1 s counts as incomplete in one variant, and as complete in the other. Listings were left unchanged. Each case ran on real processes:
+
+| | Silence is incomplete | Silence is complete |
+| --- | --- | --- |
+| The expected failure of the activation during a rollback | passes | passes |
+| After the disks return, a new client while the account's cell is down | unavailable | **allows the deleted account** |
+| After the disks return, an agent that compared during the rollback | **allows it** | **allows it** |
+| `test_new_agent_checks_unmarked_accounts_of_the_stopped_cell` | **all three cases fail** | passes |
+
+A first build omitted the comparison on the agent's path for restores, so that the last test failed in both variants. The table is from the corrected build.
+
+It was withdrawn. The first variant gives up checks during another cell's outage, and the second still answers wrongly, while it adds a step to each new client's first check.
+Repeating the comparison, which we did not build, would shorten the running agent's error but not resolve the outage. In one execution the account's cell stops after a correct activation, and in another it stops after its current disks have returned.
+A new client then gets the same answers from the document's cell and none from the account's, and must allow in the first but not in the second. Released clients would not compare at all.
 
 ## Tests
 
