@@ -169,6 +169,7 @@ The earlier designs:
 One bug in each file: how it showed, its cause, the fix, its test and its cost.
 
 - [abandoned-manifest-holders](abandoned-manifest-holders.md): learners and clients keep an abandoned manifest.
+- [accepted-loss-without-reset](accepted-loss-without-reset.md): `vouch --accept-data-loss` on a restored disk caused no reset.
 - [acls-outage](acls-outage.md): one document of a stopped cell ended `/v1/acls`.
 - [acls-stopped-cell-probes](acls-stopped-cell-probes.md): a stopped cell multiplied the duration of `/v1/acls` requests.
 - [agent-common-bounds](agent-common-bounds.md): three kinds of request had no common bound, and stalled batches delayed others.
@@ -183,11 +184,13 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [audit-mark-reads](audit-mark-reads.md): every audit read one mark for each deleted account and shard.
 - [audit-moved-shard](audit-moved-shard.md): `audit --archive` reported the segments of a moved shard as `dropped`.
 - [audit-node-reports](audit-node-reports.md): `audit --archive` passed a lost shard directory, and accused an interrupted backfill.
+- [audit-stale-checkpoints](audit-stale-checkpoints.md): an audit without `--state` trusted the segments that a failed audit had verified.
 - [audit-unconfirmed-segments](audit-unconfirmed-segments.md): `audit --archive` passed an archive whose loss it could not rule out.
 - [authzen-incomplete-items](authzen-incomplete-items.md): one incomplete AuthZEN item failed its batch.
 - [backup-cut](backup-cut.md): a restore allowed what the ledger never allowed.
 - [backup-proves-rollback](backup-proves-rollback.md): a backup that proved a rollback did not fence it.
 - [backup-replacement](backup-replacement.md): a backup went back, went elsewhere, or was readable by everyone.
+- [backup-with-fast-clock](backup-with-fast-clock.md): a backup host with a fast clock reported a time after lost writes.
 - [backup-with-lost-archive](backup-with-lost-archive.md): one unreadable archive failed the backup of every cell.
 - [batch-cycle-in-outage](batch-cycle-in-outage.md): with a cell down, one batch still formed a cycle.
 - [batch-move-cycle](batch-move-cycle.md): one batch formed a cycle, and the example hid its effect.
@@ -209,6 +212,8 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [downgraded-source-members](downgraded-source-members.md): source members that returned to 0.2.0 blocked a handover.
 - [duration-overflow](duration-overflow.md): a duration that aborted the agent.
 - [emptied-active-cell](emptied-active-cell.md): the runbook had the operator empty a new cell that had activated.
+- [example-server-url-decoding](example-server-url-decoding.md): the example server revoked another id than its URL named.
+- [exit-before-last-thread](exit-before-last-thread.md): a node counted as stopped while its last thread held its ports.
 - [expiry-units](expiry-units.md): `--expires 30M` granted for 30 months.
 - [fence-record-copy](fence-record-copy.md): the fence record was on the volume that the recovery replaces.
 - [fence-scope](fence-scope.md): a proven rollback fenced only one shard.
@@ -230,9 +235,11 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [import-guard-principal](import-guard-principal.md): the guard of an import made later imports skip rows.
 - [import-intermediate-access](import-intermediate-access.md): an import allowed what neither the earlier state nor the file allowed.
 - [import-invalid-chains](import-invalid-chains.md): an import briefly allowed a document whose chain was a cycle or too long.
+- [import-mapped-second-header](import-mapped-second-header.md): with `--map-column`, an import took a second table's header for a row.
 - [import-misaligned-rows](import-misaligned-rows.md): an import took values from the wrong columns of a table of documents.
 - [import-moves-and-deletions](import-moves-and-deletions.md): an import deleted live documents, dropped rows and wrote cycles.
 - [import-other-ids](import-other-ids.md): an import wrote to other ids than its file named.
+- [import-rows-above-header](import-rows-above-header.md): an import dropped the rows above its header.
 - [import-skipped-moves](import-skipped-moves.md): a new grant reached a document whose move an import had skipped.
 - [import-skipped-narrowings](import-skipped-narrowings.md): an import skipped rows that narrow access.
 - [import-stopped-cell](import-stopped-cell.md): one stopped cell failed every import.
@@ -242,14 +249,18 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [inherited-archive](inherited-archive.md): new nodes inherited an archive that the members did not use.
 - [isolated-members](isolated-members.md): `cluster restart` stopped a cell whose members could not serve.
 - [late-failures](late-failures.md): a saved write was reported as failed.
+- [later-reports](later-reports.md): the fence record kept only the first reported head.
 - [learner-credential](learner-credential.md): a connection to a learner kept a rotated credential.
 - [learner-lost-history](learner-lost-history.md): a learner that kept a lost history.
+- [learner-removal-from-copy](learner-removal-from-copy.md): a removal from an old copy of the directory revived a removed learner.
 - [lossy-recoveries](lossy-recoveries.md): recoveries that lose more than their stated price.
 - [lost-activation](lost-activation.md): a recovered new cell never activated.
 - [lost-credential-revocations](lost-credential-revocations.md): a recovered cell lacks a revocation or a notice that another cell holds.
 - [lost-filter-marks](lost-filter-marks.md): a recovered cell allowed a deleted account.
 - [lost-writes-in-a-copy](lost-writes-in-a-copy.md): a new cell kept writes that its source had lost.
+- [missed-fence](missed-fence.md): a member that missed a fence spread it to the current disks.
 - [missing-cut-of-partial-backup](missing-cut-of-partial-backup.md): a partial backup without its cut counted as complete.
+- [move-without-segment](move-without-segment.md): `add-cell` does not end after a shared archive has lost a segment.
 - [moved-archive-marker](moved-archive-marker.md): restored nodes used an archive that had moved after the last backup.
 - [newer-files-overwritten](newer-files-overwritten.md): repairs overwrote files of a newer format.
 - [newer-learner-list](newer-learner-list.md): a current `learners` file locked out a client with an old manifest.
@@ -277,9 +288,12 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [refused-admin-credential](refused-admin-credential.md): cluster commands took a refused credential for an outage.
 - [refused-write-kinds](refused-write-kinds.md): a refused write failed the revocations in its request.
 - [relative-expiry-clock](relative-expiry-clock.md): a fast clock prolonged a relative expiry.
+- [relative-expiry-signers](relative-expiry-signers.md): a fast writer and one fast node prolonged a relative expiry.
 - [removed-node-certificates](removed-node-certificates.md): removed nodes kept their connections and got credentials.
 - [repeated-client-tests](repeated-client-tests.md): client tests that repeated until they passed, or proved too little.
 - [repeated-fork-reports](repeated-fork-reports.md): a client's reports fenced the recovered cell, and ended too early.
+- [replacement-after-restore](replacement-after-restore.md): `replace` took another command's successor for its own.
+- [replacement-beside-damage](replacement-beside-damage.md): a replacement never ended while another member had a damaged file.
 - [replacement-without-segment](replacement-without-segment.md): a replacement never ended if a log segment had no intact copy.
 - [replayed-read-index](replayed-read-index.md): a replayed ReadIndex that confirmed a newer one.
 - [reserved-ids](reserved-ids.md): a canceled `add-cell` made clients trust removed learners.
@@ -290,13 +304,14 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [restore-leftovers](restore-leftovers.md): what a killed restore left behind blocked other commands.
 - [restore-marker-kill](restore-marker-kill.md): a restore that was killed while it wrote its marker could not be repeated.
 - [restore-report-omissions](restore-report-omissions.md): two omissions in a restore's report.
+- [restore-time-after-rollback](restore-time-after-rollback.md): after a fence, a restore reported a time after revocations that the backup lacked.
 - [resumed-backup](resumed-backup.md): an interrupted first backup started again from nothing.
 - [resumed-restore](resumed-restore.md): a resumed restore reused keys, or had no data.
 - [retried-writes](retried-writes.md): a retried `Write` applied twice, or reported no effect.
 - [revoke-all-during-deletion](revoke-all-during-deletion.md): `revoke-all` reported no effect after it had revoked grants.
 - [s3-statuses](s3-statuses.md): S3 statuses that were misread.
 - [second-rollback](second-rollback.md): a second rollback was not fenced.
-- [second-seal](second-seal.md): lagging members of a new cell copy a second seal.
+- [second-seal](second-seal.md): lagging members of a new cell copied a second seal.
 - [seeds-beside-retired-member](seeds-beside-retired-member.md): a returned retired member trapped clients that had seeds.
 - [segments-by-hash](segments-by-hash.md): a segment counts as held only by its hash.
 - [shared-ancestor-budget](shared-ancestor-budget.md): a batch of nested documents timed out on a healthy cluster.
@@ -320,4 +335,4 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [wal-mount-point](wal-mount-point.md): a node could not replace a WAL on a volume of its own.
 - [wal-volume](wal-volume.md): a WAL on a volume of its own stopped revocations and grants.
 - [write-after-caller-left](write-after-caller-left.md): writes that were sent after their caller had left.
-- [wrong-exit-codes-in-outages](wrong-exit-codes-in-outages.md): two commands exit with 3 although their result is known.
+- [wrong-exit-codes-in-outages](wrong-exit-codes-in-outages.md): two commands exited with 3 although their result was known.
