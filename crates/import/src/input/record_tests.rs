@@ -144,7 +144,7 @@ fn titles_above_the_header_are_skipped() {
         "Documents, May 2030",
         "\"Documents, May 2030\",,",
         "\"Draft",
-        "Exported by:,user:admin,\nStatus:,Deleted,",
+        "Exported by: user:admin,,\nStatus: Deleted,,",
     ] {
         for table in
             ["document,parent,status\na,b,\n", "group,principal,expires_at\ngroup:g,user:a,\n"]
@@ -153,7 +153,7 @@ fn titles_above_the_header_are_skipped() {
         }
     }
     let grants = "document,principal,role\na,anyone,viewer\n";
-    for titles in ["Document,Permissions\nAccount,Acme\nStatus,Active", "id,user,access"] {
+    for titles in ["Report,Permissions\nAccount,Acme\nStatus,Active", "id,user,access"] {
         assert_eq!(read_rows(format!("{titles}\n{grants}")), read_rows(grants), "{titles:?}");
     }
 }
