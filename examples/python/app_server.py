@@ -76,6 +76,14 @@ def retry_until_answered(send_request: Callable[[], Any]) -> Any:
             time.sleep(1)
 
 
+def decode_header(value: str) -> str:
+    """`http.server` decodes `value` as Latin-1, but curl sends UTF-8, as the path does."""
+    try:
+        return value.encode("latin-1").decode()
+    except UnicodeError:
+        return value
+
+
 class DocumentStore:
     """Hold `lock` during every method except `reconcile_documents`."""
 
@@ -266,13 +274,13 @@ class RequestHandler(BaseHTTPRequestHandler):
         token, path = self.headers["X-Link-Token"], urlsplit(self.path).path.strip("/")
         try:
             # An id may hold an encoded slash, so the path is split before it is decoded.
-            route = [unquote(part.encode("ascii"), errors="strict") for part in path.split("/")]
+            route = [unquote(part.encode("latin-1"), errors="strict") for part in path.split("/")]
         except UnicodeError:
             return HTTPStatus.BAD_REQUEST, b"expected percent-encoded UTF-8 in the path"
         if self.command == "GET" and token:
             user = f"link:{token}"
         elif self.headers["X-User"]:
-            user = f"user:{self.headers['X-User']}"
+            user = f"user:{decode_header(self.headers['X-User'])}"
         else:
             return HTTPStatus.UNAUTHORIZED, b"expected the header X-User"
         match [self.command, *route]:

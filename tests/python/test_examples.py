@@ -13,6 +13,7 @@ import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import quote
 
 import pytest
 
@@ -295,3 +296,18 @@ def test_app_server_revokes_the_viewer_that_the_url_names(
         assert app.send_request("alice", "DELETE", f"{document}/viewers/{segment}") == (200, "")
         assert app.send_request(viewer, "GET", document) == (403, "denied")
         assert app.send_request("alice", "DELETE", f"{document}/viewers/zo%EB")[0] == 400
+
+
+@pytest.mark.parametrize(
+    ("viewer", "encoding"), [("zoë", "utf-8"), ("zoë", "latin-1"), ("山田à", "utf-8")]
+)
+def test_app_server_reads_a_non_ascii_user_as_its_url_names_it(
+    agent: Agent, tmp_path: Path, viewer: str, encoding: str
+) -> None:
+    with start_app_server(tmp_path / "app.db", agent) as app:
+        document = app.create_shared_document("plan")
+        path, header = f"{document}/viewers/{quote(viewer)}", viewer.encode(encoding)
+        assert app.send_request("alice", "PUT", path) == (200, "")
+        assert app.send_request(header, "GET", document) == (200, "plan")
+        assert app.send_request("alice", "DELETE", path) == (200, "")
+        assert app.send_request(header, "GET", document) == (403, "denied")
