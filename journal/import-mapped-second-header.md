@@ -5,13 +5,19 @@ the child of its document, and one with `id,status` turned a deletion into a mov
 
 ## Cause and fix
 
-The [earlier fix](import-misaligned-rows.md) recognized a header only by the default column names. The mapped names now count too. So does a row whose document is exactly the name of the
-document's column, which covers a second header with unknown names, such as `id,state`. A header with an unknown name in the document's position is still missed.
+The [earlier fix](import-misaligned-rows.md) recognized a header only by the default column names. The mapped names now count too. So does a row whose document is the name of the
+document's column, which covers a second header with unknown names, such as `id,state`.
+
+An independent model then showed that `ID,STATE`, `parent_id,id` and `document_id,status` were still read as rows. The comparison now ignores letter case, and a row is also refused
+if its document and another imported field are column names, with or without the suffix `_id`.
+
+Still open: a header with other names, such as `folder,key` below `document,parent`, is read as a row. It equals the valid row that moves the document `folder` into `key`.
 
 ## Test
 
-`second_header_with_mapped_names_is_refused` in `crates/cli/tests/commands/import_headers.rs` failed before the fix.
+`second_header_with_mapped_names_is_refused` in `crates/cli/tests/commands/import_headers.rs` failed before the first fix, and
+`second_header_in_another_case_or_with_an_id_suffix_is_refused` before the second. `second_header_with_unknown_names_is_not_read_as_a_row` is an expected failure.
 
 ## Cost
 
-In a table of documents, an id that equals its column's name, in the same letter case, needs `--verbatim-ids`. No format or protocol changes.
+In a table of documents, an id that equals its column's name in any letter case, or a row with two column names as ids, needs `--verbatim-ids`. No format or protocol changes.

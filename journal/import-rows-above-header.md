@@ -14,21 +14,41 @@ Once the header is known, each skipped line is read by its columns (`input/pream
 
 | Line | Evidence |
 | --- | --- |
-| A row of the header's table | A group or an account in that column, or a document with a parent or a valid status |
-| Part of another table | A membership, a narrowing status, or a lower-case header with `id` or the document's column that a line with as many fields follows |
-| `budget,,` above a table of documents | The ledger has a parent for that document, or it is trashed |
+| A row of the header's table | A group with a principal, an account, or a document with a parent or a valid status |
+| Part of another table | A membership, a narrowing status, or a header with `id`, `document`, `document_id` or the document's column that a line with as many fields follows |
+| `budget,,` above a table of documents | The ledger has a parent for that document, or it is trashed, and the file has no other row for it |
 
 A spreadsheet saves a title as `Export,,`, which is also the row of an active document without a parent. Refusing that form would refuse every such file,
 and skipping it would lose a move out of a deleted folder. As a row it can change only a document that has a parent or is trashed, so the ledger decides.
 
-Still skipped: a line that would be invalid below the header, and another table that has none of the signs above, such as `key,folder` before a table of grants.
+## The first fix was wrong in both directions
+
+An independent model tested it on real processes.
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| The repetition of an import with the title `Projects,,` and a row for `Projects` was refused | The check saw the parent that the import had written | A row below the header overrides the line, so the ledger is not read |
+| A stopped cell failed the import, and the error did not name the title | The read of the title's document | The error names the line. The read remains, since without it a move may be lost |
+| `budget, trash, ` and `budget:,trash,` were dropped | Both counted as prose, although they are valid rows | Only a line that is invalid below the header can be prose |
+| An id with a leading quote was dropped with `--format text` | The lines were always parsed as CSV | They are parsed as text with that option, or if a quote is not closed |
+| `ID,FOLDER_ID` and its rows were dropped | Only lower-case headers counted | Any letter case counts |
+| `Documents, May 2030` above `parent,document,status`, `Account status,Suspended,` and `group:staff,,` were refused | The rules accepted too little evidence | None is a valid row, and they are skipped |
+
+## Still open
+
+- A table with none of the signs above, such as `key,folder` before a table of grants, is skipped. `key,folder` with `budget,bin` has the same form as
+  the titles `Report,Permissions` with `Account,Acme`. Refusing every such block was not tried; it would refuse files that 0.2.0 imports correctly.
+- Some lines that would be invalid below the header are skipped, such as `budget, bin`, which has the form of `Documents, May 2030`.
 
 ## Tests
 
-`row_above_the_header_is_refused` and `line_with_only_a_document_is_a_title_unless_it_would_change_that_document` in `crates/cli/tests/commands/import_headers.rs` failed before the fix.
-`record_tests.rs` has further rows, and titles that must stay accepted.
+In `crates/cli/tests/commands/import_headers.rs`, `row_above_the_header_is_refused` and `line_with_only_a_document_is_a_title_unless_it_would_change_that_document` failed before the first fix.
+These failed before the second: `title_that_names_a_document_of_the_file_does_not_prevent_a_repetition`, `title_is_compared_only_with_the_columns_of_its_table`, `row_that_resembles_a_title_is_refused`
+and `titles_that_are_no_valid_rows_are_skipped`. `error_names_the_title_whose_cell_is_stopped` was still waiting for its message after 60 s.
+Each open case has an expected failure there. `record_tests.rs` has further rows, and titles that must stay accepted.
 
 ## Cost
 
-A title such as `Exported by,admin` above `document,parent,status` is now refused, because it equals a row. `Exported by:,admin` and `Documents, May 2030` are accepted.
-A title with a separator above a table of documents costs one read, and needs the cell of that id. No format or protocol changes.
+Titles that equal a row are refused, although 0.2.0 accepts them: `Exported by:,admin` and `Total: 12,345 rows` above `document,parent,status`, and above any header
+`Include,Deleted`, or `Document,Permissions` with a following line of two fields. `Documents, May 2030` is accepted, except with `--verbatim-ids` or a header with such spaces.
+A title with a separator above a table of documents costs one read, and needs the cell of that id. `ImportError` has a new variant, `UnavailableTitle`. No format or protocol changes.

@@ -68,6 +68,18 @@ pub enum ImportError {
     /// A temporary file cannot be read or written.
     #[error("cannot use a temporary file under TMPDIR: {0}")]
     TemporaryFile(std::io::Error),
+    /// Only the ledger can tell a line above the header from a row, and nothing was written.
+    #[error(
+        "line {line_number}: cannot read the document that this line names, to tell a title from a \
+         row; remove the line if it is a title"
+    )]
+    UnavailableTitle {
+        /// The line, from 1.
+        line_number: u64,
+        /// The error of the read.
+        #[source]
+        cause: ClientError,
+    },
     /// A request failed.
     #[error(transparent)]
     Client(#[from] ClientError),

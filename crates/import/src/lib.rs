@@ -30,7 +30,7 @@ mod write_body;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use freshledger_client::{Client, SavedHeads};
+use freshledger_client::{Client, Error as ClientError, SavedHeads};
 use freshledger_protocol::{ObjectKey, ObjectStatus, Principal, Read};
 use tokio::task::spawn_blocking;
 
@@ -102,14 +102,19 @@ async fn require_titles_without_effect(
     client: &Client,
     titles: &[AmbiguousTitle],
 ) -> Result<(), ImportError> {
-    if titles.is_empty() {
-        return Ok(());
-    }
-    let objects = titles.iter().map(|title| ObjectKey::for_document(&title.document));
-    let reads = Vec::from_iter(objects.map(|object| Read::Header { object }));
-    for (title, header) in titles.iter().zip(read_all(client, &reads).await?) {
-        if header.parent().is_some() || header.status() == ObjectStatus::Trashed {
-            return Err(ImportError::for_row_above_header(title.line_number));
+    for &AmbiguousTitle { line_number, ref document, clears_parent, untrashes } in titles {
+        let read = Read::Header { object: ObjectKey::for_document(document) };
+        let headers = read_all(client, &[read]).await.map_err(|error| match error {
+            ImportError::Client(cause @ ClientError::Unavailable(_)) => {
+                ImportError::UnavailableTitle { line_number, cause }
+            }
+            error => error,
+        })?;
+        if headers.iter().any(|header| {
+            clears_parent && header.parent().is_some()
+                || untrashes && header.status() == ObjectStatus::Trashed
+        }) {
+            return Err(ImportError::for_row_above_header(line_number));
         }
     }
     Ok(())

@@ -13,7 +13,7 @@ use serde::Deserialize;
 
 use crate::hierarchy::{Hierarchy, ParentLines, record_parent_line};
 use crate::input::{AmbiguousTitle, ID_COLUMN_NAMES, RoundingDetector, RowReader, open_text};
-use crate::record::{Attribute, Record, RecordKey, Value};
+use crate::record::{Attribute, Object, Record, RecordKey, Value};
 use crate::spill_queue::{Run, RunWriter, SpillQueue};
 use crate::{IdDamage, ImportError, ImportOptions, Progress};
 
@@ -44,6 +44,7 @@ pub(crate) struct ValidatedFile {
     pub(crate) entry_rows: Vec<Run>,
     pub(crate) has_grants_and_memberships: bool,
     pub(crate) hierarchy: Hierarchy,
+    /// Those whose document has no row below the header.
     pub(crate) ambiguous_titles: Vec<AmbiguousTitle>,
 }
 
@@ -63,13 +64,14 @@ pub(crate) fn validate_file(
 ) -> Result<ValidatedFile, ImportError> {
     let input = open_text(path).map_err(|error| FileError::new(path, error))?;
     let mut reader = RowReader::new(input, rules)?;
-    let ambiguous_titles = std::mem::take(&mut reader.ambiguous_titles);
+    let ambiguous_titles = Mutex::new(std::mem::take(&mut reader.ambiguous_titles));
     let reader = Mutex::new(Some(reader));
     let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(PARSER_COUNT_MAX);
     let detectors = map_in_parallel(0..thread_count, |_| {
         // After an error no thread starts another block. Earlier blocks are still parsed.
-        distribute_rows(&reader, &queues, progress).inspect_err(|_| *reader.lock() = None)
+        distribute_rows(&reader, &queues, &ambiguous_titles, progress)
+            .inspect_err(|_| *reader.lock() = None)
     })?;
     if !rules.has_verbatim_ids {
         require_exact_numbers(&detectors)?;
@@ -90,7 +92,7 @@ pub(crate) fn validate_file(
         entry_rows,
         has_grants_and_memberships,
         hierarchy,
-        ambiguous_titles,
+        ambiguous_titles: ambiguous_titles.into_inner(),
     })
 }
 
@@ -110,12 +112,15 @@ fn map_in_parallel<T: Send, U: Send>(
 }
 
 /// Parses blocks of `reader` until it ends, and pushes each row to its shard's queue.
+/// Removes those of `titles` that a row overrides, because that row's write must not fail a repetition.
 fn distribute_rows(
     reader: &Mutex<Option<RowReader<impl BufRead>>>,
     queues: &[Mutex<SpillQueue>],
+    titles: &Mutex<Vec<AmbiguousTitle>>,
     progress: &Progress,
 ) -> Result<Detectors, ImportError> {
     let mut detectors = Detectors::default();
+    let title_documents = Vec::from_iter(titles.lock().iter().map(|title| title.document.clone()));
     let read_block = || reader.lock().as_mut().map_or(Ok(None), |it| it.read_block(BLOCK_BYTES));
     let mut shard_rows = vec![Vec::new(); queues.len()];
     while let Some(mut block) = read_block()? {
@@ -124,6 +129,11 @@ fn distribute_rows(
                 if let Some((id, is_numeric)) = id {
                     detector.record_id(row.line_number, id.as_str(), is_numeric);
                 }
+            }
+            if let Object::Document(document) = &row.object
+                && title_documents.contains(document)
+            {
+                titles.lock().retain(|title| title.document != *document);
             }
             let object_key = row.object.compute_key();
             let records = &mut shard_rows[object_key.compute_shard(queues.len() as u8).index()];

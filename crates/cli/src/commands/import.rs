@@ -100,6 +100,9 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
 fn convert_error(error: ImportError) -> anyhow::Error {
     match error {
         ImportError::Client(error) => anyhow!(error),
+        ImportError::UnavailableTitle { ref cause, .. } => {
+            anyhow!(cause.clone()).context(error.to_string())
+        }
         error => anyhow!(error),
     }
 }

@@ -1,7 +1,10 @@
 //! `import` of files with rows above their header, or with the header of a second table.
 
+use freshledger_cluster::InitOptions;
+use freshledger_protocol::{Identifier, NodeId, ObjectKey, ShardId};
+
 use crate::import::count_leaves;
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 #[test]
 fn row_above_the_header_is_refused() {
@@ -50,4 +53,111 @@ fn second_header_with_mapped_names_is_refused() {
         output.expect_error(2, "line 3: the row looks like the header of another table");
     }
     assert_eq!(count_leaves(&cluster), 0);
+}
+
+#[test]
+fn title_that_names_a_document_of_the_file_does_not_prevent_a_repetition() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.write_file("table", "Projects,,\ndocument,parent,status\nProjects,Company,trashed\n");
+    for _ in 0..2 {
+        cluster.run_successfully("import table");
+    }
+    cluster.write_file("table", "Projects,,\ndocument,parent,status\nplan,Projects,\n");
+    cluster.run_json("import table").expect_error(2, "line 1: a row precedes the header");
+}
+
+#[test]
+fn title_is_compared_only_with_the_columns_of_its_table() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("set-parent Projects Company; trash Archive");
+    for (title, table) in
+        [("Projects,", "document,status\nplan,trashed"), ("Archive,", "document,parent\nmemo,team")]
+    {
+        cluster.write_file("table", format!("{title}\n{table}\n"));
+        cluster.run_successfully("import table");
+    }
+}
+
+#[test]
+fn error_names_the_title_whose_cell_is_stopped() {
+    let options = InitOptions { node_count: 10, shard_count: 2, ..InitOptions::default() };
+    let cluster = TestCluster::start_with_options(options);
+    let mut ids = (0..).map(|index| Identifier::parse("document", format!("d{index}")).unwrap());
+    let title = ids.find(|id| ObjectKey::for_document(id).compute_shard(2) == ShardId(1)).unwrap();
+    cluster.kill_nodes(&[6, 7, 8, 9, 10].map(NodeId)).unwrap();
+    cluster.write_file("table", format!("\n{title},\ndocument,status\n"));
+    // On a slow host, the request for the heads of the running cell may time out first.
+    wait_until(|| {
+        let output = cluster.run_command("import table --timeout 1s").expect_code(3);
+        output.stderr.contains("line 2: cannot read the document")
+    });
+}
+
+#[test]
+fn row_that_resembles_a_title_is_refused() {
+    let cluster = TestCluster::start_one_shard();
+    for (text, options) in [
+        ("budget, trash, \ndocument,parent,status\n", ""),
+        ("budget:,trash,\ndocument,parent,status\n", ""),
+        ("\"budget\ttrash\t\ndocument\tparent\tstatus\n", " --format text"),
+        ("ID,FOLDER_ID\nbudget,trash\nDOCUMENT,PRINCIPAL,ROLE\n", ""),
+        ("Document,Parent\nbudget,trash\nDocument,User,Role\n", " --map-column principal=User"),
+    ] {
+        cluster.write_file("table", text);
+        cluster.run_json(&format!("import table{options}")).expect_error(2, "precedes the header");
+    }
+}
+
+#[test]
+fn second_header_in_another_case_or_with_an_id_suffix_is_refused() {
+    let cluster = TestCluster::start_one_shard();
+    for header in ["ID,STATE", "parent_id,id", "document_id,status", "FolderId,DocumentId"] {
+        cluster.write_file("table", format!("id,folder_id\nplan,team\n{header}\nsecret,deleted\n"));
+        let output = cluster.run_json("import table --map-column document=id,parent=folder_id");
+        output.expect_error(2, "line 3: the row looks like the header of another table");
+    }
+}
+
+#[test]
+fn titles_that_are_no_valid_rows_are_skipped() {
+    let cluster = TestCluster::start_one_shard();
+    for text in [
+        "Documents, May 2030\nparent,document,status\nprojects,plan,\n",
+        "Account status,Suspended,\ndocument,principal,role\nplan,user:ann,viewer\n",
+        "group:staff,,\ngroup,principal,expires_at\ngroup:staff,user:ann,\n",
+    ] {
+        cluster.write_file("table", text);
+        cluster.run_successfully("import table");
+    }
+}
+
+/// Imports `text`, which moves `budget` into the trash, and fails if `user:bob` silently keeps access.
+fn assert_move_is_applied_or_refused(text: &str) {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("trash bin; grant budget user:bob viewer");
+    cluster.write_file("table", text);
+    if cluster.run_json("import table").code != Some(2) {
+        let access = cluster.check_access("budget user:bob");
+        assert_eq!(access, "trashed", "known issue: the move was dropped");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn table_with_unknown_names_above_the_header_is_not_dropped() {
+    assert_move_is_applied_or_refused(
+        "key,folder\nbudget,bin\ndocument,principal,role\nplan,user:ann,viewer\n",
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn invalid_row_above_the_header_is_not_dropped() {
+    assert_move_is_applied_or_refused("budget, bin\ndocument,parent,status\nplan,projects,\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn second_header_with_unknown_names_is_not_read_as_a_row() {
+    assert_move_is_applied_or_refused("document,parent\nplan,projects\nfolder,key\nbin,budget\n");
 }

@@ -272,11 +272,18 @@ impl<'a> Table<'a> {
         let Some(index) = column_indexes[DOCUMENT].filter(|it| *it < fields.len()) else {
             return false;
         };
+        let is_name = |text: &str| {
+            let mut all_names = COLUMN_NAMES.into_iter().chain(names.iter().map(String::as_str));
+            let stem = strip_id_suffix(text);
+            all_names.any(|name| stem.eq_ignore_ascii_case(strip_id_suffix(name)))
+        };
         // Titles and types can have the names of columns, but then the row's document has none.
-        let document = trim_column_name(fields[index].text);
-        let mut all_names = COLUMN_NAMES.into_iter().chain(names.iter().map(String::as_str));
-        all_names.any(|name| is_column_name(document, name))
-            && (document == names[index] || is_header(fields, self.rules))
+        let document = fields[index].text;
+        let imported_fields = column_indexes.iter().flatten().filter_map(|it| fields.get(*it));
+        is_name(document)
+            && (is_column_name(document, &names[index])
+                || is_header(fields, self.rules)
+                || imported_fields.filter(|field| is_name(field.text)).count() > 1)
     }
 
     fn describe_field_count(&self, field_count: usize) -> String {
@@ -393,6 +400,13 @@ impl<'a> Table<'a> {
             })
             .filter(|name| !self.rules.is_ignored(name))
     }
+}
+
+/// Returns the column name `name` without the suffix of `folder_id` or `FolderId`.
+fn strip_id_suffix(name: &str) -> &str {
+    let name = trim_column_name(name);
+    let stem = ["id", "Id", "ID"].into_iter().find_map(|suffix| name.strip_suffix(suffix));
+    stem.map(|it| it.trim_end_matches(['_', ' '])).filter(|it| !it.is_empty()).unwrap_or(name)
 }
 
 impl Reading<'_> {
