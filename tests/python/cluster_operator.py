@@ -15,7 +15,7 @@ from typing import Any
 
 from independent_verifier import keys
 from independent_verifier.records import Object
-from local_cluster import PROGRAM, Cluster, run_program, start_cluster, wait_until
+from local_cluster import PROGRAM, Cluster, probe_port, run_program, start_cluster, wait_until
 
 ANY_EXIT_CODE = range(5)
 FIRST_CELL = range(1, 6)
@@ -69,6 +69,7 @@ class Operator:
     def start_nodes(self, node_ids: Iterable[int], **environment: str) -> None:
         """Start the nodes, and wait until each answers."""
         for node_id in node_ids:
+            self._wait_for_free_ports(node_id)
             process = subprocess.Popen(
                 [PROGRAM, "node", "--config", self.get_node_path(node_id, "node.toml")],
                 stderr=subprocess.DEVNULL,
@@ -77,6 +78,20 @@ class Operator:
             threading.Thread(target=process.wait, daemon=True).start()
         for node_id in node_ids:
             self._wait_for_node(node_id, lambda node: node["manifest_version"] is not None)
+
+    def _wait_for_free_ports(self, node_id: int) -> None:
+        """A node that is exiting releases its lock before its ports."""
+        config = tomllib.loads(self.get_node_path(node_id, "node.toml").read_text())
+        addresses = [value for key, value in config.items() if key.endswith("listen_address")]
+
+        def are_ports_free() -> bool:
+            with contextlib.suppress(OSError):
+                for address in addresses:
+                    probe_port(int(address.rpartition(":")[2]))
+                return True
+            return False
+
+        wait_until(are_ports_free)
 
     def stop_nodes(self, node_ids: Iterable[int]) -> None:
         for node in self.cluster.list_nodes():
