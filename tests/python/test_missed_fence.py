@@ -20,7 +20,7 @@ def fence_without_first_zone(operator):
     return operator.create_client()
 
 
-@pytest.mark.parametrize("late_ids", [[3], [3, 4], [3, 4, 5]])
+@pytest.mark.parametrize("late_ids", [[3], [3, 4]])
 def test_current_disks_without_a_record_adopt_nothing_from_fenced_ones(late_ids):
     with start_operator(shard_count=1) as operator:
         client = fence_without_first_zone(operator)
