@@ -13,13 +13,16 @@ and allowed the grant that the seventh leaf had revoked. That happened in 3 of 1
 
 ## Fix
 
-The record keeps the largest conflicting head of each shard. Disks that hold it also hold the earlier heads of its history.
+The record keeps the first and the largest conflicting head of each shard. Disks that hold the largest also hold the earlier heads of its history.
+
+The first attempt kept only the largest. Another independent model rolled a cell back twice: the longer history's head displaced that of a lost revocation, and the longer history's disks then allowed the user.
+Keeping every head would let thousands of clients grow the record, the WAL and each recovery answer.
 
 ## Test
 
-`tests/python/test_later_reports.py` sends both reports to each member in that order. The earlier program allowed the grant.
+`tests/python/test_later_reports.py` sends both reports to each member in that order. The earlier program allowed the grant. Its second test has two lost histories, and failed with the first attempt.
 
 ## Cost and limits
 
-No format or wire change. A node writes its record again for each larger head. If two lost histories are reported, the returning disks must hold the longer one.
+No format or wire change. A node writes its record again for each larger head. If those two heads are of different histories, no disks pass, and the cell needs a restore. A shorter history that is not reported first goes unnoticed.
 A client that first calls after the fence is refused, so it sees no conflict and reports nothing.

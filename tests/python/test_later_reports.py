@@ -69,3 +69,22 @@ def test_snapshot_that_lacks_the_head_of_a_later_report_does_not_pass_as_current
             report_head(operator, reporter)
         reboot_on_disks(operator, "intermediate")
         assert operator.get_decision("notes", "user:bob") == "unavailable"
+
+
+def test_longer_lost_history_does_not_displace_the_first_reported_head():
+    with start_operator(shard_count=1) as operator:
+        operator.cluster.run_client("grant", "plan", "anyone", "editor")
+        operator.save_disks("old")
+        operator.create_client().run_client("revoke", "plan", "anyone")
+        first_reporter = fetch_certified_head(operator)
+        reboot_on_disks(operator, "old")
+        for index in range(6):
+            operator.cluster.run_client("grant", "notes", f"user:{index}", "viewer")
+        second_reporter = fetch_certified_head(operator)
+        operator.save_disks("longer")
+        reboot_on_disks(operator, "old")
+        wait_until(lambda: all(map(accepts_evidence, operator.cluster.list_nodes())))
+        for reporter in (first_reporter, second_reporter):
+            report_head(operator, reporter)
+        reboot_on_disks(operator, "longer")
+        assert operator.get_decision("plan", "anyone") == "unavailable"

@@ -43,3 +43,10 @@ def test_old_disks_without_a_record_adopt_the_fence():
         fence_without_first_zone(operator)
         operator.start_nodes(FIRST_CELL)
         wait_until_fenced(operator, [0])
+
+
+def test_old_disk_adopts_the_fence_while_another_member_is_down():
+    with start_operator(shard_count=1) as operator:
+        fence_without_first_zone(operator)
+        operator.start_nodes([1, 3, 4, 5])
+        wait_until_fenced(operator, [0], [1])

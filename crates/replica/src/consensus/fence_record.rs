@@ -10,7 +10,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    DiscardedHistory, Head, NodeId, RecoveryReset, ReplicaState, ShardMask,
+    DiscardedHistory, Head, NodeId, RecoveryReset, ReplicaState, ShardId, ShardMask,
 };
 use rand::RngExt;
 
@@ -31,6 +31,25 @@ impl FenceRecord {
         }
     }
 
+    /// Replaces the entries of `reset`, and returns whether they changed.
+    ///
+    /// They keep the first and the largest reported head. The largest covers all heads of its own
+    /// history, but the first may be from another lost history.
+    fn set_reset(&mut self, shard: ShardId, reset: RecoveryReset, reported: Option<Head>) -> bool {
+        let is_replaced = |it: &mut RequiredReset| it.shard == shard && it.reset.id == reset.id;
+        let previous = Vec::from_iter(self.0.extract_if(.., is_replaced));
+        // A merged copy may hold a larger bound than the last entry.
+        let reset = previous.iter().map(|it| it.reset).fold(reset, Ord::max);
+        let mut heads = previous.iter().filter_map(|it| it.head).chain(reported);
+        // Of equal sizes, `max_by_key` returns the last one, which is the earliest report.
+        let largest = heads.clone().rev().max_by_key(|head| head.size);
+        let mut entries =
+            Vec::from([heads.next(), largest].map(|head| RequiredReset { shard, reset, head }));
+        entries.dedup();
+        self.0.extend(&entries);
+        entries != previous
+    }
+
     /// Lists the resets for a disk on which only `fenced_shards` are fenced.
     pub(super) fn list_resets(&self, fenced_shards: ShardMask) -> Vec<RequiredReset> {
         self.0.iter().filter(|it| !fenced_shards.contains(it.shard)).copied().collect()
@@ -39,26 +58,19 @@ impl FenceRecord {
 
 impl Consensus {
     /// Gives each fenced shard an entry that its state lacks, and that covers its applied head.
-    /// `conflicting_head` is the certified head that has just caused a fence.
+    /// `conflicting_head` is a certified head that the log has just been found to lack.
     pub(super) fn update_fence_record(&mut self, conflicting_head: Option<Head>) {
         for shard in self.get_fenced_shards().iter() {
-            let entries = &self.fences.record.0;
-            let index = entries.iter().rposition(|it| it.shard == shard && self.is_unapplied(it));
-            let mut entry = index.map(|index| entries[index]).unwrap_or_else(|| {
-                let (id, discarded) = (self.context.rng.random(), DiscardedHistory::default());
-                RequiredReset { shard, reset: RecoveryReset { id, discarded }, head: None }
+            let record = &self.fences.record.0;
+            let unapplied = record.iter().rfind(|it| it.shard == shard && self.is_unapplied(it));
+            let mut reset = unapplied.map(|it| it.reset).unwrap_or_else(|| RecoveryReset {
+                id: self.context.rng.random(),
+                discarded: DiscardedHistory::default(),
             });
             let applied = self.replicas.get(shard).get_applied_head();
-            entry.reset.discarded = entry.reset.discarded.with_head(&applied);
-            // Disks that hold the largest head also hold the earlier ones of its history.
+            reset.discarded = reset.discarded.with_head(&applied);
             let reported = conflicting_head.filter(|head| head.shard == shard);
-            entry.head = reported.into_iter().chain(entry.head).max_by_key(|head| head.size);
-            let entries = &mut self.fences.record.0;
-            self.fences.is_record_dirty |= !entries.contains(&entry);
-            match index {
-                Some(index) => entries[index] = entry,
-                None => entries.push(entry),
-            }
+            self.fences.is_record_dirty |= self.fences.record.set_reset(shard, reset, reported);
         }
     }
 
@@ -86,6 +98,7 @@ impl Consensus {
     ///
     /// A node that was down during a fence has no record. At most two were, so it inherits one from
     /// any two unfenced peers. It signs nothing before their answers, and waits once per process.
+    /// Three fenced peers end the wait, or a discarded disk would stay unfenced while a member is down.
     fn awaits_peer_records(&mut self, from: NodeId, is_fenced: bool) -> bool {
         if self.fences.has_awaited_records {
             return false;
@@ -98,7 +111,7 @@ impl Consensus {
             && self.vouching.shards.is_empty()
             && self.replicas.iter().all(|it| it.state() == ReplicaState::Waiting)
             && self.peers.iter().filter(|it| !awaited.contains(it)).count() < QUORUM - 1
-            && awaited.iter().any(|it| !self.fences.deferred_peers.contains(it));
+            && self.fences.deferred_peers.len() < QUORUM;
         self.fences.has_awaited_records = !is_waiting;
         is_waiting
     }
