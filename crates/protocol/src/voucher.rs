@@ -13,9 +13,6 @@ pub struct Voucher {
     /// The incarnation of each node whose disk was shown to the operator as damaged. The voucher
     /// accepts the loss of no other disk.
     pub damaged_disks: BTreeMap<NodeId, u64>,
-    /// Whether the operator stated that the node's own disk may not be current.
-    #[serde(default)]
-    pub accepts_data_loss: bool,
 }
 
 /// The disks of a node and its peers, according to their recent answers.

@@ -7,7 +7,7 @@ use anyhow::{bail, ensure};
 use clap::Args;
 use freshledger_cluster::{get_node_pid, run_node_process, survey_disks, vouch_for_node};
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{DiskSurvey, NodeId, Voucher};
+use freshledger_protocol::{DiskSurvey, NodeId};
 use freshledger_server::NodeConfig;
 use serde_json::json;
 
@@ -15,9 +15,7 @@ use crate::output::{Report, print_diagnostic};
 
 const DATA_LOSS_WARNING: &str = "you are accepting the loss of every write that no answering node holds,\n\
     acknowledged ones included. Revoked access can then be certified as fresh, and clients that\n\
-    have seen a lost write report a rollback or a fork.\n\
-    The cell may reset its account filter. Upgrade a stopped node of release 0.2.0 before it\n\
-    returns, and if you use the filter, run `cluster activate-filter` once the cell serves again.";
+    have seen a lost write report a rollback or a fork.";
 
 #[derive(Debug, Args)]
 pub(crate) struct NodeArguments {
@@ -76,9 +74,7 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
         statement.trim() == expected,
         "not confirmed; to accept the risk, pass --confirm {expected}"
     );
-    // A node without a survey may run release 0.2.0, which accepts only the default voucher.
-    let accepts_data_loss = arguments.accept_data_loss;
-    let voucher = survey.map(|it| Voucher { accepts_data_loss, ..it.voucher }).unwrap_or_default();
+    let voucher = survey.unwrap_or_default().voucher;
     vouch_for_node(&arguments.node.config, &voucher)?;
     let text = format!("Node {id} restarted with the voucher, which applies to no later start.");
     let damaged_nodes = Vec::from_iter(voucher.damaged_disks.keys());

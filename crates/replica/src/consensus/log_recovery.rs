@@ -170,12 +170,7 @@ impl Consensus {
                 round.find_target(own_id, report.shard, &self.context.cell, accepted_losses)
                 && (!target.is_lossy || self.can_apply_resets())
             {
-                // A declared loss waits for no upgrade, so it causes no reset beside release 0.2.0.
-                let is_loss_declared = is_vouched
-                    && self.vouching.accepts_data_loss()
-                    && target.relies_on_own_disk
-                    && self.can_apply_resets();
-                if target.is_lossy || is_loss_declared {
+                if target.is_lossy {
                     self.require_reset_after_loss(report.shard);
                 }
                 self.replicas.get_mut(report.shard).adopt_target(target);

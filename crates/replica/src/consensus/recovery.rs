@@ -61,8 +61,6 @@ pub(super) struct RecoveryTarget {
     pub(super) position: RaftPosition,
     /// Whether three disks are damaged, so that the position may lack committed entries.
     pub(super) is_lossy: bool,
-    /// Whether the asker is a voter of an unsealed shard, so that its disk may decide what is lost.
-    pub(super) relies_on_own_disk: bool,
 }
 
 /// The answers to one nonce.
@@ -113,7 +111,6 @@ impl RecoveryRound {
             term: reports().map(|report| report.term).max()?,
             position: reports().map(|report| report.last).max()?,
             is_lossy,
-            relies_on_own_disk: voters.contains(&asker) && !is_sealed,
         })
     }
 

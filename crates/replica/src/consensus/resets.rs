@@ -5,8 +5,6 @@
 //! replica takes part in Raft, and in its recovery reports until its state holds the reset's id.
 //! A recovering replica inherits it from every report.
 //!
-//! A branch also counts as lossy if it relies on a disk whose voucher says that it may be old.
-//!
 //! After a lossy branch, at most two members have not repeated log recovery. Every later quorum of
 //! reports includes another one, which either passes on the requirement, or has applied the reset,
 //! so that ReadIndex catch-up covers it. So no three members sign a head before the reset.
@@ -117,7 +115,7 @@ impl Consensus {
 
     /// Requires a reset that is appended after this instant, in place of earlier ones of its kind.
     pub(super) fn require_reset_after_loss(&mut self, shard: ShardId) {
-        tracing::warn!(%shard, "the recovery may lose acknowledged writes; the account filter will be reset");
+        tracing::warn!(%shard, "recovering from three or more damaged disks; the account filter will be reset");
         let discarded = DiscardedHistory::default();
         self.resets.pending.retain(|it| it.shard != shard || it.reset.discarded != discarded);
         let reset = RecoveryReset { id: self.context.rng.random(), discarded };

@@ -43,10 +43,6 @@ impl Vouching {
     pub(super) fn new(voucher: Voucher, shards: ShardMask) -> Self {
         Self { shards, voucher, ..Self::default() }
     }
-
-    pub(super) fn accepts_data_loss(&self) -> bool {
-        self.voucher.accepts_data_loss
-    }
 }
 
 impl Consensus {

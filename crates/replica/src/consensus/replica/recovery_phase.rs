@@ -18,8 +18,7 @@
 //! disks that are not known to be damaged have answered, its own included, or once all five have
 //! and at least one is undamaged or still holds a log. The latter needs a voucher that
 //! [names](crate::consensus::voucher) every damaged disk. Vouching for a disk that is in fact old
-//! voids every promise: a revoked grant can return. If the voucher says that the disk may be old, the
-//! target requires a [reset](crate::consensus::resets).
+//! voids every promise: a revoked grant can return.
 //!
 //! From format version 3 on, a vouched node also reports such a voucher until it is active. A peer
 //! then continues without one of its own if all five have answered, and the undamaged disks, of

@@ -1,7 +1,7 @@
 //! The reset that follows a recovery from three damaged disks.
 
 use freshledger_protocol::{
-    DiscardedHistory, FormatVersion, NodeId, RecoveryReset, ReplicaState, ShardMask, Voucher,
+    DiscardedHistory, FormatVersion, NodeId, RecoveryReset, ReplicaState, ShardMask,
 };
 
 use super::cluster::{Cluster, NODES, SHARD};
@@ -107,38 +107,4 @@ fn lossy_recovery_waits_until_every_member_applies_resets() {
     cluster.old_nodes.clear();
     cluster.wait_until_active(&NODES);
     assert!(count_resets(&cluster, 5) > 0);
-}
-
-fn restart_with_accepted_loss(cluster: &mut Cluster, nodes: &[u32]) {
-    for &node in nodes {
-        let voucher = Voucher { accepts_data_loss: true, ..Voucher::default() };
-        cluster.host_mut(node).voucher = Some(voucher);
-    }
-    cluster.start_nodes(nodes);
-}
-
-#[test]
-fn accepted_loss_causes_a_reset_only_in_log_recovery() {
-    let mut cluster = Cluster::start();
-    cluster.commit_command(4, "grant");
-    cluster.kill_nodes(&[3]);
-    restart_with_accepted_loss(&mut cluster, &[3]);
-    cluster.wait_until_active(&NODES);
-    assert_eq!(count_resets(&cluster, 3), 0);
-
-    cluster.cut_power(&[1, 2, 3]);
-    restart_with_accepted_loss(&mut cluster, &[3]);
-    cluster.wait_until_active(&[3, 4, 5]);
-    assert!(count_resets(&cluster, 3) > 0);
-}
-
-#[test]
-fn accepted_loss_beside_an_older_program_recovers_without_a_reset() {
-    let mut cluster = Cluster::start();
-    cluster.commit_command(4, "grant");
-    (cluster.old_nodes, cluster.old_version) = (vec![5], FormatVersion::V3);
-    cluster.cut_power(&[1, 2, 3]);
-    restart_with_accepted_loss(&mut cluster, &[3]);
-    cluster.wait_until_active(&[3, 4, 5]);
-    assert_eq!(count_resets(&cluster, 3), 0);
 }
