@@ -169,7 +169,7 @@ The earlier designs:
 One bug in each file: how it showed, its cause, the fix, its test and its cost.
 
 - [abandoned-manifest-holders](abandoned-manifest-holders.md): learners and clients keep an abandoned manifest.
-- [accepted-loss-without-reset](accepted-loss-without-reset.md): `vouch --accept-data-loss` on a restored disk caused no reset.
+- [accepted-loss-without-reset](accepted-loss-without-reset.md): `vouch --accept-data-loss` on a restored disk causes no reset.
 - [acls-outage](acls-outage.md): one document of a stopped cell ended `/v1/acls`.
 - [acls-stopped-cell-probes](acls-stopped-cell-probes.md): a stopped cell multiplied the duration of `/v1/acls` requests.
 - [agent-common-bounds](agent-common-bounds.md): three kinds of request had no common bound, and stalled batches delayed others.

@@ -124,7 +124,7 @@ Later attempts: [paused filter writes](paused-filter-writes.md), [the record's c
 
 - Disks that are put back before any fence, or on hosts without the records, look like a cold start. With fewer than three records the bound can be too low.
 - A snapshot between the rollback and the current disks passes if it holds the reported head.
-- A vouched loss with fewer than three detected damaged disks causes no reset.
+- A vouched loss with fewer than three detected damaged disks [causes no reset](accepted-loss-without-reset.md).
 - Lost credential revocations and suspension notices are not restored. The runbook says to repeat them.
 - An activation that is paused across a whole recovery can complete the filter again. So can a deletion's marks be lost, if it is paused across a recovery and the next activation.
 - A shard that is in its handover when its source loses three disks cannot append the reset, so it gives no statement, and the move needs a restore. An independent model showed that this blocked moves that had lost nothing, so no reset is required if a surviving disk has applied the seal, and the new cell refuses the handover until three source members have applied their resets. For the case in between, [the new cell appends the reset](source-lost-in-handover.md).

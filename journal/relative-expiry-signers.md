@@ -33,3 +33,6 @@ No change of a format or of the wire. A duration is shorter by the earliest sign
 
 A slow signer still shortens a duration by its whole lag if it runs 0.2.0, or has not yet read three right clocks. The grant can then be expired when it is stored. That fails
 closed, and the writer warns that its clock is ahead of the nodes'.
+
+Another independent model showed that as a regression: with two nodes down, a slow node that restarted made 50 of 50 grants expire at once. The fix stays, because prolonged access is worse.
+`test_known_slow_signer.py` is expected to fail. The model also prolonged a grant with three fast node clocks, two of which were on stopped nodes.

@@ -15,7 +15,8 @@ use crate::output::{Report, print_diagnostic};
 
 const DATA_LOSS_WARNING: &str = "you are accepting the loss of every write that no answering node holds,\n\
     acknowledged ones included. Revoked access can then be certified as fresh, and clients that\n\
-    have seen a lost write report a rollback or a fork.";
+    have seen a lost write report a rollback or a fork.\n\
+    If you use the account filter, run `cluster activate-filter` once the cell serves again.";
 
 #[derive(Debug, Args)]
 pub(crate) struct NodeArguments {
