@@ -28,3 +28,6 @@ The runbook has the operator create an empty object under the segment's name. Th
 
 In `crates/cli/tests/commands/lost_segment.rs`, `segment_that_a_shared_archive_has_lost_does_not_block_a_move` is expected to fail.
 `empty_object_in_place_of_a_lost_segment_lets_a_move_end` follows the procedure.
+
+Another independent model followed the procedure's first wording with a stopped source member that still held the segment. A node replaced the empty object with the intact segment,
+and the last step deleted that only copy. The procedure now starts all members first, and deletes only an object of size 0.

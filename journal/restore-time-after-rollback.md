@@ -13,3 +13,12 @@ Found by an independent model.
 ## A partial backup and release 0.2.0
 
 The same model read that `restore` of 0.2.0 takes a partial backup for a complete one. A run confirmed it: with one cell down, it printed a last write 3 s after a revocation that the backup lacked, and no warning. It reads neither the cut nor `complete-heads.json`. Making it refuse would need a `heads.json` that it cannot read, so the guide and the upgrade steps forbid that restore instead.
+
+## Found in the fix
+
+Another independent model found four faults:
+
+- A restore read the absent `fenced-shards`, which S3 refuses to a credential without `s3:ListBucket`. Each complete backup now writes the empty mask, as 0.2.0 did.
+- The guide's first wording repeated moves that the backup held, so a live document was `deleted` for a moment. It now repeats only final parents.
+- A preview's record outlasts the return of the current disks, until another preview. The restore then reports no time, which is safe. It is unchanged.
+- With a read-only location, a repeated `restore --yes` forgets a fence that only the preview met. It is unchanged, and has no test.

@@ -88,3 +88,11 @@ fn partial_backup_keeps_the_fence_of_a_cell_that_stops() {
     assert_eq!(list_field(&partial["unavailable_shards"], "last_write_time"), [&Value::Null; 2]);
     assert!(partial["newer_shards_write_time"].is_string(), "{partial}");
 }
+
+/// A restore reads that object, and S3 refuses an absent one without the permission to list.
+#[test]
+fn complete_backup_stores_an_empty_mask_of_fenced_shards() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(&format!("grant plan user:eve viewer; {BACKUP}"));
+    assert_eq!(std::fs::read(cluster.path().join("backup/fenced-shards")).unwrap(), [0; 8]);
+}

@@ -29,10 +29,10 @@ impl BackupStore {
     }
 
     /// Empties the record. The stored heads must be those of a new, complete backup.
+    ///
+    /// An empty record is written too, because S3 refuses the read of an absent object to a
+    /// credential that may not list the bucket.
     pub(super) fn clear_fenced_shards(&self) -> Result<(), ClusterError> {
-        if self.load_fenced_shards()?.is_empty() {
-            return Ok(());
-        }
         self.save_fenced_shards(ShardMask::EMPTY)
     }
 
