@@ -29,6 +29,24 @@ Otherwise it waits for its own leader. Three more changes belong to this:
 - That could let a copy with lost entries follow a leader that holds the second seal. So a follower logs an activation with a reset only after a statement has named its own root.
 - A snapshot transfer fell back to the source's members whenever its first peer failed. It now does so only if that peer is one of them.
 
+## A regression: a livelock on a saturated link
+
+An independent model found that the fix stalled moves without any fault. It limited the link between the cells to 50 to 300 Mbit/s, and gave the new cell a backlog of 100,000 writes or more.
+The link stayed saturated, all five new nodes stayed `recovering`, and a shard whose handover was signed stayed unavailable. The same moves had taken 11 to 28 s before.
+
+A report shares its connection with up to 8 MiB of entries, and counts for only 900 ms after its ping. Without three such reports, a member dropped the entries.
+It then asked the next source member, which sent them again and delayed its own reports.
+
+A member now defers such entries in memory, and keeps its sender. It appends them once three source members have reported the shard in answer to a ping that it sent after their arrival.
+That depends on order, not on age: at most two members report the shard after an entry that follows an unrecorded loss. The cursor stands still meanwhile, so the sender's window bounds the memory, and the link drains.
+A member that has accepted a seal discards its deferred entries.
+
+We rejected two simpler rules, by reading. Trusting the sender's own report fails because a survivor that never restarts lacks no reset, and reports the shard with its second seal.
+Requiring reports only for the seal fails because the new leader's empty entry before it already conflicts with the new cell's log.
+
+`a_copy_advances_although_every_report_is_delayed` fails without the deferral, and `the_reports_of_two_source_members_confirm_no_deferred_entry` fails if two reports suffice.
+The finder's seven stalled settings now complete in 12 to 27 s. No message or stored format changes.
+
 ## Failed attempts
 
 An earlier attempt let a restarted member ignore its source until it had a recovery target, and for good if a peer reported the activation. It was withdrawn: it also ignored the source's roots,
@@ -54,6 +72,8 @@ The first version of the follower's rule took any activation entry with two comm
 
 ## What remains
 
-- A lagging member whose copy holds entries that the source has lost is contradicted by the second seal, although its cell has those entries. It stays `recovering` until it is [emptied](emptied-active-cell.md), and then copies its leader's log.
+- A lagging member whose copy holds entries that the source has lost is contradicted by the second seal, although its cell has those entries. It stays `recovering` until it is [emptied](emptied-active-cell.md), and then copies its leader's log. `test_known_second_seal.py` is the expected failure.
+- By reading, a snapshot from the source, and the comparison of a root beyond the copied entries, still need reports under three election timeouts old. Cells whose idle round trip exceeds that (900 ms) may never become ready for the handover. We tested queueing delay, but no such fixed delay.
+- The regression's finder also saw `cluster add-cell` time out while one new member was cut off from its cell but answered the command, although three or four were `active`. It predates this fix, and ends with the partition. We did not attempt a fix, and it has no test.
 - New members of release 0.2.0 still copy a second seal.
 - By reading, the reports show a loss only while the reset is pending. A source that has also lost the handover's manifest, and that no new member reaches before its vouchers, applies the reset and serves the shard again. A later seal of it looks like a first one.

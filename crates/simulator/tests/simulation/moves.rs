@@ -18,7 +18,7 @@ use crate::script::*;
 pub(crate) const NEW_NODES: [u32; 5] = [6, 7, 8, 9, 10];
 const SHARD_COUNT: u8 = 6;
 /// It moves to the second cell, and from there to the third.
-const MOVED_SHARD: ShardId = ShardId(SHARD_COUNT - 1);
+pub(crate) const MOVED_SHARD: ShardId = ShardId(SHARD_COUNT - 1);
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
 fn find_moved_document() -> u32 {

@@ -4,8 +4,8 @@ use freshledger_protocol::ReplicaState;
 use freshledger_simulator::{CrashKind, DiskFault, Fault, LinkState, Property, World};
 
 use crate::moves::{
-    NEW_NODES, SECOND, check_result, get_moved_state, hand_over_through, revoke_access,
-    start_with_copy,
+    MOVED_SHARD, NEW_NODES, SECOND, check_result, get_moved_state, hand_over_through,
+    revoke_access, start_with_copy,
 };
 use crate::script::*;
 
@@ -109,4 +109,51 @@ fn a_follower_activates_after_a_loss_only_if_the_source_confirms_its_root() -> S
         assert_eq!(states.iter().filter(|it| **it == ReplicaState::Active).count(), expected);
     }
     Ok(())
+}
+
+fn get_moved_size(world: &World, node: u32) -> u64 {
+    let replicas = &world.get_status(node).expect("the node is running").replicas;
+    replicas.iter().find(|it| it.shard == MOVED_SHARD).expect("the node has the shard").size
+}
+
+/// As on a saturated link, every report arrives more than three election timeouts after its ping.
+#[test]
+fn a_copy_advances_although_every_report_is_delayed() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    set_links(&mut world, &NEW_NODES, &NODES, LinkState::Held)?;
+    world.run_for(SECOND)?;
+    set_links(&mut world, &NODES, &NEW_NODES, LinkState::Held)?;
+    revoke_access(&mut world, &NODES)?;
+    for _ in 0..6 {
+        for (from, to) in [(&NEW_NODES, &NODES), (&NODES, &NEW_NODES)] {
+            set_links(&mut world, from, to, LinkState::Open)?;
+            set_links(&mut world, from, to, LinkState::Held)?;
+            world.run_for(SECOND)?;
+        }
+    }
+    let expected = get_moved_size(&world, 1);
+    assert_eq!(NEW_NODES.map(|node| get_moved_size(&world, node)), [expected; 5]);
+    Ok(())
+}
+
+/// Nodes 1 and 2 never restart, so they lack no reset, and report the shard with its second seal.
+#[test]
+fn the_reports_of_two_source_members_confirm_no_deferred_entry() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    inject_faults(&mut world, &LAGGING_NODES, power_off)?;
+    world.partition_network(&[&[1, 2], &[3, 4, 5, 6, 7, 8]])?;
+    world.run_for(SECOND)?;
+    hand_over_through(&mut world, 6)?;
+    revoke_access(&mut world, &[6])?;
+    world.allow_second_seals();
+    world.lose_disks(&[3, 4, 5])?;
+    let all_nodes = [NODES, NEW_NODES].concat();
+    set_links(&mut world, &all_nodes, &all_nodes, LinkState::Open)?;
+    [3, 4, 5].into_iter().try_for_each(|node| world.vouch_for_node(node))?;
+    world.wait_until_active(&NODES)?;
+    inject_faults(&mut world, &CURRENT_NODES, power_off)?;
+    set_links(&mut world, &[3, 4, 5], &LAGGING_NODES, LinkState::Cut)?;
+    inject_faults(&mut world, &LAGGING_NODES, Fault::Start)?;
+    world.run_for(3 * SECOND)?;
+    finish_move(&mut world)
 }

@@ -11,6 +11,7 @@ use super::state::UnconfirmedStatement;
 use crate::BrokenVariant;
 use crate::consensus::configuration::Configuration;
 use crate::consensus::learners::{LearnerMessage, RootPrefix, Subscription, truncate_root};
+use crate::consensus::log::LogEntry;
 use crate::consensus::replica::Replica;
 use crate::consensus::tuning::HEARTBEAT_TICKS;
 use crate::consensus::{Consensus, FrameError, MembershipError};
@@ -76,7 +77,10 @@ impl Consensus {
             has_failed |= starved_index.is_some() && starved_index == progress.starved_index;
             progress.starved_index = starved_index;
         }
-        if has_failed {
+        // Another sender would repeat the deferred entries, and delay the reports that they await.
+        let awaits_reports =
+            copied_shards.is_empty() && incoming.shards.values().any(|it| !it.deferred.is_empty());
+        if has_failed && !awaits_reports {
             incoming.replace_sender();
         }
     }
@@ -102,17 +106,10 @@ impl Consensus {
         from: NodeId,
         message: LearnerMessage,
     ) -> Result<(), FrameError> {
-        let context = &mut self.context;
-        let (index, public_key) = (context.moves.incoming.iter().enumerate())
+        let (index, public_key) = (self.context.moves.incoming.iter().enumerate())
             .find_map(|(index, it)| Some((index, it.source.find_member(from)?.public_key)))
             .ok_or(FrameError::UnknownPeer(from))?;
-        if let LearnerMessage::Entries { shard, .. } | LearnerMessage::Compacted { shard, .. } =
-            &message
-            && !context.can_copy_shard(*shard)
-        {
-            // The sender repeats an empty message with each heartbeat, which later restarts the stream.
-            return Ok(());
-        }
+        let context = &mut self.context;
         let incoming = &mut context.moves.incoming[index];
         let shards: ShardMask = incoming.shards.keys().copied().collect();
         match message {
@@ -124,20 +121,29 @@ impl Consensus {
                     context.now,
                 );
                 incoming.root_senders.record_report(from);
+                for (shard, progress) in &mut incoming.shards {
+                    if report.commit_indexes.contains_key(shard) {
+                        progress.deferred.record_report(from, report.requested_at, context.now);
+                    }
+                }
                 incoming.reports.insert(from, (report, context.tick));
                 context.update_clock();
+                shards.iter().for_each(|shard| self.append_deferred_entries(index, shard));
             }
             LearnerMessage::Entries { stream_id, shard, previous_index, entries }
                 if shards.contains(shard) =>
             {
-                if !self.replicas.get_mut(shard).append_committed(previous_index, entries)
-                    && incoming.stream_id.take_if(|own_id| *own_id == stream_id).is_some()
-                {
+                let has_gap = !self.receive_entries(index, shard, previous_index, entries);
+                let incoming = &mut self.context.moves.incoming[index];
+                if has_gap && incoming.stream_id.take_if(|own_id| *own_id == stream_id).is_some() {
                     self.send_subscriptions(index);
                 }
             }
             LearnerMessage::Compacted { shard, base_index, .. } if shards.contains(shard) => {
-                self.replicas.get_mut(shard).handle_compacted_source(base_index);
+                // The sender repeats this message with each heartbeat.
+                if context.can_copy_shard(shard) {
+                    self.replicas.get_mut(shard).handle_compacted_source(base_index);
+                }
             }
             LearnerMessage::LogRoots(roots) => {
                 incoming.root_senders.record_root(from);
@@ -165,6 +171,25 @@ impl Consensus {
             _ => return Err(FrameError::UnexpectedMessage(from)),
         }
         Ok(())
+    }
+
+    /// Appends or defers the `entries` of the source with `index`. Returns `false` if earlier ones are missing.
+    fn receive_entries(
+        &mut self,
+        index: usize,
+        shard: ShardId,
+        previous_index: u64,
+        entries: Vec<LogEntry>,
+    ) -> bool {
+        self.append_deferred_entries(index, shard);
+        let (replica, context) = (self.replicas.get_mut(shard), &mut self.context);
+        if context.can_copy_shard(shard) {
+            return replica.append_committed(previous_index, entries);
+        }
+        let logged_index = replica.get_cursor().last_index;
+        context.moves.incoming[index].shards.get_mut(&shard).is_some_and(|progress| {
+            progress.deferred.push_entries(logged_index, previous_index, entries, context.now)
+        })
     }
 
     /// Takes the `statement` of the member `from` of the source with `index`.

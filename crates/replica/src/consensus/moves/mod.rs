@@ -9,6 +9,7 @@
 //! and [`second_seal`] a source that loses its seal.
 
 mod copying_phase;
+mod deferred_entries;
 mod destination;
 mod lost_activation;
 mod root_senders;

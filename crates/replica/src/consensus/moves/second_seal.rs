@@ -9,7 +9,7 @@
 //!   only while its log holds no activation, and first discards its statements for any other seal.
 //!   So no other seal has a committed activation, or can get one.
 //!
-//! Otherwise the member takes entries only from its own cell's leader.
+//! Otherwise the member [defers](super::deferred_entries) the source's entries, and appends only its own leader's.
 
 use std::collections::BTreeMap;
 

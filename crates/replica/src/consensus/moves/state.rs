@@ -9,6 +9,7 @@ use freshledger_protocol::{
 };
 
 use super::copying_phase::CopyingWitnesses;
+use super::deferred_entries::DeferredEntries;
 use super::lost_activation::{CompleteMove, list_complete_moves};
 use super::root_senders::RootSenders;
 use super::second_seal::AcceptedSeals;
@@ -184,6 +185,7 @@ pub(super) struct CopyProgress {
     pub(super) recency: ShardLease,
     /// Its last index, if it lacked a committed entry at the last heartbeat and had applied all others.
     pub(super) starved_index: Option<u64>,
+    pub(super) deferred: DeferredEntries,
 }
 
 impl IncomingMove {
