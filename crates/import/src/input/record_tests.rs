@@ -160,7 +160,9 @@ fn titles_above_the_header_are_skipped() {
         }
     }
     let grants = "document,principal,role\na,anyone,viewer\n";
-    for titles in ["Report,Permissions\nAccount,Acme\nStatus,Active", "id,user,access"] {
+    for titles in
+        ["Report,Permissions\nAccount,Acme\nStatus,Active", "id,user,access", "Status,Deleted,"]
+    {
         assert_eq!(read_rows(format!("{titles}\n{grants}")), read_rows(grants), "{titles:?}");
     }
 }
