@@ -80,8 +80,11 @@ impl Consensus {
             return;
         };
         let batches = &mut progress.deferred.batches;
-        if has_accepted_seal {
-            // They may belong to another seal. The sender's next message reveals the gap.
+        if batches.is_empty() {
+            return;
+        }
+        if has_accepted_seal || self.replicas.get(shard).has_logged_seal(&self.context.cell) {
+            // They may be lost writes, or belong to another seal. The sender's next message reveals a gap.
             batches.clear();
         }
         while let Some(batch) = batches.pop_front_if(|it| can_copy || it.reporters.len() >= QUORUM)

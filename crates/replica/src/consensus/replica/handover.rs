@@ -27,6 +27,11 @@ impl Replica {
         self.configuration.epoch < cell.first_epoch()
     }
 
+    /// Returns whether the log holds the seal that brought the shard to `cell`, even if it is uncommitted.
+    pub(crate) fn has_logged_seal(&self, cell: &Cell) -> bool {
+        !self.is_arriving(cell) || self.list_unapplied_epochs().any(|it| it == cell.first_epoch())
+    }
+
     /// Returns whether the log holds the activation that follows the seal, even if it is uncommitted.
     pub(crate) fn has_logged_activation(&self, cell: &Cell) -> bool {
         let activated = Configuration { epoch: cell.first_epoch(), is_activated: true };
