@@ -47,6 +47,12 @@ Requiring reports only for the seal fails because the new leader's empty entry b
 `a_copy_advances_although_every_report_is_delayed` fails without the deferral, and `the_reports_of_two_source_members_confirm_no_deferred_entry` fails if two reports suffice.
 The finder's seven stalled settings now complete in 12 to 27 s. No message or stored format changes.
 
+## A second regression: deferred entries after the activation
+
+Another independent model had two members defer writes that the source then lost. They activated from their leader, heard three source members again, and committed those writes after the activation.
+They showed `active`, but followed no write. A member now discards its deferred entries once its log holds the seal.
+`deferred_entries_that_the_source_has_lost_do_not_follow_the_activation` fails without that. It loses elections instead of writes, because the simulator's observer reports every lost write.
+
 ## Failed attempts
 
 An earlier attempt let a restarted member ignore its source until it had a recovery target, and for good if a peer reported the activation. It was withdrawn: it also ignored the source's roots,
@@ -73,7 +79,7 @@ The first version of the follower's rule took any activation entry with two comm
 ## What remains
 
 - A lagging member whose copy holds entries that the source has lost is contradicted by the second seal, although its cell has those entries. It stays `recovering` until it is [emptied](emptied-active-cell.md), and then copies its leader's log. `test_known_second_seal.py` is the expected failure.
-- By reading, a snapshot from the source, and the comparison of a root beyond the copied entries, still need reports under three election timeouts old. Cells whose idle round trip exceeds that (900 ms) may never become ready for the handover. We tested queueing delay, but no such fixed delay.
+- A move needs reports under three election timeouts old (900 ms), which is a regression. With a round trip of 1,000 ms between the cells, an independent model saw nothing copied, while the shards stayed available. Moves at 100 to 800 ms were as fast as before. The fix stays, because the fork is worse. This has no test.
 - The regression's finder also saw `cluster add-cell` time out while one new member was cut off from its cell but answered the command, although three or four were `active`. It predates this fix, and ends with the partition. We did not attempt a fix, and it has no test.
 - New members of release 0.2.0 still copy a second seal.
 - By reading, the reports show a loss only while the reset is pending. A source that has also lost the handover's manifest, and that no new member reaches before its vouchers, applies the reset and serves the shard again. A later seal of it looks like a first one.

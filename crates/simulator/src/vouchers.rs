@@ -20,6 +20,12 @@ impl World {
         nodes.iter().try_for_each(|node| self.inject_fault(Fault::Start(*node)))
     }
 
+    /// Lets every shard lose the elections that followed its last leaf.
+    pub fn allow_lost_elections(&mut self) {
+        let Environment { manifest, observer, .. } = &mut self.environment;
+        manifest.shards().iter().for_each(|shard| observer.discard_empty_entries(shard));
+    }
+
     /// Lets the sources of the move in progress seal their shards again. The observer has one history
     /// of each shard, which from now on only the new cell must continue. The sources' other shards may
     /// lose their latest elections.

@@ -157,3 +157,30 @@ fn the_reports_of_two_source_members_confirm_no_deferred_entry() -> ScriptResult
     world.run_for(3 * SECOND)?;
     finish_move(&mut world)
 }
+
+/// Node 10 hears only node 5, so it defers the entries of the elections that nodes 3 to 5 then lose.
+#[test]
+fn deferred_entries_that_the_source_has_lost_do_not_follow_the_activation() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    inject_faults(&mut world, &[6, 7, 8, 9], power_off)?;
+    inject_faults(&mut world, &[1, 2], |node| Fault::Crash(node, CrashKind::Kill))?;
+    set_links(&mut world, &[3, 4], &[10], LinkState::Cut)?;
+    world.run_for(5 * SECOND)?;
+    for _ in 0..20 {
+        restart_nodes(&mut world, &[3, 4], CrashKind::Kill)?;
+        world.run_for(3 * SECOND)?;
+    }
+    set_links(&mut world, &NODES, &[10], LinkState::Cut)?;
+    world.allow_lost_elections();
+    recover_source(&mut world)?;
+    inject_faults(&mut world, &[6, 7, 8, 9], Fault::Start)?;
+    world.run_for(5 * SECOND)?;
+    hand_over_through(&mut world, 6)?;
+    world.run_for(5 * SECOND)?;
+    set_links(&mut world, &NODES, &[10], LinkState::Open)?;
+    world.run_for(10 * SECOND)?;
+    revoke_access(&mut world, &[6])?;
+    world.run_for(5 * SECOND)?;
+    assert_eq!(get_moved_size(&world, 10), get_moved_size(&world, 6));
+    Ok(())
+}
