@@ -50,7 +50,7 @@ The finder's seven stalled settings now complete in 12 to 27 s. No message or st
 ## A second regression: deferred entries after the activation
 
 Another independent model had two members defer writes that the source then lost. They activated from their leader, heard three source members again, and committed those writes after the activation.
-They showed `active`, but followed no write. A member now discards its deferred entries once its log holds the seal.
+They showed `active`, but followed no write. After one more lost disk, a confirmed revocation was gone, in 4 of 5 runs. A member now discards its deferred entries once its log holds the seal.
 `deferred_entries_that_the_source_has_lost_do_not_follow_the_activation` fails without that. It loses elections instead of writes, because the simulator's observer reports every lost write.
 
 ## Failed attempts
