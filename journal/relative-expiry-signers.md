@@ -36,3 +36,11 @@ closed, and the writer warns that its clock is ahead of the nodes'.
 
 Another independent model showed that as a regression: with two nodes down, a slow node that restarted made 50 of 50 grants expire at once. The fix stays, because prolonged access is worse.
 `test_known_slow_signer.py` is expected to fail. The model also prolonged a grant with three fast node clocks, two of which were on stopped nodes.
+
+## A stated time outlasts a set-back
+
+One of 5,000 new simulator seeds failed after this fix. It sets all five clocks back to 1970. A signer then stated the cell's time from samples that preceded the jump, and a check gave a lower role
+than the clocks' readings during that check allow. The stated time was below the true one, so the higher grant had in fact expired, and no access was prolonged.
+
+The seed passes if a signer states only its own clock, but two slow nodes then expire relative grants at once, which is worse. A node learns of its peers' jumps only with its next sample, so a shorter age limit would only narrow the case.
+`no_grant_expires_by_a_time_that_no_clock_reads_during_the_check` keeps the seed as an expected failure. The simulator's rule is unchanged.
