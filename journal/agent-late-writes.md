@@ -37,3 +37,17 @@ Behind a proxy or a queue the connection says nothing, so a write takes `deadlin
 misspelled header, or one sent to an older agent, would be ignored, while an unknown field is refused. It is absolute,
 because a duration would start when the agent resumes. A value in seconds lies in the past, and one in microseconds is
 beyond the year 9999, so both mistakes are refused.
+
+## Requiring the deadline
+
+An optional deadline left the default unsafe: a proxy that held a grant for 2 s let it undo a later revocation, and no
+example set the field.
+
+| option | result |
+| --- | --- |
+| a default deadline from the request's arrival | useless, because the delay precedes the arrival |
+| require it for every widening write | closes every case, but breaks each program on the Unix socket, where the connection already shows the caller |
+| require it over TCP and with a forwarding header (chosen) | only a proxy to the Unix socket that adds no header remains, which no byte distinguishes from a caller |
+
+`--direct-tcp-callers` restores the connection check for callers that cannot use a Unix socket. A forwarding header overrides it.
+Narrowings never need a deadline, because a late one allows nothing and a refused one would keep access.

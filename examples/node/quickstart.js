@@ -6,6 +6,8 @@ import http from "node:http";
 import process from "node:process";
 import { text } from "node:stream/consumers";
 
+const TIMEOUT_MS = 60_000;
+
 /**
  * Calls the agent. Rejects unless there is a verified answer; never treat that as permission.
  *
@@ -19,7 +21,7 @@ async function post(path, fields) {
     method: "POST",
     path,
     headers: { "Content-Type": "application/json" },
-    timeout: 60_000,
+    timeout: TIMEOUT_MS,
   });
   request.on("timeout", () => request.destroy(new Error(`${path} timed out`)));
   request.end(JSON.stringify(fields));
@@ -31,18 +33,28 @@ async function post(path, fields) {
   return JSON.parse(body);
 }
 
+/**
+ * Like `post`, for a write. The agent does not send it after this call times out.
+ *
+ * @param {string} path The endpoint.
+ * @param {Record<string, unknown>} fields The JSON body.
+ */
+function write(path, fields) {
+  return post(path, { ...fields, deadline_ms: Date.now() + TIMEOUT_MS });
+}
+
 const access = { document: "roadmap", principal: "user:alice" };
 
-await post("/v1/grant", { ...access, role: "editor" });
+await write("/v1/grant", { ...access, role: "editor" });
 console.log((await post("/v1/check", access)).decision); // allowed
-await post("/v1/revoke", access);
+await write("/v1/revoke", access);
 console.log((await post("/v1/check", access)).decision); // denied
 
 const link = `link:${randomUUID()}`;
-await post("/v1/set-parent", { document: "budget", parent: "plans" });
+await write("/v1/set-parent", { document: "budget", parent: "plans" });
 for (const lifetime of ["7d", "0s"]) {
   const grant = { document: "plans", principal: link, role: "viewer", expires_at: lifetime };
-  await post("/v1/grant", grant);
+  await write("/v1/grant", grant);
   const result = await post("/v1/check", { document: "budget", principal: link });
   console.log(result.decision); // allowed, and then denied
 }

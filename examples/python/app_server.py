@@ -136,7 +136,7 @@ class DocumentStore:
 
     def create_document(self, user: str, content: bytes) -> str:
         document = uuid.uuid4().hex
-        self._ledger.post("/v1/grant", document=document, principal=user, role="owner", actor=user)
+        self._ledger.write("/v1/grant", document=document, principal=user, role="owner", actor=user)
         # A deleted account can be granted a role, and no later reconciliation would report it.
         self._require_role(user, document, "owner")
         with self._database:
@@ -192,7 +192,7 @@ class DocumentStore:
     def delete_document(self, user: str, document: str) -> None:
         self._require_role(user, document, "owner")
         # The ledger comes first: after a crash between the two, the next start purges the content.
-        self._ledger.post("/v1/delete", document=document, actor=user)
+        self._ledger.write("/v1/delete", document=document, actor=user)
         if self._is_reconciled:
             rows = self._database.execute(DELETION_CANDIDATES_QUERY, {"root": document})
         else:
@@ -214,7 +214,7 @@ class DocumentStore:
         return int(result["version"])
 
     def _write_acl(self, path: str, user: str, document: str, **fields: object) -> None:
-        self._ledger.post(path, document=document, actor=user, **fields)
+        self._ledger.write(path, document=document, actor=user, **fields)
         acl = self._ledger.post("/v1/acl", document=document)
         with self._database:
             self._store_shares(document, acl)

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import socket
+import time
 from typing import Any
 
 
@@ -34,6 +35,11 @@ class Ledger:
     def post(self, path: str, **fields: object) -> Any:
         """Send `fields` to the endpoint `path`, and return its verified answer."""
         return json.loads(self._send_request(path, fields))
+
+    def write(self, path: str, **fields: object) -> Any:
+        """Like `post`, for a write. The agent does not send it after this call times out."""
+        deadline_ms = int((time.time() + self._timeout_seconds) * 1000)
+        return self.post(path, **fields, deadline_ms=deadline_ms)
 
     def post_for_lines(self, path: str, **fields: object) -> list[Any]:
         """Like `post`, for an endpoint that answers with JSON lines. Any failed line raises."""

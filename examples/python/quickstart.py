@@ -8,13 +8,13 @@ from ledger import Ledger
 ledger = Ledger(sys.argv[1])
 access = {"document": "roadmap", "principal": "user:alice"}
 
-ledger.post("/v1/grant", **access, role="editor")
+ledger.write("/v1/grant", **access, role="editor")
 print(ledger.post("/v1/check", **access)["decision"])  # allowed
-ledger.post("/v1/revoke", **access)
+ledger.write("/v1/revoke", **access)
 print(ledger.post("/v1/check", **access)["decision"])  # denied
 
 link = f"link:{secrets.token_hex()}"
-ledger.post("/v1/set-parent", document="budget", parent="plans")
+ledger.write("/v1/set-parent", document="budget", parent="plans")
 for lifetime in ("7d", "0s"):  # allowed, and then denied
-    ledger.post("/v1/grant", document="plans", principal=link, role="viewer", expires_at=lifetime)
+    ledger.write("/v1/grant", document="plans", principal=link, role="viewer", expires_at=lifetime)
     print(ledger.post("/v1/check", document="budget", principal=link)["decision"])

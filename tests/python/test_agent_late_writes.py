@@ -11,10 +11,11 @@ import time
 
 import pytest
 
-from local_agent import OPENAPI, build_grant, build_write, start_agent
+from local_agent import JSON_HEADERS, OPENAPI, build_grant, build_write, start_agent
 from local_cluster import wait_until
 
 CONNECTION_COUNT = 32
+DIRECT_TCP_OPTIONS = ("--listen", "127.0.0.1:0", "--direct-tcp-callers")
 
 
 @contextlib.contextmanager
@@ -83,7 +84,7 @@ def test_grant_of_a_disconnected_caller_never_undoes_a_revocation(
     ]
     for access in accesses:
         agent.post("/v1/grant", **access, role="viewer")
-    with start_agent(config_path, "--listen", "127.0.0.1:0") as paused:
+    with start_agent(config_path, *DIRECT_TCP_OPTIONS) as paused:
         sockets = [open_accepted_socket(paused, use_tcp) for _ in accesses]
         with pause_agent(paused):
             open_sockets = list_sockets(paused)
@@ -108,7 +109,7 @@ def test_grant_of_a_disconnected_caller_never_undoes_a_revocation(
 @pytest.mark.parametrize("use_tcp", [False, True], ids=["unix", "tcp"])
 def test_connected_caller_can_pipeline_writes_across_a_pause(config_path, document, use_tcp):
     with (
-        start_agent(config_path, "--listen", "127.0.0.1:0") as paused,
+        start_agent(config_path, *DIRECT_TCP_OPTIONS) as paused,
         open_accepted_socket(paused, use_tcp) as sock,
     ):
         with pause_agent(paused):
@@ -122,7 +123,7 @@ def test_connected_caller_can_pipeline_writes_across_a_pause(config_path, docume
 @pytest.mark.parametrize("use_tcp", [False, True], ids=["unix", "tcp"])
 def test_large_bodies_do_not_count_as_unread_requests(config_path, document, use_tcp):
     with (
-        start_agent(config_path, "--listen", "127.0.0.1:0") as agent,
+        start_agent(config_path, *DIRECT_TCP_OPTIONS) as agent,
         open_accepted_socket(agent, use_tcp) as sock,
     ):
         for role in ("viewer", "editor"):
@@ -195,3 +196,49 @@ def test_grant_that_waited_through_a_pause_behind_a_proxy_is_refused(agent, conf
         paused.post("/v1/grant", **access, role="viewer", deadline_ms=get_time_ms() + 600_000)
         repeated_grant = access | {"role": "owner"}
         wait_until(lambda: paused.send_request("POST", "/v1/grant", repeated_grant).status == 200)
+
+
+@pytest.mark.parametrize(
+    ("use_tcp", "header"),
+    [(True, None), (True, "Via")]
+    + [(False, name) for name in ("Forwarded", "Via", "X-Forwarded-Proto", "X-Real-IP")],
+)
+def test_widening_write_that_may_have_passed_a_proxy_needs_a_deadline(
+    config_path, document, use_tcp, header
+):
+    access = {"document": document, "principal": "user:ann"}
+    member = {"group": f"group:{document}", "principal": "user:ann"}
+    revocation = build_write(document, {"action": "revoke", "principal": "user:ann"})
+    grant = build_write(document, build_grant("user:bob"))
+    widenings = {
+        "/v1/grant": access | {"role": "viewer"},
+        "/v1/group/add": member,
+        "/v1/write": grant,
+        "/v1/writes": {"writes": [revocation, grant]},
+        "/v1/set-parent": {"document": document, "parent": f"{document}-2"},
+        "/v1/clear-parent": {"document": document},
+        "/v1/untrash": {"document": document},
+        "/v1/resume-account": {"principal": f"user:{document}"},
+    }
+    narrowings = {
+        "/v1/revoke": access,
+        "/v1/group/remove": member,
+        "/v1/writes": {"writes": [revocation]},
+        "/v1/revoke-all": {"document": document},
+        "/v1/trash": {"document": document},
+        "/v1/suspend-account": {"principal": f"user:{document}"},
+    }
+    options = DIRECT_TCP_OPTIONS if header else ("--listen", "127.0.0.1:0")
+    with start_agent(config_path, *options) as agent:
+        headers = JSON_HEADERS | {"Authorization": f"Bearer {agent.token_path.read_text().strip()}"}
+        headers |= {header: "proxy"} if header else {}
+        for path, fields in widenings.items():
+            reply = agent.send_request("POST", path, fields, headers, use_tcp)
+            assert (reply.status, reply.body.get("error")) == (400, "bad_input"), path
+            assert "deadline_ms" in reply.body["message"]
+        assert agent.post("/v1/acl", document=document)["entries"] == []
+        for path, fields in widenings.items():
+            body = fields | {"deadline_ms": get_time_ms() + 600_000}
+            assert agent.send_request("POST", path, body, headers, use_tcp).status == 200, path
+        for path, fields in narrowings.items():
+            assert agent.send_request("POST", path, fields, headers, use_tcp).status == 200, path

@@ -56,7 +56,7 @@ def test_account_that_a_foreign_client_deletes_without_marks_is_denied():
 
 
 @known_issue
-def test_grant_that_a_proxy_delays_does_not_undo_a_revocation(agent, document):
+def test_grant_that_an_undetectable_proxy_delays_does_not_undo_a_revocation(agent, document):
     access = {"document": document, "principal": "user:ann"}
     caller, proxy = socket.socketpair()
     with caller:

@@ -58,6 +58,10 @@ impl Caller {
         self.pause_counts.lock().last_read
     }
 
+    pub(crate) fn is_tcp(&self) -> bool {
+        matches!(*self.stream.lock(), Either::Right(_))
+    }
+
     /// Returns `false` if the caller has closed the connection, or may have.
     pub(crate) fn is_connected(&self) -> bool {
         match &*self.stream.lock() {

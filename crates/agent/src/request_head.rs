@@ -15,6 +15,7 @@ use crate::error::{ApiError, ErrorKind};
 const SINGLETON_HEADERS: [HeaderName; 3] = [AUTHORIZATION, CONTENT_TYPE, HOST];
 const UNSUPPORTED_HEADERS: [HeaderName; 4] =
     [IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, CONTENT_RANGE];
+const FORWARDING_HEADERS: [&str; 3] = ["forwarded", "via", "x-real-ip"];
 /// Names of UTF-8 and of its subset ASCII, without hyphens and underscores.
 const UTF8_CHARSETS: [&str; 3] = ["utf8", "usascii", "ascii"];
 
@@ -39,6 +40,14 @@ pub(crate) fn validate_post<B>(request: &Request<B>) -> Result<(), ApiError> {
         return Ok(());
     };
     Err(ApiError::new(ErrorKind::UnsupportedMediaType, message))
+}
+
+/// Returns a header by which a proxy says that it has forwarded the request.
+pub(crate) fn find_forwarding_header(headers: &HeaderMap) -> Option<&HeaderName> {
+    let mut names = headers.keys();
+    names.find(|name| {
+        FORWARDING_HEADERS.contains(&name.as_str()) || name.as_str().starts_with("x-forwarded-")
+    })
 }
 
 fn validate_head<B>(request: &Request<B>) -> Result<(), ApiError> {

@@ -14,7 +14,7 @@ use crate::error::{ApiError, ErrorKind};
 use crate::metrics::METRICS_MEDIA_TYPE;
 use crate::pause_monitor::PauseCount;
 use crate::request_body::receive_json;
-use crate::request_head::{validate_get, validate_post};
+use crate::request_head::{find_forwarding_header, validate_get, validate_post};
 use crate::response::{
     ApiResult, JSON_MEDIA_TYPE, Response, add_content_length, attach_permit, build_full_response,
     build_json_response,
@@ -89,7 +89,9 @@ async fn route_request(
             Ok(attach_permit($handler($context, input).await?, permit))
         }};
     }
-    let writer = Writer { state, caller, pause_count, has_exact_ids: false };
+    let forwarding_header = find_forwarding_header(request.headers()).cloned();
+    let forwarding_header = forwarding_header.as_ref();
+    let writer = Writer { state, caller, pause_count, forwarding_header, has_exact_ids: false };
     match request.uri().path() {
         "/v1/check" => post!(checks::handle_check),
         "/v1/checks" => post!(checks::handle_checks),

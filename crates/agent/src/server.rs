@@ -44,6 +44,8 @@ pub struct AgentOptions {
     pub socket_path: PathBuf,
     /// A loopback address on which the agent also listens.
     pub tcp_address: Option<SocketAddr>,
+    /// Whether no proxy or queue is in front of `tcp_address`, so that a write needs no deadline there.
+    pub has_direct_tcp_callers: bool,
     /// The file of the bearer token. It is created if it is missing.
     pub token_path: PathBuf,
     /// The base URL in AuthZEN discovery. By default it is built from the `Host` header.
@@ -80,6 +82,7 @@ impl Agent {
             client,
             root_key: options.root_key,
             public_url: options.public_url,
+            has_direct_tcp_callers: options.has_direct_tcp_callers,
             body_budget: BodyBudget::default(),
             check_limiter: CheckLimiter::default(),
             check_budget: CheckBudget::default(),

@@ -11,6 +11,7 @@ use freshledger_client::{
 use freshledger_protocol::{
     DocumentChange, GroupChange, InputError, Principal, Read, ShardId, WriteBody,
 };
+use hyper::header::HeaderName;
 use serde::Serialize;
 
 use super::State;
@@ -135,6 +136,7 @@ pub(crate) struct Writer<'a> {
     pub(crate) state: &'a State,
     pub(crate) caller: &'a Caller,
     pub(crate) pause_count: PauseCount,
+    pub(crate) forwarding_header: Option<&'a HeaderName>,
     pub(crate) has_exact_ids: bool,
 }
 
@@ -171,6 +173,23 @@ impl Writer<'_> {
         Ok(build_success(&WriteOutput::from(client.write(options.build_request(body)).await?)))
     }
 
+    /// A proxy's connection can outlast its caller's, so it does not show that the caller still waits.
+    fn require_direct_caller(self) -> Result<(), InputError> {
+        let cause = match self.forwarding_header {
+            Some(name) => format!("with the header {name}"),
+            None if self.caller.is_tcp() && !self.state.has_direct_tcp_callers => {
+                "over TCP, unless the agent has --direct-tcp-callers".to_owned()
+            }
+            None => return Ok(()),
+        };
+        let reason = format!(
+            "a write that can widen access needs this field {cause}, because a proxy could delay \
+             the write past a later revocation; set it to the Unix time in milliseconds at which \
+             the caller stops waiting"
+        );
+        Err(InputError::new("deadline_ms", reason))
+    }
+
     pub(super) fn build_client(
         self,
         deadline: Deadline,
@@ -179,8 +198,11 @@ impl Writer<'_> {
     ) -> Result<Client, ApiError> {
         let (caller, pause_count) = (self.caller.clone(), self.pause_count);
         // A late narrowing allows nothing, and a deadline says whether its caller still waits.
-        let monitor =
-            (!is_narrowing && deadline.0.is_none()).then(|| Arc::clone(&self.state.pause_monitor));
+        let relies_on_connection = !is_narrowing && deadline.0.is_none();
+        if relies_on_connection {
+            self.require_direct_caller()?;
+        }
+        let monitor = relies_on_connection.then(|| Arc::clone(&self.state.pause_monitor));
         let is_delayed =
             move || monitor.as_ref().is_some_and(|it| it.has_paused_since(pause_count));
         if is_delayed() {

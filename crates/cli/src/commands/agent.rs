@@ -27,6 +27,11 @@ pub(crate) struct AgentArguments {
     /// Also listen on this loopback address, for callers that send the token
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    // Off by default, because the agent cannot detect a proxy. It saves direct callers a field. See
+    // journal/agent-late-writes.md.
+    /// No proxy or queue is in front of --listen, so accept widening writes without deadline_ms there
+    #[arg(long, requires = "listen")]
+    direct_tcp_callers: bool,
     /// The bearer token, created if it is missing [default: agent.token beside the head file]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
@@ -66,6 +71,7 @@ pub(crate) fn run_agent(arguments: AgentArguments, is_json: bool) -> anyhow::Res
         root_key: config.root_key,
         socket_path: socket_path.clone(),
         tcp_address: arguments.listen,
+        has_direct_tcp_callers: arguments.direct_tcp_callers,
         token_path: token_path.clone(),
         public_url: arguments.public_url,
         drain_timeout: arguments.drain_timeout,
