@@ -50,7 +50,7 @@ The host was overloaded, so there are no times, and the herd's p99 was not measu
 
 A hint takes 67 bytes, so the hints for ancestors are 26 KB of that. Naming each folder and principal once would save most of it, and is not built.
 
-[Both released programs](../experiments/older_clients.py) are told to upgrade for 9 checks that a new record denies, and for 7 other reads, while 29 commands on other records work.
+Both released programs (`experiments/older_clients.py` at ab8da137) are told to upgrade for 9 checks that a new record denies, and for 7 other reads, while 29 commands on other records work.
 Against nodes without that refusal, they report the same 16 answers as malformed, and allow nothing.
 
 ## Failures and wrong guesses

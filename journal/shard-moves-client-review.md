@@ -32,7 +32,7 @@ The move's commits weakened no earlier test. Most of their edits adapt construct
 of the move's own assertions: one now checks the activation instead of a call's result, and the variant `ServeBeforeActivation`
 is now expected to violate `AtomicAllow` instead of `Fencing`.
 
-`c43eaf8` had removed the resumed account from [older_clients.py](../experiments/older_clients.py) for both released clients. The script
+`c43eaf8` had removed the resumed account from `older_clients.py` for both released clients. The script
 checks it again: `dddd2cd` is allowed, and `3582383` is told to upgrade, [as designed](suspension-notices.md).
 
 ## Open findings

@@ -257,19 +257,21 @@ def test_only_a_request_with_a_schedule_gets_a_credit(client):
     assert client.connection.last_credit is None
 
 
-@pytest.mark.parametrize("version", [0, 1, 2, 3, 4])
-def test_node_accepts_wire_versions_1_to_3(cluster, client, version):
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5])
+def test_node_refuses_other_wire_versions(cluster, client, version):
+    request = messages.CertifiedRequest(
+        os.urandom(32), client.manifest.version, False, [messages.ShardRequest(client.shard, 0)]
+    )
     connection = Connection(client.member, cluster.root_key, client.credential, version)
     with contextlib.closing(connection):
-        connection.send_request(messages.StatusRequest())
+        connection.send_request(request)
         response = connection.receive_response()
-    if version in (1, 2, 3):
-        assert isinstance(response, messages.NodeStatus), response
-        assert (response.node, connection.last_credit) == (client.member.id, None)
-        assert (connection.greeting is None) == (version == 1)
-    else:
-        reason = f"wire_version is {version}; expected 1 to 3"
+    too_old = "this client is too old for the cluster; upgrade it to the nodes' release"
+    reason = {1: too_old, 2: too_old, 5: "wire_version is 5; expected at most 4"}.get(version)
+    if reason:
         assert response == messages.Refused(0, messages.Invalid(reason))
+    else:
+        assert isinstance(response, messages.CertifiedResponse), response
 
 
 @pytest.mark.parametrize("client", [None], indirect=True)

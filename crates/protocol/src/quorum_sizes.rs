@@ -46,7 +46,7 @@ pub struct Greeting {
     pub sizes: Vec<u64>,
     /// Those that another member has observed, if the node holds a statement.
     pub statement: Option<SignedSizes>,
-    /// The members that are slow or down. Only the ALPN protocol `freshledger/3` carries it.
+    /// The members that are slow or down.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub shares: Option<AvoidedShares>,
     /// Whether the node has seen a complete account filter. It only selects a restore's reads, and is

@@ -137,17 +137,6 @@ impl StatusDetails {
         }
     }
 
-    /// Describes a node that sends no details, and whose program supports `newest_version`. Both
-    /// such programs are named 0.1.0.
-    pub fn for_legacy_node(newest_version: FormatVersion) -> Self {
-        Self {
-            release: Some("0.1.0".to_owned()),
-            format_version: (newest_version == FormatVersion::V1).then_some(newest_version.0),
-            supported_format_version: Some(newest_version.0),
-            ..Self::default()
-        }
-    }
-
     /// Returns whether the node's disk has stopped answering, so that it counts as failed.
     pub fn is_disk_hung(&self) -> bool {
         self.disk_wait_ms >= HUNG_DISK_WAIT_MS

@@ -20,12 +20,9 @@ use crate::{
 };
 
 /// The version of these messages.
-pub const WIRE_VERSION: u16 = 3;
-/// The first version with the records of format version 3, timed certificates, and the compact
-/// encoding's cache, declarations and relative frames.
-pub const ACCOUNT_FILTER_WIRE_VERSION: u16 = 3;
-/// The oldest version that a node accepts. Later ones only add to it.
-pub const WIRE_VERSION_MIN: u16 = 1;
+pub const WIRE_VERSION: u16 = 4;
+/// The version of release 0.3.0. A node sends such a client nothing that a later version adds.
+pub const WIRE_VERSION_MIN: u16 = 3;
 
 /// The first frame of a connection. Only a refusal answers it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -102,10 +99,9 @@ pub enum Request {
     /// Further reads under the certificate of an earlier request. Each shard is answered exactly
     /// once, by a [`Response::StateProofs`] or a [`Response::Refused`].
     FollowUp(FollowUpRequest),
-    /// The node's status with its details. An older node refuses the connection.
+    /// The node's status with its details.
     GetDetailedStatus,
     /// Like [`Self::WatchMember`], but a member that is only slow gets a [`Response::MemberSlow`].
-    /// A node knows it if its greeting has shares.
     WatchMemberSpeed(NodeId),
     /// Gives the node a newer list of learners. Needs an admin credential.
     InstallLearners(Box<SignedLearnerList>),

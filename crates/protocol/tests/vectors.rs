@@ -230,7 +230,7 @@ fn hello_and_credential_match_their_vector() {
     let credential = Credential { id: CredentialId(7), role: CredentialRole::Writer };
     let credential = Signed::new(credential, &build_key());
     assert_hex(
-        encode(&Hello { wire_version: WIRE_VERSION, credential }),
+        encode(&Hello { wire_version: WIRE_VERSION_MIN, credential }),
         "03000700000001f16ad768b450e4962582581aa8b6de1adee55ff62e8f564ee5dab4fba8d853fcb090aa2443\
          217d1e6a7d71b71af88c4ab529302b4168158a1598eeff9fae1c00",
     );

@@ -88,10 +88,10 @@ impl Work {
     }
 
     /// Returns whether this gets hints in the restore class. A follow-up does if it reads an ancestor.
-    pub(crate) fn has_hints(&self, is_client_current: bool) -> bool {
+    pub(crate) fn has_hints(&self) -> bool {
         let mut reads = self.list_shard_requests().flat_map(|request| &request.reads);
         matches!(self, Self::Certified { .. })
-            || (is_client_current && reads.any(|read| matches!(read, Read::Access { .. })))
+            || reads.any(|read| matches!(read, Read::Access { .. }))
     }
 
     pub(crate) fn may_widen(&self) -> bool {

@@ -61,7 +61,7 @@ pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const BULK_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A client thread proves a shard's bulk reads itself up to this cost, which takes about 0.2 ms.
 pub(crate) const BULK_INLINE_COST_MAX: usize = 32 << 10;
-/// A client of wire version 1 states no timeout, and repeats a request elsewhere after about 2 s.
+/// A request without a schedule, such as an operator's query, waits at most this long.
 pub(crate) const UNSTATED_WAIT_TIMEOUT: Duration = Duration::from_millis(1_800);
 /// Bounds the memory of unanswered requests, and separately that of unsent responses.
 pub(crate) const MEMORY_BYTES_MAX: usize = 256 << 20;

@@ -31,9 +31,8 @@ use crate::{ConnectStep, FrameReader, Socket, TlsIdentity, append_frame, resolve
 
 /// A node encrypts this much before it writes. rustls's 64 KiB would split a restore's response.
 const CLIENT_WRITE_BYTES_MAX: usize = 256 << 10;
-/// The ALPN protocols with which a client asks for a [`Greeting`], with and without its shares. An
-/// older node ignores those that it does not know.
-const GREETING_PROTOCOLS: [&[u8]; 2] = [b"freshledger/3", b"freshledger/2"];
+/// The ALPN protocol with which a client asks for a [`Greeting`].
+const GREETING_PROTOCOL: &[u8] = b"freshledger/3";
 /// Enough for the most learners, with the longest addresses.
 const GREETING_BYTES_MAX: usize = 32 << 10;
 
@@ -70,7 +69,7 @@ impl ClientTls {
     /// each of its handshakes.
     #[must_use]
     pub fn with_greeting(mut self) -> Self {
-        Arc::make_mut(&mut self.0).alpn_protocols = GREETING_PROTOCOLS.map(Vec::from).into();
+        Arc::make_mut(&mut self.0).alpn_protocols = vec![GREETING_PROTOCOL.into()];
         self
     }
 
@@ -149,7 +148,7 @@ impl NodeTls {
         let client_acceptor =
             build_server_config(WebPkiClientVerifier::no_client_auth(), &resolver);
         let mut greeting_acceptor = ServerConfig::clone(&client_acceptor);
-        greeting_acceptor.alpn_protocols = GREETING_PROTOCOLS.map(Vec::from).into();
+        greeting_acceptor.alpn_protocols = vec![GREETING_PROTOCOL.into()];
         greeting_acceptor.send_half_rtt_data = true;
         Ok(Self {
             root_key: *root_key,
@@ -198,19 +197,11 @@ impl NodeTls {
     ) -> io::Result<TlsStream> {
         let start =
             LazyConfigAcceptor::new(Acceptor::default(), Socket::for_client(stream)?).await?;
-        let [accepts_shares, accepts_greeting] = GREETING_PROTOCOLS.map(|protocol| {
-            start.client_hello().alpn().into_iter().flatten().any(|name| name == protocol)
-        });
-        let handshake = if accepts_shares || accepts_greeting {
-            let (mut frame, mut greeting) = (Vec::new(), get_greeting());
-            if !accepts_shares {
-                greeting = Greeting {
-                    sizes: greeting.sizes,
-                    statement: greeting.statement,
-                    ..Greeting::default()
-                };
-            }
-            append_frame(&mut frame, &greeting);
+        let accepts_greeting =
+            start.client_hello().alpn().into_iter().flatten().any(|name| name == GREETING_PROTOCOL);
+        let handshake = if accepts_greeting {
+            let mut frame = Vec::new();
+            append_frame(&mut frame, &get_greeting());
             start.into_stream_with(self.greeting_acceptor.clone(), |connection| {
                 connection.writer().write_all(&frame).expect("a greeting fits in the TLS buffer");
             })

@@ -27,7 +27,6 @@ use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::compact::{Dictionary, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Response, ResponseFrame, ShardAnswer, ShardRequest,
-    WIRE_VERSION,
 };
 use freshledger_protocol::*;
 use freshledger_replica::CertifiedRound;
@@ -122,7 +121,7 @@ fn open_connection(
 ) -> (ResponseEncoder, ResponseDecoder) {
     let encoder = match options.without_relative_frames {
         true => ResponseEncoder::default(),
-        false => ResponseEncoder::new(WIRE_VERSION),
+        false => ResponseEncoder::for_prover(),
     };
     (encoder, ResponseDecoder::new(SHARD_COUNT, dictionary.clone()))
 }

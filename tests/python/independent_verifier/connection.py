@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cryptography import x509
 
-from .borsh import U16, U32, decode_value, decode_with_trailer, encode_value
+from .borsh import U16, U32, Reader, decode_with_trailer, encode_value, read_value
 from .compact import COMPACT_TAG, RELATIVE_TAG, STATE_PROOFS_TAG, CompactDecoder
 from .json_file import parse_hex
 from .messages import (
@@ -22,8 +22,8 @@ from .messages import (
 from .primitives import require, verify_signature
 from .records import Member
 
-WIRE_VERSION = 3
-GREETING_PROTOCOL = "freshledger/2"
+WIRE_VERSION = 4
+GREETING_PROTOCOL = "freshledger/3"
 FRAME_BYTES_MAX = 64 << 20
 TIMEOUT_SECONDS = 60
 
@@ -63,8 +63,7 @@ class Connection:
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False
         context.verify_mode = ssl.CERT_NONE
-        if wire_version >= 2:
-            context.set_alpn_protocols([GREETING_PROTOCOL])
+        context.set_alpn_protocols([GREETING_PROTOCOL])
         host, port = member.address.rsplit(":", 1)
         self._socket = context.wrap_socket(
             socket.create_connection((host, int(port)), TIMEOUT_SECONDS)
@@ -78,7 +77,8 @@ class Connection:
         try:
             _verify_node_certificate(self._socket.getpeercert(True) or b"", root_key, member.id)
             if self._socket.selected_alpn_protocol() == GREETING_PROTOCOL:
-                self.greeting = decode_value(Greeting, self._receive_frame())
+                # The trailers do not affect verification.
+                self.greeting = read_value(Greeting, Reader(self._receive_frame()))
             self._send_frame(encode_value(wire_version, U16) + credential)
         except BaseException:
             self.close()

@@ -13,7 +13,7 @@ use freshledger_merkle::log::{Frontier, ProofError, extract_old_frontier, verify
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{
     CertifiedRequest, Hello, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
-    WIRE_VERSION_MIN,
+    WIRE_VERSION,
 };
 use freshledger_protocol::{Cell, Head, Member, Nonce, ShardId, SignedCredential};
 use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream};
@@ -131,8 +131,7 @@ async fn fill_roots(
     let (read_half, write_half) = tokio::io::split(connect_any_member(tls, cell).await?);
     let (mut reader, mut writer) =
         (FrameReader::new(read_half, RESPONSE_BYTES_MAX), FrameWriter::new(write_half));
-    // Later versions use the compact encoding for certified responses.
-    writer.queue_message(&Hello { wire_version: WIRE_VERSION_MIN, credential: credential.clone() });
+    writer.queue_message(&Hello { wire_version: WIRE_VERSION, credential: credential.clone() });
     // A node proves only sizes that it has certified to a client, and a learner may have sent the heads.
     let shards = cell.shards.iter().map(|shard| ShardRequest::new(shard, 0)).collect();
     let (nonce, manifest_version) = (Nonce(rand::random()), u64::MAX);

@@ -3,13 +3,12 @@
 use freshledger_client::{Client, Decision};
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::account_filter::{FilterChange, FilterStage};
-use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
+use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
-    EntryPosition, GroupChange, Identifier, NodeId, ObjectKey, Principal, Read, RequestId, Role,
-    ShardId, Write, WriteBody,
+    GroupChange, Identifier, NodeId, Principal, RequestId, Role, ShardId, Write, WriteBody,
 };
 
-use crate::raw_connection::{RawConnection, build_request, find_document};
+use crate::raw_connection::{RawConnection, find_document};
 use crate::support::TestCluster;
 
 const SHARD_COUNT: u8 = 4;
@@ -79,7 +78,7 @@ async fn check_needs_one_cell_and_a_deletion_needs_all() {
 }
 
 #[tokio::test]
-async fn deletion_of_an_older_client_is_refused_with_the_advice_to_upgrade() {
+async fn deletion_without_a_permit_has_no_leaf_and_no_effect() {
     let (cluster, document) = start_cluster();
     let user = list_users().nth(1).unwrap();
     let body = WriteBody::DeleteAccount(user.clone());
@@ -90,48 +89,10 @@ async fn deletion_of_an_older_client_is_refused_with_the_advice_to_upgrade() {
         body,
         actor: None,
     }];
-    let request = build_request(vec![ShardRequest { writes, ..ShardRequest::new(USER_SHARD, 0) }]);
-    let response =
-        RawConnection::open(&cluster, NodeId(6), "writer").await.run_request(request).await;
-    assert!(
-        matches!(&response, Response::Refused(_, Refusal::Invalid(reason)) if reason.contains("upgrade the client")),
-        "{response:?}"
-    );
+    let mut connection = RawConnection::open(&cluster, NodeId(6), "writer").await;
+    let request = ShardRequest { writes, ..ShardRequest::new(USER_SHARD, 0) };
+    assert_eq!(connection.fetch_answer(request).await.write_leaf_indexes, [None]);
     assert_eq!(cluster.check_access(&format!("{document} {user}")), "viewer");
-}
-
-/// Such a client may have read the account before the suspension, or read it after the resumption.
-#[tokio::test]
-async fn client_of_wire_version_1_gets_no_grant_or_membership_of_an_account_after_its_suspension() {
-    let (cluster, document) = (TestCluster::start(), find_document(DOCUMENT_SHARD));
-    let [resumed, suspended, deleted, active] =
-        Vec::from_iter(list_users().take(4)).try_into().unwrap();
-    cluster.run_script(&format!(
-        "suspend-account {resumed}; resume-account {resumed}; cluster activate-filter --dir .; \
-         suspend-account {suspended}; delete-account {deleted}; grant {document} anyone viewer"
-    ));
-    let mut connection = RawConnection::open(&cluster, NodeId(1), "reader").await;
-    for (user, is_refused) in
-        [(&resumed, true), (&suspended, true), (&deleted, true), (&active, false)]
-    {
-        let position = EntryPosition::for_principal(user);
-        for read in [
-            Read::Access { object: ObjectKey::for_document(&document), position },
-            Read::Entry { object: ObjectKey::for_group(&document), position },
-        ] {
-            let shard = read.object().compute_shard(SHARD_COUNT);
-            let request = ShardRequest { reads: vec![read], ..ShardRequest::new(shard, 0) };
-            match connection.run_request(build_request(vec![request])).await {
-                Response::Refused(_, Refusal::Invalid(reason)) if is_refused => {
-                    assert!(reason.contains("upgrade the client"), "{reason}");
-                }
-                Response::Certified(_) if !is_refused => {}
-                response => panic!("unexpected response for {user}: {response:?}"),
-            }
-        }
-    }
-    assert_eq!(cluster.check_access(&format!("{document} {resumed}")), "viewer");
-    cluster.run_successfully("audit");
 }
 
 #[tokio::test]
@@ -154,20 +115,4 @@ async fn removal_from_a_group_cannot_complete_a_filter_that_lacks_a_deleted_acco
         assert_eq!(client.check(&document, &user).await.unwrap().decision, Decision::Denied);
     }
     output.expect_error(2, "reserved");
-
-    // An older client does not know that the group is reserved.
-    let writes = vec![Write {
-        request_id: RequestId([1; 16]),
-        base_size: 0,
-        if_version: None,
-        body,
-        actor: None,
-    }];
-    let shards = vec![ShardRequest { writes, ..ShardRequest::new(DOCUMENT_SHARD, 0) }];
-    let mut connection = RawConnection::open(&cluster, NodeId(1), "admin").await;
-    let response = connection.run_request(build_request(shards)).await;
-    assert!(
-        matches!(&response, Response::Refused(_, Refusal::Invalid(reason)) if reason.contains("reserved")),
-        "{response:?}"
-    );
 }

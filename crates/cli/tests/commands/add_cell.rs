@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use freshledger_client::{Client, ClientOptions};
 use freshledger_cluster::{ClusterError, InitOptions, PortReservation};
 use freshledger_protocol::limits::WRITE_LIFETIME_MS_MAX;
-use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{
     Identifier, LeafRead, MovePhase, NodeId, ObjectKey, ShardId, SignedManifest,
 };
@@ -15,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
 use crate::changes::read_changes;
-use crate::raw_connection::{RawConnection, build_request, fetch_node_metric, find_document};
+use crate::raw_connection::{fetch_node_metric, find_document};
 use crate::storage::get_data_directory;
 use crate::support::{TIMEOUT, TestCluster, build_command, copy_directory, list_field, wait_until};
 
@@ -65,12 +64,6 @@ async fn growth_to_fifteen_nodes_fails_no_call_and_keeps_old_files_valid() {
     assert_eq!([history, changes].map(|it| it.to_string().matches("user:ann").count()), [2, 1]);
     let nonce = saved["nonce"].as_str().unwrap();
     cluster.run_script(&format!("verify proof --nonce {nonce}; delete-account user:bob; audit"));
-
-    let request = build_request(vec![ShardRequest::new(ShardId(0), 0)]);
-    let mut connection = RawConnection::open(&cluster, NodeId(1), "reader").await;
-    let response = connection.run_request(request).await;
-    let Response::Refused(_, Refusal::Invalid(reason)) = response else { panic!("{response:?}") };
-    assert!(reason.contains("upgrade the client"), "{reason}");
 
     cluster.simulate_power_loss();
     cluster.run_script("cluster up --dir .; cluster replace --dir . --node 12");

@@ -28,7 +28,6 @@ mod durable_changes;
 mod exit_codes;
 mod expiry_units;
 mod fencing;
-mod first_release_checks;
 mod fixtures;
 mod full_new_cell;
 mod idle_connections;

@@ -1,4 +1,4 @@
-//! Talks to one node without the client's validation, batching and retries. Its hello is of version 1.
+//! Talks to one node without the client's validation, batching and retries.
 
 use std::io::{self, Read as _, Write as _};
 
@@ -8,7 +8,7 @@ use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::schedule::Schedule;
 use freshledger_protocol::wire::{
     CertifiedRequest, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame, ShardAnswer,
-    ShardRequest, WIRE_VERSION_MIN,
+    ShardRequest, WIRE_VERSION,
 };
 use freshledger_protocol::{
     DocumentChange, Identifier, NodeId, Nonce, ObjectKey, RequestId, Role, ShardId,
@@ -122,7 +122,7 @@ pub(crate) fn load_credential(cluster: &TestCluster, name: &str) -> SignedCreden
 
 pub(crate) fn encode_hello(credential: SignedCredential) -> Vec<u8> {
     let mut bytes = Vec::new();
-    append_frame(&mut bytes, &Hello { wire_version: WIRE_VERSION_MIN, credential });
+    append_frame(&mut bytes, &Hello { wire_version: WIRE_VERSION, credential });
     bytes
 }
 

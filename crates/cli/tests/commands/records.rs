@@ -1,14 +1,9 @@
 //! Parents, expiries, suspensions and actors on real nodes.
 
 use freshledger_client::{Decision, Error};
-use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
-use freshledger_protocol::{
-    DocumentChange, Identifier, LeafRead, ObjectKey, Principal, Role, ShardId, WriteBody,
-};
-use freshledger_verifier::{Check, MembershipCheck};
+use freshledger_protocol::{DocumentChange, Identifier, Principal, Role, WriteBody};
 use serde_json::{Value, json};
 
-use crate::raw_connection::{NODE, RawConnection, build_request};
 use crate::support::{
     Output, TestCluster, build_command, collect_output, compile_library, list_field,
 };
@@ -168,51 +163,6 @@ async fn suspension_denies_until_the_resumption_before_and_after_the_filter_is_a
     cluster
         .run_command("resume-account user:bob --timeout 2m")
         .expect_error(1, "the account is deleted");
-}
-
-#[tokio::test]
-async fn older_client_is_told_to_upgrade_only_for_a_new_record() {
-    let cluster = TestCluster::start_one_shard();
-    cluster.run_script(
-        "grant plain anyone viewer; trash other --actor user:ann; set-parent child plain; \
-         set-parent former plain; clear-parent former; grant expiring anyone viewer --expires 1d; \
-         group add group:staff user:ann --expires 1d; suspend-account user:bob; check expiring anyone --node 1",
-    );
-    let head_request = ShardRequest::new(ShardId(0), 0);
-    let build_reads = |reads: &[_]| ShardRequest { reads: reads.to_vec(), ..head_request.clone() };
-    let build_check =
-        |id, user: &str| build_reads(Check::new(&build_id(id), user.parse().unwrap()).reads());
-    let build_range = |count| ShardRequest {
-        leaf_read: Some(LeafRead::Range { start: 0, count }),
-        ..head_request.clone()
-    };
-    let header =
-        freshledger_protocol::Read::Header { object: ObjectKey::for_document(&build_id("child")) };
-    let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
-    for (request, is_refused) in [
-        (build_check("plain", "user:ann"), false),
-        (build_check("former", "user:ann"), false),
-        (build_range(1), false),
-        (build_check("child", "user:ann"), true),
-        (build_check("expiring", "user:ann"), true),
-        (build_check("plain", "user:bob"), true),
-        (build_reads(&[header]), true),
-        (
-            build_reads(
-                MembershipCheck::new(&build_id("staff"), &"user:ann".parse().unwrap()).reads(),
-            ),
-            true,
-        ),
-        (build_range(2), true),
-    ] {
-        match (connection.run_request(build_request(vec![request.clone()])).await, is_refused) {
-            (Response::Refused(_, Refusal::Invalid(reason)), true) => {
-                assert!(reason.contains("upgrade"), "{reason}")
-            }
-            (Response::Certified(response), false) => assert!(!response.certificate.has_times()),
-            (response, _) => panic!("{request:?} got {response:?}"),
-        }
-    }
 }
 
 #[test]

@@ -3,10 +3,9 @@
 //! The timeout of each starts after the first DNS lookup of the node's name.
 
 use freshledger_proof::log::{Frontier, extract_old_frontier};
-use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{
-    Endpoint, FormatVersion, InputError, NodeId, NodeStatus, SignedLearnerList, SignedManifest,
-    StatusDetails,
+    Endpoint, InputError, NodeId, NodeStatus, SignedLearnerList, SignedManifest, StatusDetails,
 };
 use freshledger_verifier::{CertifiedHead, TrustedManifest};
 
@@ -17,25 +16,13 @@ impl Client {
     /// Returns the report of `node` on itself. Nothing in it is verified.
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, Error> {
         let build_error = || self.describe_wrong_response(node, "its status");
-        // The programs that predate the request differ in their refusal of the connection.
-        let newest_version = match self.send_to_node(node, Request::GetDetailedStatus).await {
-            Ok(Response::DetailedStatus(status, json)) => {
-                let details = StatusDetails::from_json(&json).map_err(|_| build_error())?;
-                return Ok(NodeStatus { details, ..status });
-            }
-            Ok(_) => return Err(build_error()),
-            Err(Error::Unavailable(Unavailable::OutdatedNode(_))) => FormatVersion::V1,
-            Err(Error::Unavailable(Unavailable::Refused(_, Refusal::Invalid(_)))) => {
-                FormatVersion::V2
-            }
-            Err(error) => return Err(error),
+        let Response::DetailedStatus(status, json) =
+            self.send_to_node(node, Request::GetDetailedStatus).await?
+        else {
+            return Err(build_error());
         };
-        match self.send_to_node(node, Request::GetStatus).await? {
-            Response::Status(status) => {
-                Ok(NodeStatus { details: StatusDetails::for_legacy_node(newest_version), ..status })
-            }
-            _ => Err(build_error()),
-        }
+        let details = StatusDetails::from_json(&json).map_err(|_| build_error())?;
+        Ok(NodeStatus { details, ..status })
     }
 
     /// Returns the frontier that `node` proves for the log of `head` at `size`, from 1 to `head.size - 1`.

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use freshledger_protocol::wire::{
-    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION_MIN,
+    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
 };
 use freshledger_protocol::{Member, NodeId, decode, encode};
 use freshledger_transport::{
@@ -22,9 +22,6 @@ use tokio::time::{Instant, timeout};
 use super::connection::Connection;
 use crate::state::ClientState;
 use crate::{ConnectionFailure, Error, Unavailable};
-
-/// The first wire version with [`Request::GetDetailedStatus`].
-const DETAILED_STATUS_WIRE_VERSION: u16 = 2;
 
 const DISCOVERY_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time between the starts of two searches. A slower search continues beside the next.
@@ -41,6 +38,23 @@ pub(crate) async fn send_request(
     request: Request,
     request_timeout: Duration,
 ) -> Result<Response, Error> {
+    let payload = encode(&RequestFrame::new(1, request));
+    let send = |version| send_frame(state, address, node, &payload, version, request_timeout);
+    match send(WIRE_VERSION).await {
+        // A rolling upgrade needs the status of the nodes that it has yet to restart.
+        Err(Error::Unavailable(Unavailable::OutdatedNode(_))) => send(WIRE_VERSION_MIN).await,
+        result => result,
+    }
+}
+
+async fn send_frame(
+    state: &ClientState,
+    address: &str,
+    node: Option<NodeId>,
+    payload: &[u8],
+    wire_version: u16,
+    request_timeout: Duration,
+) -> Result<Response, Error> {
     let describe_error = |error: FrameError| {
         Unavailable::UnreachableNode(ConnectionFailure::new(node, address, error))
     };
@@ -52,14 +66,8 @@ pub(crate) async fn send_request(
         let stream = ClientTls::new(state.get_manifest().root_key()).connect(socket, node).await?;
         step = None;
         let node = get_remote_node(&stream)?;
-        // An operator also needs these requests for nodes that are not yet upgraded.
-        let wire_version = if request == Request::GetDetailedStatus {
-            DETAILED_STATUS_WIRE_VERSION
-        } else {
-            WIRE_VERSION_MIN
-        };
         let mut connection = Connection::new(stream, state, wire_version)?;
-        connection.queue_frame(&encode(&RequestFrame::new(1, request)));
+        connection.queue_frame(payload);
         poll_fn(|context| {
             connection.write_queued(context)?;
             let frame: ResponseFrame = decode(ready!(connection.poll_frame(context))?)?;

@@ -170,12 +170,12 @@ fn failing_handshakes_back_off_are_reported_and_end_after_the_last_call() {
     assert_eq!(harness.engine.next_deadline(), None);
 }
 
-/// Runs a call in which each node but `upgraded_node` refuses the hello, as one of wire version 1 does.
+/// Runs a call in which each node but `upgraded_node` refuses the hello, as one of release 0.3.0 does.
 fn run_call_on_old_nodes(seed: u64, upgraded_node: Option<NodeId>) -> Result<u64, Error> {
     let mut harness = Harness::new(seed);
     harness.client = harness.client.with_timeout(Duration::from_secs(5));
     let result = harness.start_head_call(0);
-    let refusal = Refusal::Invalid("wire_version is 2; expected 1".to_owned());
+    let refusal = Refusal::Invalid("wire_version is 4; expected 1 to 3".to_owned());
     let response = Response::Refused(ShardMask::EMPTY, refusal);
     let payload = encode(&ResponseFrame::new(ResponseFrame::CONNECTION_ID, response));
     while result.borrow().is_none() {
@@ -190,7 +190,7 @@ fn run_call_on_old_nodes(seed: u64, upgraded_node: Option<NodeId>) -> Result<u64
 }
 
 #[test]
-fn node_of_wire_version_1_is_skipped_or_named_as_needing_an_upgrade() {
+fn older_node_is_skipped_or_named_as_needing_an_upgrade() {
     (0..20).for_each(|seed| assert_eq!(run_call_on_old_nodes(seed, Some(NodeId(3))), Ok(0)));
     let error = run_call_on_old_nodes(0, None).unwrap_err();
     assert!(matches!(error, Error::Unavailable(_)), "{error:?}");

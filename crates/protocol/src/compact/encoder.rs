@@ -14,7 +14,7 @@ use super::{
     ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, HeadEncoding, OMITTED_ROOT,
     PreviousHead, ProofParts, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
-use crate::wire::{ACCOUNT_FILTER_WIRE_VERSION, Response, ResponseFrame, ShardAnswer};
+use crate::wire::{Response, ResponseFrame, ShardAnswer};
 use crate::{Certificate, Head, ShardId, encode};
 
 /// A declared frontier that is further behind belongs to a restore. Its client may not read the shard
@@ -26,7 +26,7 @@ const ROOTLESS_PROOF_BYTES_MAX: usize = 3_072;
 
 /// Encodes the frames of one connection. Each result must be sent, in the order of the calls.
 ///
-/// The default is for the newest wire version, but omits nothing that follows from a request. It
+/// The default omits nothing that follows from a request. It
 /// therefore also encodes a frame that was altered or answers another request.
 #[derive(Debug, Clone, Default)]
 pub struct ResponseEncoder {
@@ -34,17 +34,14 @@ pub struct ResponseEncoder {
     cache: SentCache,
     /// The checksum of each frontier that the client has declared since the shard's last link.
     declared_frontiers: BTreeMap<ShardId, u64>,
-    /// Whether the client's wire version lacks the cache.
-    is_client_outdated: bool,
     /// Whether frames omit what follows from their request.
     is_relative: bool,
 }
 
 impl ResponseEncoder {
-    /// Creates the encoder of a prover's frames for a client of `wire_version`.
-    pub fn new(wire_version: u16) -> Self {
-        let is_client_outdated = wire_version < ACCOUNT_FILTER_WIRE_VERSION;
-        Self { is_client_outdated, is_relative: !is_client_outdated, ..Self::default() }
+    /// Creates the encoder of a prover's frames, which omit what follows from their request.
+    pub fn for_prover() -> Self {
+        Self { is_relative: true, ..Self::default() }
     }
 
     /// Takes a request's `declaration`. It must get all of the connection in order, or none.
@@ -79,8 +76,7 @@ impl ResponseEncoder {
     fn encode_ancestor_proofs(&self, frame: &ResponseFrame) -> Option<Vec<u8>> {
         let Response::StateProofs(proofs, ProofParts(parts)) = &frame.response else { return None };
         let pairs = proofs.iter().zip(parts);
-        if self.is_client_outdated
-            || proofs.len() != parts.len()
+        if proofs.len() != parts.len()
             || !pairs.clone().any(|((_, proof), parts)| may_prove_parent(proof, parts))
         {
             return None;
@@ -91,7 +87,7 @@ impl ResponseEncoder {
         writer.write_varint(proofs.len() as u64);
         for ((shard, proof), parts) in pairs {
             writer.write_value(shard);
-            write_state_proof(&mut writer, proof, parts, None, true);
+            write_state_proof(&mut writer, proof, parts, None);
         }
         Some(writer.0)
     }
@@ -118,14 +114,8 @@ impl ResponseEncoder {
         let ShardAnswer { head, write_leaf_indexes, leaves, leaves_proof, .. } = answer;
         writer.write_value(&head.shard);
         self.write_head(writer, answer);
-        let cache = (!self.is_client_outdated).then_some(&mut self.cache);
-        write_state_proof(
-            writer,
-            &answer.state_proof,
-            &answer.hints.state_proof_parts,
-            cache,
-            !self.is_client_outdated,
-        );
+        let parts = &answer.hints.state_proof_parts;
+        write_state_proof(writer, &answer.state_proof, parts, Some(&mut self.cache));
         let has_leaves =
             !(write_leaf_indexes.is_empty() && leaves.is_empty() && leaves_proof.is_empty());
         writer.write_value(&has_leaves);

@@ -38,20 +38,15 @@ pub(super) fn write_state_proof(
     proof: &[u8],
     parts: &[ProofPart],
     mut cache: Option<&mut SentCache>,
-    is_client_current: bool,
 ) {
     let mut start = 0;
     for part in parts {
         let (ProofPart::Hash { offset } | ProofPart::Value { offset }) = *part;
         let Some(literal) = proof.get(start..offset) else { continue };
         let part_bytes = match (part, &mut cache) {
-            (ProofPart::Value { .. }, cache) => write_value(
-                writer,
-                literal,
-                &proof[offset..],
-                cache.as_deref_mut(),
-                is_client_current,
-            ),
+            (ProofPart::Value { .. }, cache) => {
+                write_value(writer, literal, &proof[offset..], cache.as_deref_mut())
+            }
             (_, Some(cache)) => (proof[offset..].first_chunk())
                 .map(|hash| write_cached(writer, literal, hash, hash, cache)),
             (_, None) => None,
@@ -100,14 +95,13 @@ fn write_value(
     literal: &[u8],
     input: &[u8],
     cache: Option<&mut SentCache>,
-    is_client_current: bool,
 ) -> Option<usize> {
     let value = parse_value(input)?;
     let bytes = &input[..size_of::<u16>() + value.len()];
     if value.len() < CACHED_VALUE_BYTES_MIN {
         return None;
     }
-    match write_record(writer, literal, value, is_client_current) {
+    match write_record(writer, literal, value) {
         Some(()) => Some(bytes.len()),
         None => cache.map(|cache| write_cached(writer, literal, bytes, &hash_leaf(bytes), cache)),
     }
@@ -138,24 +132,15 @@ fn may_be_header(value: &[u8]) -> bool {
     }
 }
 
-/// Writes nothing unless `value` is a header or an entry. An older client, which has no cache, gets
-/// a record of version 3 literally: a proof of absence may hold one that the client never decodes.
-fn write_record(
-    writer: &mut Writer,
-    literal: &[u8],
-    value: &[u8],
-    is_client_current: bool,
-) -> Option<()> {
+/// Writes nothing unless `value` is a header or an entry.
+fn write_record(writer: &mut Writer, literal: &[u8], value: &[u8]) -> Option<()> {
     if may_be_header(value)
         && let Ok(header) = decode::<Header>(value)
-        && (is_client_current || !header.needs_version_3())
     {
         write_literal(writer, literal, KIND_HEADER);
         write_header(writer, &header);
     } else {
-        let entry = decode::<Entry>(value)
-            .ok()
-            .filter(|it| is_client_current || it.expires_at.is_none())?;
+        let entry = decode::<Entry>(value).ok()?;
         // A key that the queries do not predict precedes its value, and ends with this digest.
         let digest = entry.principal.compute_digest();
         let pairs = literal.iter().rev().zip(digest.iter().rev());

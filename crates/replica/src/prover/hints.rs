@@ -143,7 +143,7 @@ fn append_mark_hints(
 }
 
 /// Returns whether the account filter in `state` has a mark for `fingerprint`, or an unreadable bucket.
-pub(super) fn is_marked(
+fn is_marked(
     fingerprint: Fingerprint,
     state: &StateTree,
     access: PageAccess,

@@ -5,7 +5,6 @@
 
 mod hints;
 mod leaves;
-mod older_clients;
 
 use freshledger_merkle::log::{self, LeafReader, ReadError};
 use freshledger_merkle::state::{PageAccess, PageError};
@@ -14,7 +13,6 @@ use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
 
 pub(crate) use self::hints::has_complete_filter;
 pub use self::hints::{RestoreHints, append_group_hints, append_hints, list_ancestor_chains};
-pub use self::older_clients::find_upgrade_refusal;
 use crate::{CertifiedRound, ShardVersion};
 
 /// Why an answer cannot be built.

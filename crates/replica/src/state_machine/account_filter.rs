@@ -19,7 +19,7 @@ use crate::BrokenVariant;
 /// Returns whether `body` would delete or suspend an account without the permit that the state
 /// requires. `get_value` reads that state. An account with a version needs none: its first change
 /// had a permit, or the activation marks it.
-pub(crate) fn lacks_permit(
+pub(super) fn lacks_permit(
     body: &WriteBody,
     get_value: impl Fn(&Key) -> Result<Option<Bytes>, PageError>,
 ) -> Result<bool, PageError> {

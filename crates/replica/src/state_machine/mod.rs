@@ -17,7 +17,6 @@ mod write;
 
 use std::sync::Arc;
 
-pub(crate) use account_filter::lacks_permit;
 use borsh::BorshSerialize;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, Frontier};

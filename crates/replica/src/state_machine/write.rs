@@ -6,8 +6,9 @@ use freshledger_protocol::{
     RecoveryReset, Rejection, Write, WriteBody,
 };
 
+use super::account_filter::lacks_permit;
 use super::plan::{Assignments, Plan, read_record, write_record};
-use super::{Batch, StateMachine, lacks_permit};
+use super::{Batch, StateMachine};
 use crate::{BrokenVariant, WriteResult};
 
 impl StateMachine {

@@ -5,14 +5,13 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::{Key, PageAccess};
-use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{ACCOUNT_FILTER_WIRE_VERSION, Refusal, Response, ShardRequest};
+use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{
     Credential, CredentialRole, FormatVersion, NodeStatus, ObjectKey, ShardId, ShardMask, Write,
 };
 use freshledger_replica::ShardVersion;
-use freshledger_replica::prover::{ProveError, find_upgrade_refusal, prove_shard};
+use freshledger_replica::prover::{ProveError, prove_shard};
 use freshledger_service::{Answer, AnswerJob, Backend, BatchId, Completion, Query, StageTimes};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -30,7 +29,6 @@ pub(super) struct NodeBackend {
     credential: Credential,
     /// The state key of the credential's header.
     credential_key: Key,
-    pub(super) wire_version: u16,
 }
 
 impl Backend for NodeBackend {
@@ -55,11 +53,7 @@ impl Backend for NodeBackend {
         {
             self.check_cell_version()?;
         }
-        if self.wire_version >= ACCOUNT_FILTER_WIRE_VERSION {
-            return Ok(());
-        }
-        let result = FilterChange::validate_absence(&write.body);
-        result.map_err(|error| Refusal::Invalid(error.to_string()))
+        Ok(())
     }
 
     fn check_growth(&self) -> Result<(), Refusal> {
@@ -112,10 +106,9 @@ impl NodeBackend {
         completions: CompletionSender,
         credentials: Arc<Credentials>,
         credential: Credential,
-        wire_version: u16,
     ) -> Self {
         let credential_key = ObjectKey::for_credential(credential.id).to_header_key();
-        Self { context, completions, credentials, credential, credential_key, wire_version }
+        Self { context, completions, credentials, credential, credential_key }
     }
 
     /// Refuses a write of format version 3 unless the cell has that version. A node without a lease
@@ -200,14 +193,7 @@ impl NodeBackend {
             PageAccess::CachedOnly => log.cached_reader(),
             PageAccess::Load => log.blocking_reader().with_cancellation(is_cancelled),
         };
-        let answer =
-            prove_shard(request, version, write_leaf_indexes, *linked_size, &reader, access)?;
-        if self.wire_version >= ACCOUNT_FILTER_WIRE_VERSION {
-            return Ok(Ok(answer));
-        }
-        let refusal =
-            find_upgrade_refusal(self.wire_version, request, &answer, &version.state, access)?;
-        Ok(refusal.map_or(Ok(answer), Err))
+        prove_shard(request, version, write_leaf_indexes, *linked_size, &reader, access).map(Ok)
     }
 
     /// A failed task or channel means that the process is stopping.

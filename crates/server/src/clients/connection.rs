@@ -9,9 +9,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::compact::ResponseEncoder;
 use freshledger_protocol::limits::REQUEST_BYTES_MAX;
-use freshledger_protocol::wire::{
-    Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
-};
+use freshledger_protocol::wire::{Hello, Refusal, RequestFrame, Response, ResponseFrame};
 use freshledger_protocol::{ShardMask, decode};
 use freshledger_service::{Action, Completion, Session};
 use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
@@ -23,10 +21,10 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use super::backend::NodeBackend;
 use super::credentials::Credentials;
+use super::wire_versions::{check_hello_version, check_request_version};
 use crate::context::NodeContext;
 use crate::events::{CompletionSender, Event};
 use crate::listener::EvictionEntry;
-use crate::shard_moves::replace_undecodable_redirect;
 
 /// Covers TLS and the hello, on a node that a herd keeps busy.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -117,6 +115,8 @@ impl SessionDriver<'_> {
             {
                 let Some(frame) = frame else { return Poll::Ready(Ok(())) };
                 let request = decode_request(frame)?;
+                check_request_version(self.session.wire_version(), &request.request)
+                    .map_err(CloseReason::Refused)?;
                 if let Some(declaration) = &request.declaration {
                     self.encoder.record_declaration(declaration);
                 }
@@ -146,13 +146,11 @@ impl SessionDriver<'_> {
         let writer = &mut self.connection.writer;
         while !self.is_blocked
             && writer.queued_bytes() < WRITE_BYTES_MAX
-            && let Some(mut frame) = self.session.poll_response(Instant::now(), &*self.backend)
+            && let Some(frame) = self.session.poll_response(Instant::now(), &*self.backend)
         {
-            let NodeBackend { wire_version, context, .. } = &*self.backend;
-            replace_undecodable_redirect(&mut frame.response, *wire_version, &context.manifests);
             let payload = self.encoder.encode_frame(&frame);
             writer.queue_frame(&payload);
-            context.metrics.count_response(&frame.response, payload.len());
+            self.backend.context.metrics.count_response(&frame.response, payload.len());
         }
         if !self.is_blocked && writer.queued_bytes() == 0 {
             return Ok(false);
@@ -244,9 +242,8 @@ impl Connection {
                 sender,
                 credentials,
                 credential,
-                hello.wire_version,
             )),
-            encoder: ResponseEncoder::new(hello.wire_version),
+            encoder: ResponseEncoder::for_prover(),
             completions,
             is_blocked: false,
         };
@@ -269,12 +266,8 @@ impl Connection {
 
 /// Reads the version first, because the rest of another version's hello may have any layout.
 fn decode_hello(frame: &[u8]) -> Result<Hello, CloseReason> {
-    if let Some(version) = frame.first_chunk().map(|bytes| u16::from_le_bytes(*bytes))
-        && !(WIRE_VERSION_MIN..=WIRE_VERSION).contains(&version)
-    {
-        let reason =
-            format!("wire_version is {version}; expected {WIRE_VERSION_MIN} to {WIRE_VERSION}");
-        return Err(CloseReason::Refused(Refusal::Invalid(reason)));
+    if let Some(bytes) = frame.first_chunk() {
+        check_hello_version(u16::from_le_bytes(*bytes)).map_err(CloseReason::Refused)?;
     }
     Ok(decode(frame).map_err(FrameError::from)?)
 }

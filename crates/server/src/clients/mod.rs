@@ -8,6 +8,7 @@ mod disk_readers;
 mod pauses;
 mod reader_pool;
 mod segment_counts;
+mod wire_versions;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -286,7 +286,7 @@ impl<Address: Clone> Session<Address> {
         Some(hints)
     }
 
-    /// Returns the frame that precedes `response`, if that has hints and its client can use them.
+    /// Returns the frame that precedes `response`, if that has hints.
     fn take_ancestor_hints(
         &self,
         handle: RequestHandle,
@@ -295,7 +295,7 @@ impl<Address: Clone> Session<Address> {
         let Response::Certified(response) = response else { return None };
         let mut chains = Vec::new();
         response.answers.iter_mut().for_each(|it| chains.append(&mut it.hints.ancestor_chains));
-        if chains.is_empty() || !self.is_client_current {
+        if chains.is_empty() {
             return None;
         }
         let LiveRequest { id, class, deadline, .. } = self.requests[&handle];

@@ -74,7 +74,7 @@ impl<Address: Clone> Session<Address> {
         // Not recorded as sent, so a follow-up that must wait still gets its early notice.
         let credit = Some(self.compute_credit(now, Class::Restore));
         let group_frame = ResponseFrame { id, response, credit };
-        if hints.chains.is_empty() || !self.is_client_current {
+        if hints.chains.is_empty() {
             return Some(group_frame);
         }
         self.responses.push_front(group_frame);

@@ -12,8 +12,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{
-    ACCOUNT_FILTER_WIRE_VERSION, Refusal, Request, RequestFrame, Response, ResponseFrame,
-    ShardRequest,
+    Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest, WIRE_VERSION,
 };
 use freshledger_protocol::{Credential, CredentialRole, Read, ShardId, ShardMask, Write};
 use freshledger_replica::{ClientRequest, CoreTimes, RequestHandle, ShardVersion};
@@ -49,7 +48,7 @@ pub trait Backend {
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal>;
     /// Refuses the connection's credential if it is below `role`, or known to be revoked.
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal>;
-    /// Refuses a write that the connection's wire version does not permit.
+    /// Refuses a write that the cell's format version does not permit.
     fn check_write(&self, _write: &Write) -> Result<(), Refusal> {
         Ok(())
     }
@@ -109,7 +108,7 @@ struct LiveRequest {
     /// When the core last certified any of its shards, and how long that took.
     certified_at: Instant,
     core_times: Option<CoreTimes>,
-    /// `None` for a client of wire version 1, which understands neither credits nor notices.
+    /// `None` for a request without a schedule, which gets neither credits nor notices.
     deadline: Option<Instant>,
     _memory: Reservation,
 }
@@ -136,8 +135,7 @@ pub struct Session<Address: Clone> {
     address: Address,
     credential: Credential,
     connection_id: u64,
-    /// Whether the client knows timed certificates, and ancestor hints.
-    is_client_current: bool,
+    wire_version: u16,
     requests: BTreeMap<RequestHandle, LiveRequest>,
     classes: PerClass<ClassState>,
     answers: AnswerQueue,
@@ -179,7 +177,7 @@ impl<Address: Clone> Session<Address> {
             address,
             credential,
             connection_id: service.generate_id(),
-            is_client_current: true,
+            wire_version: WIRE_VERSION,
             requests: BTreeMap::new(),
             classes: PerClass::default(),
             answers: AnswerQueue::new(service.config.shard_count),
@@ -344,7 +342,7 @@ impl<Address: Clone> Session<Address> {
         if matches!(request.work, Work::Certified { .. }) {
             backend.read_ahead(request.class, request.work.list_shard_requests());
         }
-        if request.class == Class::Restore && request.work.has_hints(self.is_client_current) {
+        if request.class == Class::Restore && request.work.has_hints() {
             self.unhinted_handles.push_back(handle);
         }
         self.submit_work(handle);
@@ -376,14 +374,19 @@ impl<Address: Clone> Session<Address> {
         if reads.any(|read| matches!(read, Read::Time { .. })) {
             is_expected.store(true, Ordering::Relaxed);
         }
-        self.is_client_current && is_expected.load(Ordering::Relaxed)
+        is_expected.load(Ordering::Relaxed)
     }
 
     /// Adapts the session to a client of `wire_version`. The default is the newest version.
     #[must_use]
     pub fn with_wire_version(mut self, wire_version: u16) -> Self {
-        self.is_client_current = wire_version >= ACCOUNT_FILTER_WIRE_VERSION;
+        self.wire_version = wire_version;
         self
+    }
+
+    /// Returns the version in the client's hello.
+    pub fn wire_version(&self) -> u16 {
+        self.wire_version
     }
 
     /// Takes an output of [`Service::poll_notification`] for this session.

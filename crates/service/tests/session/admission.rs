@@ -152,7 +152,7 @@ fn request_that_is_certified_after_its_timeout_is_not_proven() {
 }
 
 #[test]
-fn client_of_wire_version_1_gets_no_notice_and_no_credit() {
+fn request_without_a_schedule_gets_no_notice_and_no_credit() {
     let mut harness = Harness::new(1);
     for _ in 0..40 {
         harness.send_request(0, build_request([build_reads(0, 256)]), None);

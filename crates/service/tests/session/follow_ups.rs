@@ -212,17 +212,12 @@ fn restore_gets_ancestor_hints_with_its_request_and_with_every_follow_up_but_the
 }
 
 #[test]
-fn ancestor_hints_precede_only_the_answers_of_current_clients_outside_a_restore() {
-    for (wire_version, class, is_hinted) in [
-        (3, Some(Class::Read), true),
-        (3, Some(Class::Restore), false),
-        (3, None, false),
-        (2, Some(Class::Read), false),
-    ] {
+fn ancestor_hints_precede_only_the_answers_of_scheduled_requests_outside_a_restore() {
+    for (class, is_hinted) in
+        [(Some(Class::Read), true), (Some(Class::Restore), false), (None, false)]
+    {
         let (mut harness, chains) = (Harness::new(1), vec![vec![ObjectKey::for_membership(); 2]]);
-        let Connection { session, backend, .. } = &mut harness.connections[0];
-        *session = session.take().map(|session| session.with_wire_version(wire_version));
-        backend.hints.ancestor_chains.clone_from(&chains);
+        harness.connections[0].backend.hints.ancestor_chains.clone_from(&chains);
         harness.send_request(0, build_request([build_reads(0, 1)]), class.and_then(build_schedule));
         harness.take_responses(0);
         harness.complete_action(0, 0, Some(5));

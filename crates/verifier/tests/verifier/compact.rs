@@ -157,7 +157,7 @@ fn answers_of_a_frame_share_the_response_limit() {
 }
 
 #[test]
-fn client_of_wire_version_2_gets_no_short_form_that_it_lacks() {
+fn parent_expiry_and_suspension_have_short_forms() {
     let mut ledger = TestLedger::new(
         1,
         &format!("set-parent d {UUID}; grant d group:{UUID} owner 9; suspend user:u"),
@@ -172,16 +172,14 @@ fn client_of_wire_version_2_gets_no_short_form_that_it_lacks() {
     let response =
         build_response(&mut ledger, &ShardRequest { reads, ..ShardRequest::new(SHARD, 0) });
     let frame = ResponseFrame { id: 1, response: Response::Certified(response), credit: Some(1) };
-    let count_literals = |wire_version| {
-        let payload = ResponseEncoder::new(wire_version).encode_frame(&frame);
-        [UUID.as_bytes(), &suspension].map(|bytes| count_occurrences(&payload, bytes))
-    };
-    assert_eq!([2, 3].map(count_literals), [[2, 1], [0, 0]]);
+    let payload = ResponseEncoder::for_prover().encode_frame(&frame);
+    let literal_counts = [UUID.as_bytes(), &suspension].map(|it| count_occurrences(&payload, it));
+    assert_eq!(literal_counts, [0, 0]);
 }
 
 #[test]
-fn follow_up_is_shortened_only_with_a_parent_and_for_a_current_client() {
-    for (has_parent, wire_version) in [(true, 3), (true, 2), (false, 3)] {
+fn follow_up_is_shortened_only_with_a_parent() {
+    for has_parent in [true, false] {
         let mut ledger = TestLedger::new(1, &format!("grant d user:{UUID} viewer"));
         if has_parent {
             ledger.apply_script(&format!("set-parent d {UUID}"));
@@ -191,8 +189,8 @@ fn follow_up_is_shortened_only_with_a_parent_and_for_a_current_client() {
         let parts = ProofParts(vec![answer.hints.state_proof_parts]);
         let response = Response::StateProofs(vec![(SHARD, answer.state_proof)], parts);
         let frame = ResponseFrame { id: 1, response, credit: Some(1) };
-        let payload = ResponseEncoder::new(wire_version).encode_frame(&frame);
-        match has_parent && wire_version == 3 {
+        let payload = ResponseEncoder::for_prover().encode_frame(&frame);
+        match has_parent {
             true => assert_eq!(count_occurrences(&payload, UUID.as_bytes()), 0),
             false => assert_eq!(payload, encode(&frame)),
         }

@@ -2,7 +2,7 @@
 
 use freshledger_protocol::account_filter::{FilterChange, Fingerprint};
 use freshledger_protocol::compact::{Dictionary, ResponseDecoder, ResponseEncoder};
-use freshledger_protocol::wire::{Response, ResponseFrame, ShardRequest, WIRE_VERSION};
+use freshledger_protocol::wire::{Response, ResponseFrame, ShardRequest};
 use freshledger_protocol::{ObjectKey, Principal, Read, encode};
 use freshledger_verifier::{ForkKind, HeadTracker, VerifyError};
 
@@ -20,7 +20,7 @@ struct Connection {
 impl Connection {
     fn new(dictionary: &Dictionary) -> Self {
         let decoder = ResponseDecoder::new(1, dictionary.clone());
-        Self { receipt_count: 0, encoder: ResponseEncoder::new(WIRE_VERSION), decoder }
+        Self { receipt_count: 0, encoder: ResponseEncoder::for_prover(), decoder }
     }
 
     /// Asserts that the response is decoded exactly, and returns its encoding if `tracker` accepts it.
