@@ -4,6 +4,14 @@ One design decision in each file: the problem, the options with their numbers, a
 Entries describe the code when they were written; [docs/](../docs) describes the present one.
 An entry whose decision was replaced says so below its title.
 
+## Designs that are not built yet
+
+- [design-gateways](design-gateways.md): one connection and one request; merged nonces and reads, and anchors for R4.
+- [design-membership](design-membership.md): a signed chain of configurations, and spares that replace members without the root key.
+- [design-hierarchies](design-hierarchies.md): nested groups, blocks, moves that cannot revive a document, and no account filter.
+- [design-recovery](design-recovery.md): every loss starts a new generation of its cell.
+- [design-listings](design-listings.md): proven listings, stable pages without a snapshot, and writes that require a role.
+
 ## Protocol
 
 - [cells](cells.md): which shards share a machine.

@@ -1,0 +1,133 @@
+# Design: gateways
+
+Not built yet. Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md).
+**R9** is new: a gateway, learner or spare that lies, lags or replays cannot forge a read or an acknowledgement. It is trusted with data, and can write with a credential that it sees, but with no other.
+
+## Problem
+
+Every client talks to every cell. On 80 machines in 16 cells, 61% and 78% of the restores timed out. With 64 cells a restore opens 67 connections. Release 0.3.0 on 12 cores, with batches of 16 checks and 90% of the documents in folders:
+
+| Cells, clients | Server CPU for a check | Requests of a call |
+| --- | --- | --- |
+| 3, 1,000 | 66 us | 6 |
+| 12, 1,000 | 234 us | 22 |
+| 3, 8 | 31 us | 0.2 |
+| 12, 8 | 61 us | 1.2 |
+
+So with 12 cells a call costs about 816 us, plus 133 us for each request.
+
+**Required:** one connection and one for failover; 1.3 requests for a call; 105 us for a check with 12 cells and 73 us with 3, gateways included; 2.5 times the load on four times the machines; a herd's p99 on 16 and 64 cells within twice that on 3. Memory is bounded in bytes, and a stalled cell fails only the items that need it.
+
+## Options
+
+| Option | Counted, 12 cells | Verdict |
+| --- | --- | --- |
+| A proxy that forwards each client's reads | over 234 us | It merges nothing. |
+| Learners of every cell | one request | Each holds the whole ledger. |
+| Merging on all 60 voters | 17 calls in flight on each, so 2.8 or more upstream requests for a call: over 119 us | Too few callers meet. |
+| **Merging on a bounded set of nodes** | 816 + 133 + 210 to split 70 paths + 266 for each upstream request: 92 us on 12 gateways, 102 us on 18. With 3 cells, 55 us. | Chosen. The margin is small. |
+
+R4 needs proof that a record took effect before the other reads' instants:
+
+| Option | Cost |
+| --- | --- |
+| Signed sizes in the greeting, as today | A lying gateway and one lying member void R4. |
+| Certified heads in the greeting | 24 KB in each handshake with 64 cells. A newer record costs the client a second trip. |
+| **Anchors: the round's nonce commits to earlier certificates** | Three more signatures for a cell, only if needed. The gateway repeats reads itself, so the client never takes a second trip. |
+
+etcd's [gRPC proxy](https://etcd.io/docs/current/op-guide/grpc_proxy) also coalesces requests, but caches ranges, which P2 forbids here.
+
+## A round
+
+To a cell, a gateway is a client that restores continuously. It reuses the client's engine and the existing `Certified`, `FollowUp` and `AncestorHints`. The cell's certification does not change.
+
+1. **Close** the batch. Build an RFC 6962 tree of the calls' nonces, and of one *anchor leaf* for each cell: `H(00 || "freshledger/v4/anchor" || Certificate)` of its newest certificate for reads, signatures included. The root is the **round nonce**, an ordinary nonce upstream. Later calls wait for the next round.
+2. **Open** each cell when a read first needs it: one `Certified` request for *all* its shards, with the union of the reads. A round with at least as many reads as cells opens them all at once.
+3. **Follow.** Parse each proof into the shard's `PartialTree`, and run `evaluate_check` for the waiting items. Send the union of the missing and hinted reads as one `FollowUp` for each cell, at the retained heads. Repeat.
+4. **Validate.** Apply the interval rule as the client will. An item with an early read, or a `NotRetained`, joins the next round with its call's nonce. After eight rounds it is refused.
+5. **Answer.** Prove only the items' witnesses from the partial trees, in one proof for each shard and round.
+
+An item is `Queued`, `Reading`, `Decided` or `Refused`. A call's decided items leave together, or 50 ms after the first.
+
+At most two rounds await their certificates, and a round starts at least 0.25 ms for each opened cell after the previous one. A round holds 512 reads of a shard, and a larger call spans rounds. Writes have their own rounds, which open only their shards; listings and log reads too. The gateway never reissues or alters a write.
+
+The gateway checks state proofs against heads, but verifies only one certificate in 64, since all would take 4 ms a round with 64 cells. A failure drops that upstream node.
+
+**Links.** `LogNodes` keeps each shard's log hashes by level and index, from the extensions that consecutive heads carry, up to 1 MiB. It proves consistency from any size that this gateway has served. Other sizes, such as a restored client's, go upstream as `links`, and enter the same cache. It also splits proofs of leaves and of heads.
+
+**Order.** P3 forbids a lower head after a higher one, and calls finish out of order. So before a connection gets a head, it gets each lower head of that shard which one of its open calls has retained, without reads. The client keeps their `CertifiedState`, as for follow-ups today. An item whose head is below one already sent joins the next round.
+
+## Messages
+
+They extend wire version 4.
+
+```
+Request  += Call { nonce, kind, known_sizes: Vec<(shard, u64)>, epochs: Vec<(cell, u64)> }
+          | Forwarded { credentials: Vec<Signed<Credential>>, write_credentials: Vec<u16>,
+                        links: Vec<(shard, from: u64)>, request: Certified | FollowUp }
+kind      = Checks(Vec<{ object, principal, goal }>) | Shards(Vec<ShardRequest>)
+Response += CallPart { rounds: Vec<Round>, heads: Vec<(round: u8, CertifiedResponse)>,
+                       proofs: Vec<{ round: u8, shard, reads: Vec<Read>, state_proof }>,
+                       decided: Vec<u32>, refused: Vec<(Vec<u32>, Refusal)> }
+          | Links(Vec<(shard, from: u64, Vec<Hash>)>) | RefusedCredentials(Vec<u16>)
+Round     = { leaf_count: u32, nonce_index: u32, anchors: Vec<Anchor>, proof: Vec<Hash> }
+Anchor    = { leaf_index: u32, certificate: Certificate, heads: Vec<Head>, heads_proof: Vec<Hash> }
+Greeting  = { gateways: Vec<Endpoint>, shares }
+```
+
+`known_sizes` and `epochs` hold only changes since the connection's last call. `proof` is the multi-leaf proof of the nonce and the anchors. In `reads`, the compact encoding names the call's objects and principals by index, so only a dependent read costs its 35 bytes, about 5% of a path.
+
+The client computes the round nonce from its own nonce, verifies each `CertifiedResponse` for it as today, and runs `evaluate_check` on the proven reads. It verifies an anchor when the interval rule first needs it. `decided` is only a prompt: if the reads do not suffice, the client leaves that gateway and repeats the item elsewhere under a new nonce.
+
+A node accepts `Forwarded` only with the TLS client certificate of a listed node. It verifies every credential, and looks up its revocation in the certified state of the first answered shard. It serves the reads if one valid credential has the role, and records each write under its own credential. The gateway holds no credential, checks each call's role, and drops the calls of refused credentials. A learner likewise forwards the signed credential with each write, instead of its id.
+
+## Choosing a gateway
+
+The *serving set* is all gateways and spares, filled up to 18 with voters, six from each zone by rendezvous hash. A client orders it by its zone, then by a rendezvous hash with a random seed, and appends the other voters. It leaves a node that refuses, fails verification or is silent for 100 ms after a ping. A restore opens a second connection only then. The existing hedges cover a slow one.
+
+Run `gateways = peak response bytes per second / (0.5 * link rate)` in the zones that survive.
+
+**The direct path** is the same gateway inside the client, with one caller, which verifies every certificate. It sends plain requests under its own credential. Without an anchor it first runs a round of heads alone. Through a voter, 1.67 times the bytes leave the nodes with three cells, so restores go direct with up to three cells and no dedicated gateway. Step 6 measures that rule. Saved proofs stay direct and keep their format: without anchors, a single nonce is its own round nonce.
+
+## Bounds
+
+A restore's `CallHeader` goes to the gateway alone, which admits it whole with the service's `call_admission.rs`. A cell admits a round as one call, and queues its follow-ups no further. A client has at most 4 MiB of unsent responses; beyond that, its items wait. Reads in progress reserve 1 KiB each, out of 64 MiB for a cell and 1 GiB in all, and an excess is refused as `Overloaded`. Items that wait 250 ms for a cell leave their round, which frees its partial trees, and keep only their input. While a cell refuses or is silent, one round at a time opens it.
+
+## Safety
+
+- **P2, P4, R1 to R3.** The signed `nonce_root` commits to the round nonce, which commits to the client's nonce. Each signer therefore takes its floor after that nonce was created.
+- **R4.** An anchor leaf holds three signatures, so three members had applied its heads before the round nonce existed. Every floor of the round is later. So each leaf below an anchor took effect before every read's instant in that round, which is what an accepted head proves today. An anchor counts only in the client's current epoch of its cell, and only for rounds that commit to it.
+- **P3.** The tracker and its links are unchanged. An anchor never enters the tracker. One above the same round's head proves a rollback, and fails the call.
+- **P1, P5, R5, R6.** The client verifies and decides everything. Omitted reads cause no decision.
+- **R7, R8.** Writes keep their id, base and expiry, so a gateway's delay is a network delay.
+- **R9** follows from these, and from the voters' check of credentials.
+
+Of the known wrong designs, a gateway touches four. It serves no *cached certificate*: an anchor supplies sizes only. Two *parallel reads* under one round nonce still pass the interval rule. It *reissues no write* on a newer base. It *flattens no group*. It changes nothing about log proofs as answers, acknowledgement at commit, differently signed heads, floors or spares' keys.
+
+## Upgrade and deletions
+
+Nothing stored changes, except the gateway's entry in the [list of nodes](design-membership.md). Clients use gateways once a greeting lists them, which begins with the activation of format 5. Until then they go direct, and clients of 0.3.0 get empty hints and no sizes, so they take a second nonce.
+
+Delete `attested_sizes.rs`, both `quorum_sizes.rs`, `SizeStatement`, `greeting_model.rs`, `GroupHints` with the lease for hints, the client's `follow_ups.rs`, `hinted_reads.rs` and `engine/restore.rs`, and its spare connection for each cell. `parent_hints.rs` moves to the gateway. Learners stay as warm spares: they add provers, and serving keeps their caches warm.
+
+## Model check and simulator
+
+`anchor_model.rs` replaces the greeting model: two shards, a grant, a deletion, and a gateway that builds any tree from any existing certificates. The simulator's gateway lies, lags, replays, mixes rounds, omits reads and delays writes. Invariants: the observer's P1 to R7; no leaf under a credential that the gateway never saw; every byte bound; calls on healthy cells finish while one stalls.
+
+Each broken variant must fail: `UnboundRoundNonce`, `UncommittedAnchor`, `AnchorWithoutSignatures`, `AnchorOfOtherRound`, `AnchorOfOldEpoch`, `AnchorAsAnswer`, `TrustedDecidedList`, `UnverifiedForwardedCredential`. `UnorderedHeads` must fail the progress check of a pipelining client.
+
+## Build order
+
+Steps 1 to 4 run in parallel, after one commit with the messages in `protocol/src/call.rs`. Paths are below `crates/`.
+
+| Step | Files | Lands as |
+| --- | --- | --- |
+| 1. `PartialTree`, `LogNodes` | new `merkle/src/state/partial.rs`, `merkle/src/log_nodes.rs` | unreachable; a property test requires the real prover's bytes for every subset |
+| 2. Round nonces and anchors, with the model | new `verifier/src/anchor.rs`; `request_start.rs`, `tracker.rs`; `simulator/src/anchor_model.rs` | unreachable |
+| 3. `Forwarded`, links, learners' credentials | `service/src/request.rs`, `session/`; `server/src/clients/{backend,credentials}.rs`; `replica/src/consensus/learners/`; `transport/src/tls.rs` | whole for learners |
+| 4. Rounds, items and bounds, without I/O | new `gateway/`, which the client depends on; the engine's cell pools move there | unreachable |
+| 5. The direct path, then the deletions | `client/src/api/{checks,restore}.rs` | whole, with the existing tests |
+| 6. Serving and choosing | new `server/src/gateway.rs`; `client/src/engine/{roster,node_choice}.rs`; `simulator/src/host/` | whole; compare both paths on 1, 3, 12 and 64 cells |
+| 7. `cluster add-gateway` and `remove-gateway`, `--gateways`, metrics, unit, guide, fault scenarios | `cluster/src/learners.rs`, `cli/`, `bench/`, `fault-test/` | whole; parallel to 6, after membership's `Enroll` |
+
+The likely next bottleneck is upstream requests with 64 cells: 18 gateways, 62 rounds a second and 2.2 requests for each cell take 42 cores, counted.

@@ -1,0 +1,78 @@
+# Design: one recovery
+
+Not built yet. It needs [membership in the log](design-membership.md), and the [removal of the account filter](design-hierarchies.md), which states R8. R9 is in [gateways](design-gateways.md). The other promises are in [the protocol](../docs/internals/protocol.md).
+
+## Problem
+
+A cell that has lost acknowledged writes resumes with its old keys and epoch. No node can then tell a head of the discarded history from evidence of a new rollback. Fence records, resets, lossy vouchers, second seals and deferred entries each patch a part of that. Ten of the README's known issues concern these recoveries, and a simulator seed fails in one. An independent model estimated that one procedure deletes 1,100 lines, and the reset's handling in 26 files.
+
+**Required:** whatever may lose a write starts a new root-signed generation of that cell, with new keys. The other cells keep running. A fence is final.
+
+## Options
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Resets, as today | the above | |
+| Restore every cell | The healthy cells stop. | [Rejected before](lossy-recoveries.md), and why resets exist. |
+| Rebuild one cell from its log on the operator's machine | It replays and ships 30 billion leaves. | Kept only for backups. |
+| **New keys on the surviving disks, from root-signed heads** | One local WAL replay, and a snapshot for each bad disk | Chosen. |
+
+One cell could not recover alone while it held marks of other cells' accounts. Now only revoked credentials, removed hosts and reverse records span cells. CCF also [recovers as a new service](https://microsoft.github.io/CCF/release/5.x/operations/recovery.html) with a new identity; here the root key spares clients a new trust anchor.
+
+## Records of format 5
+
+```
+Survey     = { node, is_fenced, links, shards: Vec<{ head: Head, term, log_roots, has_state: bool }> }
+Generation = { cluster_id, cell: u32, epoch: u64, manifest_version, members: [Member; 5], heads: Vec<Head>,
+               revoked_credentials: Vec<u32>, removed_hosts: Vec<u32> }        root key signs
+Link                 += Generation(Signed<Generation>)
+Command, LeafContent += Generation(Signed<Generation>)
+```
+
+An epoch's upper 32 bits are its generation. A new one is above every known generation, and at least the Unix time in seconds, so an outdated directory is unlikely to repeat one. Its link supersedes all links of lower generations, including those that only lost disks knew.
+
+The `Generation` leaf applies only at exactly its shard's head. In one step it sets the epoch and the members, activates them, clears a pending transition or hold, revokes the credentials, removes the hosts, and makes the reverse index incomplete. Lists that exceed a leaf follow as ordinary writes, before the first signature.
+
+## The procedure
+
+`cluster recover --dir DIR --cell N [--yes]` resumes from a file of its progress.
+
+1. **Stop** the cell's members and spares. The command refuses while one answers, or is silent and not named by `--destroyed`.
+2. **Survey.** On each surviving disk, `node survey` applies the whole WAL to a separate checkpoint, and writes a `Survey`. On loopback the command runs it.
+3. **Choose** for each shard the head with the highest epoch, term and size. If another survey's head, the last backup's or the admin's is not a prefix of it, or a disk is fenced, the operator must name the disks with `--from-nodes`. Without `--yes`, the command prints the heads, their times and what is known to be lost, and exits with 2.
+4. **Collect** revoked credentials and removed hosts from the directory, the surveys and every other cell that answers. Name those that do not.
+5. **Sign.** Destroy every old key of the cell's hosts, unused identities included. Write new ones, and the link.
+6. **Start.** A member keeps a shard's store only if it has the signed head, and otherwise fetches it from one that does. It starts a new WAL, and applies the leaf. Like any first start, this needs all five nodes, or a voucher. They archive under a new prefix, and read the complete segments below the head from the old one.
+7. **Publish** the link to the other cells and gateways, repeat the revocations of cells that step 4 missed, and run the index's backfill.
+
+The operator then repeats the narrowings since the printed time, as after a restore. `cluster restore` builds the stores from a backup, and then signs the same link for each cell.
+
+**During a move**, the command also signs a manifest. In the copy phase, that cancels the move. In the handover, it completes the move, and the sources and the new cell are stopped, surveyed and recovered together, because either side may hold a shard's newest head.
+
+## Safety
+
+The loss itself breaks P1 to P4 for the lost writes, and only the root key can accept that. From the leaf on, every promise holds as in a new cluster with that log. P5 holds throughout, since nobody signs before the leaf.
+
+- **The old generation cannot certify.** Its keys are destroyed, and a client with the link refuses its epochs. No old quorum hands over, so the operator's `--destroyed` must be true for at least three members of each old configuration. This is no automatic takeover after silence.
+- **Old evidence fences nothing**, because evidence and gateways' anchors count only in the current generation. A client that holds a lost head still fails with exit 4.
+- **A fence is final.** Other disks that start with the old keys are the old generation, and any head that they lack fences them again.
+- **R7, R8.** The duplicate window survives with the log. Lost revocations and deletions are a part of the stated loss. A base from the lost history could pass for a current one. So a node refuses a write whose request names an earlier generation, and neither a client nor a gateway sends it again under the new one.
+- **R4, R5, R6, R9** do not change. An incomplete index causes no denial.
+
+A voucher remains only for a cold start in which three undamaged disks answer. Three rolled-back disks after a reboot stay undetectable until a client or a backup shows a later head.
+
+## Upgrade and deletions
+
+`cluster upgrade` refuses while a cell is fenced or has a pending reset. Existing epochs are generation 0. Old reset leaves still replay, and their stored bound still excuses old evidence. Until the activation, a lossy recovery uses release 0.3.0's program.
+
+Delete `consensus/{resets,fence_record}.rs`, `moves/{second_seal,lost_activation,deferred_entries}.rs`, `server/src/fence_file.rs`, the lossy branches of `recovery.rs` and `voucher.rs`, `vouch --accept-data-loss`, and the five artificial epochs in `backup/generation.rs`.
+
+## Checks and build order
+
+The simulator's runs that lose three disks call this procedure, also during replacements and moves. Invariants: every promise from the signed heads on; no write is lost that a surveyed disk held on the chosen history; no old head fences the new generation; no revoked credential works. Broken variants: `RecoveryKeepsKeys`, `GenerationAtOtherHead`, `EvidenceFromOldGeneration`, `OldLinkAfterGeneration`, `LostCredentialRevocation`, `IndexStaysComplete`.
+
+1. The link and the leaf, unreachable: `protocol/src/chain.rs`, `state_machine/membership.rs`, `verifier/src/{manifest,fork}.rs`.
+2. In parallel, the survey and the start: `server/src/shards/shard_builder.rs`, `server/src/promotion.rs`, `cli/src/commands/node.rs`.
+3. In parallel, the simulator's `voucher_run.rs`.
+4. The command, whole, in a new `cluster/src/recover.rs`; then `backup/{generation,restore}.rs`.
+5. The deletions and the runbook. The tests of known recoveries become ordinary tests.
