@@ -70,11 +70,12 @@ class Operator:
         """Start the nodes, and wait until each answers."""
         for node_id in node_ids:
             self._wait_for_free_ports(node_id)
-            process = subprocess.Popen(
-                [PROGRAM, "node", "--config", self.get_node_path(node_id, "node.toml")],
-                stderr=subprocess.DEVNULL,
-                env=os.environ | environment,
-            )
+            with self.get_node_path(node_id, "node.log").open("a") as log_file:
+                process = subprocess.Popen(
+                    [PROGRAM, "node", "--config", self.get_node_path(node_id, "node.toml")],
+                    stderr=log_file,
+                    env=os.environ | environment,
+                )
             threading.Thread(target=process.wait, daemon=True).start()
         for node_id in node_ids:
             self._wait_for_node(node_id, lambda node: node["manifest_version"] is not None)

@@ -16,6 +16,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = os.environ.get("FRESHLEDGER_PROGRAM", str(REPOSITORY / "target/debug/freshledger"))
 PORTS_PER_NODE = 3
+PRINTED_LOG_LINE_COUNT = 25
 # The blocks of `PortReservation` in crates/cluster/src/ports.rs, which the Rust tests use.
 PORT_MIN, BLOCK_COUNT, BLOCK_PORT_COUNT = 12_288, 160, 128
 
@@ -70,7 +71,8 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(node_count=5, shard_count=64):
+def create_cluster(node_count=5, shard_count=64):
+    """Yield a cluster that has never started. pytest shows its nodes' logs after a failure."""
     with (
         reserve_ports(node_count * PORTS_PER_NODE) as base_port,
         tempfile.TemporaryDirectory(prefix="freshledger-") as parent,
@@ -79,10 +81,19 @@ def start_cluster(node_count=5, shard_count=64):
         options = ("--nodes", node_count, "--shards", shard_count, "--base-port", base_port)
         run_program("cluster", "init", "--dir", directory, *options)
         try:
-            run_program("cluster", "up", "--dir", directory)
             yield Cluster(directory)
         finally:
+            for path in sorted(directory.glob("nodes/*/node.log")):
+                for line in path.read_text(errors="replace").splitlines()[-PRINTED_LOG_LINE_COUNT:]:
+                    print(f"node {path.parent.name}: {line}")
             run_program("cluster", "down", "--dir", directory)
+
+
+@contextlib.contextmanager
+def start_cluster(node_count=5, shard_count=64):
+    with create_cluster(node_count, shard_count) as cluster:
+        run_program("cluster", "up", "--dir", cluster.directory)
+        yield cluster
 
 
 def is_stopped(process_id: int) -> bool:

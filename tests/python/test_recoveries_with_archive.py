@@ -5,15 +5,13 @@ The lost history has archived a segment, whose name the recovered history uses a
 
 import itertools
 import shutil
-import tempfile
-from pathlib import Path
 
 import pytest
 
 from cluster_operator import Operator
 from independent_verifier import keys
 from local_agent import build_write
-from local_cluster import PORTS_PER_NODE, Cluster, reserve_ports, run_program, wait_until
+from local_cluster import create_cluster, wait_until
 from test_agent_long_reads import apply_writes
 from test_recoveries import (
     SECOND_CELL,
@@ -39,23 +37,14 @@ def operator(tmp_path):
         "\n[storage]\ncheckpoint_interval_seconds = 1\nlocal_leaves_mib = 0\n"
         f'[storage.archive]\ndirectory = "{tmp_path}"\n'
     )
-    with (
-        reserve_ports(LEARNER_ID * PORTS_PER_NODE) as base_port,
-        tempfile.TemporaryDirectory(prefix="freshledger-") as parent,
-    ):
-        directory = Path(parent) / "cluster"
-        options = ("--nodes", 10, "--shards", 2, "--base-port", base_port)
-        run_program("cluster", "init", "--dir", directory, *options)
+    with create_cluster(node_count=10, shard_count=2) as cluster:
         # A node keeps the identity of the archive that it first starts with.
-        for path in directory.glob("nodes/*/node.toml"):
+        for path in cluster.directory.glob("nodes/*/node.toml"):
             path.write_text(path.read_text() + settings)
-        operator = Operator(Cluster(directory), shard_count=2)
-        try:
-            operator.run_command("cluster", "up")
-            operator.run_command("cluster", "add-learner", "--cell", 1)
-            yield operator
-        finally:
-            operator.run_command("cluster", "down")
+        operator = Operator(cluster, shard_count=2)
+        operator.run_command("cluster", "up")
+        operator.run_command("cluster", "add-learner", "--cell", 1)
+        yield operator
 
 
 def append_leaves(client, leaf_count, principal):
