@@ -52,3 +52,25 @@ Each open case has an expected failure there. `record_tests.rs` has further rows
 Titles that equal a row are refused, although 0.2.0 accepts them: `Exported by:,admin` and `Total: 12,345 rows` above `document,parent,status`, and above any header
 `Include,Deleted`, or `Document,Permissions` with a following line of two fields. `Documents, May 2030` is accepted, except with `--verbatim-ids` or a header with such spaces.
 A title with a separator above a table of documents costs one read, and needs the cell of that id. `ImportError` has a new variant, `UnavailableTitle`. No format or protocol changes.
+
+## No line with several fields is a title
+
+The rules above told titles from rows by their words: `is_prose`, known statuses, known column names. Each round found a
+file that they missed, last `key,folder` above a header, and `budget, bin`. Both lost a move with exit 0.
+
+| option | result |
+| --- | --- |
+| more words in the lists | the next unknown name is lost again |
+| refuse every line above the header | safe, but refuses the title that a spreadsheet saves |
+| skip only a line with one filled field under every separator, and report it (chosen) | `Exported by,admin` is now refused with its line |
+| also drop the ledger read for `budget,,` | rejected: as a row it moves `budget` out of a folder that the file deletes, and a report does not undo that |
+
+The same change reads every table with the `csv` crate, and no longer falls back to `COPY` text or decodes a `bytea` by its
+look. A row that means something else as text is refused until `--format` is given. The crate does not report quotes, so
+`find_quotes` locates its fields in the raw line. The reader went from 1,785 to 1,550 lines without tests. What remains
+are refusals (truncation, misaligned rows, damaged ids), which accept no guess.
+
+A second header with unknown names *below* a table of documents is a valid row, so no rule can refuse it.
+
+Of 193 generated variants of four tables, one of each kind, none was misread. Each gave the clean rows, gave the ids that it
+had changed, or was refused with its line.

@@ -148,6 +148,8 @@ impl PreparedImport {
     /// Writes the narrowings, then moves and deletions, and then the widenings. It deletes a folder only
     /// after the moves out of it. A shard that fails stops the others at the end of their current pass.
     pub async fn write_rows(self, client: &impl ShardClient) -> Result<Summary, ImportError> {
-        Passes::new(client, self.leaf_ranges, self.context).write_file(self.file).await
+        let title_lines = self.file.title_lines.clone();
+        let passes = Passes::new(client, self.leaf_ranges, self.context);
+        Ok(Summary { title_lines, ..passes.write_file(self.file).await? })
     }
 }

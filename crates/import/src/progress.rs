@@ -48,6 +48,9 @@ pub struct Summary {
     pub emptied_object_lines: Vec<u64>,
     /// The line numbers of the first rejected rows.
     pub rejected_lines: Vec<u64>,
+    /// The line numbers of all titles, which were skipped above the header.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub title_lines: Vec<u64>,
 }
 
 /// What happened to one row.

@@ -44,6 +44,7 @@ pub(crate) struct ValidatedFile {
     pub(crate) entry_rows: Vec<Run>,
     pub(crate) has_grants_and_memberships: bool,
     pub(crate) hierarchy: Hierarchy,
+    pub(crate) title_lines: Vec<u64>,
     /// Those whose document has no row below the header.
     pub(crate) ambiguous_titles: Vec<AmbiguousTitle>,
 }
@@ -65,6 +66,7 @@ pub(crate) fn validate_file(
     let input = open_text(path).map_err(|error| FileError::new(path, error))?;
     let mut reader = RowReader::new(input, rules)?;
     let ambiguous_titles = Mutex::new(std::mem::take(&mut reader.ambiguous_titles));
+    let title_lines = std::mem::take(&mut reader.title_lines);
     let reader = Mutex::new(Some(reader));
     let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(PARSER_COUNT_MAX);
@@ -92,6 +94,7 @@ pub(crate) fn validate_file(
         entry_rows,
         has_grants_and_memberships,
         hierarchy,
+        title_lines,
         ambiguous_titles: ambiguous_titles.into_inner(),
     })
 }

@@ -166,6 +166,9 @@ fn build_report(imported_label: &str, summary: &Summary) -> Report {
             text += &format!(", first lines: {lines:?}");
         }
     }
+    if !summary.title_lines.is_empty() {
+        text += &format!("\nskipped as titles, lines: {:?}", summary.title_lines);
+    }
     let status =
         if summary.rejected_count == 0 { ExitStatus::Success } else { ExitStatus::Rejected };
     Report::new(text, summary).with_status(status)

@@ -80,7 +80,7 @@ fn ambiguous_postgresql_export_is_refused_with_the_line() {
             "grants-headerless.text --columns document,role",
             "--columns has no column named principal",
         ),
-        ("backslashes.text", "line 3: a backslash or quote gives the row two readings"),
+        ("backslashes.text", "line 2: a backslash or quote gives the row two readings"),
         ("backslashes.text --verbatim-ids", "line 2: a backslash or quote"),
         ("backslashes.csv --format text", "line 2: a backslash starts no escape"),
         ("backslashes-json.text", r#"line 1: the document id "\\x00ff5c" has a backslash"#),
@@ -96,10 +96,10 @@ fn revocation_matches_an_imported_bytea_id() {
     let cluster = start_with_exports();
     let export = cluster.read_file("exports/backslashes.text");
     cluster.write_file("bytea.text", String::from_iter(export.split_inclusive('\n').take(2)));
-    cluster.run_successfully("import bytea.text");
+    cluster.run_successfully("import bytea.text --format text");
     assert_eq!(cluster.check_access(r"\x00ff5c user:\xdead"), "owner");
     cluster.run_successfully(r"revoke \x00ff5c user:\xdead");
-    assert_eq!(cluster.run_successfully("import bytea.text")["superseded_count"], 1);
+    assert_eq!(cluster.run_successfully("import bytea.text --format text")["superseded_count"], 1);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::{Identifier, NodeId, ObjectKey, ShardId};
+use serde_json::json;
 
 use crate::import::count_leaves;
 use crate::support::{TestCluster, wait_until};
@@ -119,15 +120,23 @@ fn second_header_in_another_case_or_with_an_id_suffix_is_refused() {
 }
 
 #[test]
-fn titles_that_are_no_valid_rows_are_skipped() {
+fn only_a_line_with_one_filled_field_is_a_title_and_it_is_reported() {
     let cluster = TestCluster::start_one_shard();
-    for text in [
-        "Documents, May 2030\nparent,document,status\nprojects,plan,\n",
-        "Account status,Suspended,\ndocument,principal,role\nplan,user:ann,viewer\n",
-        "group:staff,,\ngroup,principal,expires_at\ngroup:staff,user:ann,\n",
+    for (refused, title, table) in [
+        (
+            "Documents, May 2030",
+            "\"Documents, May 2030\"",
+            "parent,document,status\nprojects,plan,",
+        ),
+        ("Status,Suspended,", "Status,,", "document,principal,role\nplan,user:ann,viewer"),
+        ("group:staff,ann,", "group:staff,,", "group,principal,expires_at\ngroup:staff,user:ann,"),
     ] {
-        cluster.write_file("table", text);
-        cluster.run_successfully("import table");
+        cluster.write_file("table", format!("\n{refused}\n{table}\n"));
+        cluster.run_json("import table").expect_error(2, "line 2: ");
+        cluster.write_file("table", format!("\n{title}\n{table}\n"));
+        assert_eq!(cluster.run_successfully("import table")["title_lines"], json!([2]));
+        let output = cluster.run_command("import table --dry-run").expect_code(0);
+        assert!(output.stdout.contains("skipped as titles, lines: [2]"), "{}", output.stdout);
     }
 }
 
@@ -143,7 +152,6 @@ fn assert_move_is_applied_or_refused(text: &str) {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn table_with_unknown_names_above_the_header_is_not_dropped() {
     assert_move_is_applied_or_refused(
         "key,folder\nbudget,bin\ndocument,principal,role\nplan,user:ann,viewer\n",
@@ -151,7 +159,6 @@ fn table_with_unknown_names_above_the_header_is_not_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn invalid_row_above_the_header_is_not_dropped() {
     assert_move_is_applied_or_refused("budget, bin\ndocument,parent,status\nplan,projects,\n");
 }

@@ -39,10 +39,3 @@ pub(super) fn decode_nullable_fields(line: &str, separator: char) -> Option<Vec<
     fields.push((!is_null).then_some(field));
     Some(fields)
 }
-
-/// Returns whether `id` is a `bytea` value in PostgreSQL's hex format, such as `\x00ff`.
-pub(super) fn is_bytea(id: &str) -> bool {
-    id.strip_prefix(r"\x").is_some_and(|digits| {
-        digits.len() % 2 == 0 && digits.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
-    })
-}

@@ -1,6 +1,6 @@
 //! Numbered lines of bounded length.
 
-use std::io::BufRead;
+use std::io::{BufRead, Empty, empty};
 
 use crate::ImportError;
 
@@ -18,6 +18,13 @@ pub struct LineReader<R> {
     pub line_number: u64,
     /// `false` if the input ends within the current line.
     pub(super) has_line_ending: bool,
+}
+
+impl LineReader<Empty> {
+    /// Creates a reader whose current and last line is `line`.
+    pub(super) fn from_line(line: &str) -> Self {
+        Self { line: line.to_owned(), line_number: 1, ..Self::new(empty(), 1) }
+    }
 }
 
 impl<R: BufRead> LineReader<R> {
@@ -42,7 +49,7 @@ impl<R: BufRead> LineReader<R> {
     /// Moves to the next line that is not blank, and returns `false` at the end of the input.
     pub fn read_nonblank_line(&mut self) -> Result<bool, ImportError> {
         while self.read_line()? {
-            if !self.line.trim().is_empty() {
+            if !self.line.trim_start_matches('\u{feff}').trim().is_empty() {
                 return Ok(true);
             }
         }

@@ -2,20 +2,20 @@
 
 mod columns;
 mod copy_text;
-mod csv;
 mod damaged_id;
 mod header;
 mod json_lines;
 mod lines;
-mod preamble;
 #[cfg(test)]
 mod record_tests;
+mod records;
 mod row;
 mod rules;
 mod separator;
 mod table;
 #[cfg(test)]
 mod tests;
+mod titles;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
@@ -27,27 +27,30 @@ pub use self::columns::ColumnMapping;
 pub use self::copy_text::decode_copy_text;
 pub use self::damaged_id::IdDamage;
 pub(crate) use self::damaged_id::RoundingDetector;
+use self::header::Header;
 use self::json_lines::parse_json_line;
 pub use self::lines::LineReader;
-pub(crate) use self::preamble::AmbiguousTitle;
+use self::records::RecordReader;
 pub(crate) use self::row::ID_COLUMN_NAMES;
 use self::row::Row;
 pub use self::rules::{InputRules, TableFormat};
+use self::separator::select_separator;
 use self::table::Table;
+pub(crate) use self::titles::AmbiguousTitle;
+use self::titles::{find_ambiguous_titles, is_title};
 use crate::ImportError;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
-
-#[derive(Clone)]
-enum Format<'a> {
-    Table(Box<Table<'a>>),
-    JsonLines,
-}
+/// The header must follow at most this many titles.
+const TITLE_COUNT_MAX: usize = 100;
 
 pub(crate) struct RowReader<'a, R> {
     rules: &'a InputRules,
-    lines: LineReader<R>,
-    format: Format<'a>,
+    records: RecordReader<R>,
+    /// JSON Lines have none.
+    table: Option<Table<'a>>,
+    /// The numbers of the lines that were skipped above the header.
+    pub(crate) title_lines: Vec<u64>,
     pub(crate) ambiguous_titles: Vec<AmbiguousTitle>,
 }
 
@@ -58,15 +61,38 @@ impl<'a, R: BufRead> RowReader<'a, R> {
         if !lines.read_nonblank_line()? {
             return Err(ImportError::at_line(1, "the file is empty"));
         }
-        let is_table = rules.format.is_some() || !rules.columns.is_empty();
-        let (format, ambiguous_titles) = if !is_table && lines.line.trim_start().starts_with('{') {
+        if !rules.columns.is_empty() {
+            let separator = select_separator(rules, &lines.line, lines.line_number)?;
             lines.unread_line();
-            (Format::JsonLines, Vec::new())
-        } else {
-            let (table, titles) = Table::open(&mut lines, rules)?;
-            (Format::Table(Box::new(table)), titles)
-        };
-        Ok(Self { rules, lines, format, ambiguous_titles })
+            return Ok(Self::from_lines(
+                lines,
+                rules,
+                Some(Header::from_columns(rules, separator)?),
+            ));
+        }
+        if rules.format.is_none() && lines.line.trim_start().starts_with('{') {
+            lines.unread_line();
+            return Ok(Self::from_lines(lines, rules, None));
+        }
+        let mut titles = Vec::new();
+        while titles.len() < TITLE_COUNT_MAX && is_title(&lines.line, rules.format) {
+            titles.push((lines.line_number, lines.line.clone()));
+            if !lines.read_nonblank_line()? {
+                (lines.line_number, lines.line) = titles.swap_remove(0);
+                break;
+            }
+        }
+        let header = Header::parse(&lines.line, lines.line_number, rules)?;
+        let ambiguous_titles = find_ambiguous_titles(&titles, &header, rules.format)?;
+        let title_lines = titles.iter().map(|(line_number, _)| *line_number).collect();
+        Ok(Self { title_lines, ambiguous_titles, ..Self::from_lines(lines, rules, Some(header)) })
+    }
+
+    fn from_lines(lines: LineReader<R>, rules: &'a InputRules, header: Option<Header>) -> Self {
+        let separator = header.as_ref().map_or(',', |header| header.separator);
+        let records = RecordReader::new(lines, separator, rules.format);
+        let table = header.map(|header| Table { rules, header });
+        Self { rules, records, table, title_lines: Vec::new(), ambiguous_titles: Vec::new() }
     }
 
     /// Splits off the next whole rows, about `block_bytes` of them, without validating them.
@@ -74,40 +100,39 @@ impl<'a, R: BufRead> RowReader<'a, R> {
         &mut self,
         block_bytes: usize,
     ) -> Result<Option<RowReader<'a, Cursor<String>>>, ImportError> {
-        if !self.lines.read_nonblank_line()? {
+        let Self { rules, records, table, .. } = self;
+        if !records.get_lines().read_nonblank_line()? {
             return Ok(None);
         }
-        let first_line_number = self.lines.line_number;
+        let first_line_number = records.get_lines().line_number;
         let mut text = String::with_capacity(2 * block_bytes);
         loop {
-            text += match &mut self.format {
-                Format::Table(table) => table.read_raw_record(&mut self.lines)?,
-                Format::JsonLines => &self.lines.line,
+            text += match table {
+                Some(_) => records.read_raw_text()?,
+                None => &records.get_lines().line,
             };
-            if text.len() >= block_bytes || !self.lines.read_line()? {
-                if !self.lines.has_line_ending {
+            if text.len() >= block_bytes || !records.get_lines().read_line()? {
+                if !records.get_lines().has_line_ending {
                     text.pop();
                 }
                 let lines = LineReader::new(Cursor::new(text), first_line_number);
-                return Ok(Some(RowReader {
-                    rules: self.rules,
-                    lines,
-                    format: self.format.clone(),
-                    ambiguous_titles: Vec::new(),
-                }));
+                let header = table.as_ref().map(|table| table.header.clone());
+                return Ok(Some(RowReader::from_lines(lines, rules, header)));
             }
         }
     }
 
     pub(crate) fn read_row(&mut self) -> Result<Option<Row>, ImportError> {
-        let lines = &mut self.lines;
-        match &mut self.format {
-            Format::Table(table) => table.read_row(lines),
-            Format::JsonLines if lines.read_nonblank_line()? => {
-                parse_json_line(lines.line_number, &lines.line, self.rules).map(Some)
+        while self.records.get_lines().read_nonblank_line()? {
+            let Some(table) = &self.table else {
+                let lines = self.records.get_lines();
+                return parse_json_line(lines.line_number, &lines.line, self.rules).map(Some);
+            };
+            if let Some(row) = table.parse_row(&self.records.read_record()?)? {
+                return Ok(Some(row));
             }
-            Format::JsonLines => Ok(None),
         }
+        Ok(None)
     }
 }
 

@@ -47,7 +47,7 @@ fn ambiguous_row_is_refused() {
         ("document,status\na,suspended", "expected active, trashed or deleted"),
         ("document,parent\na,42.0\n", "the parent id \"42.0\""),
         ("account,status\nuser:NULL,deleted", "the account id"),
-        ("a,trashed\ndocument,status\nb,trashed", "line 1: a row precedes the header"),
+        ("a,trashed\ndocument,status\nb,trashed", "if this one precedes the header"),
         ("document,note,status\na,\"x,active\nb,y\",deleted\n", "lines that look like rows"),
         ("document,parent\na,12", "may be truncated"),
         ("document,status,parent\na,active", "before the column \"parent\""),
@@ -134,6 +134,12 @@ fn row_above_the_header_is_refused_whatever_its_blank_fields() {
         (" id | folder_id\n----+-----\n a | b", "document,principal,role"),
         ("group:g,user:a", "document,principal,role"),
         ("user:a;suspended", "document,principal,role"),
+        ("key,folder\na,b", "document,principal,role"),
+        ("key;folder\na;b", "document,principal,role"),
+        ("a, b", "document,parent,status"),
+        ("\"a\",\"b\"", "document,principal,role"),
+        ("Report,Permissions", "document,principal,role"),
+        ("Status,Deleted,", "document,principal,role"),
         ("document,deleted_at\na,2030-01-31", "document,principal,role"),
     ] {
         let error = read_rows(format!("{line}\n{header}\n")).unwrap_err();
@@ -142,13 +148,12 @@ fn row_above_the_header_is_refused_whatever_its_blank_fields() {
 }
 
 #[test]
-fn titles_above_the_header_are_skipped() {
+fn titles_above_the_header_are_skipped_and_reported() {
     for titles in [
         "Export",
         "sep=,\nExport,,\n,,",
         ",Export,",
-        "Deleted:, no",
-        "Documents, May 2030",
+        "# Exported: 2030-01-31",
         "\"Documents, May 2030\",,",
         "\"Draft",
         "Exported by: user:admin,,\nStatus: Deleted,,",
@@ -156,13 +161,11 @@ fn titles_above_the_header_are_skipped() {
         for table in
             ["document,parent,status\na,b,\n", "group,principal,expires_at\ngroup:g,user:a,\n"]
         {
-            assert_eq!(read_rows(format!("{titles}\n{table}")), read_rows(table), "{titles:?}");
+            let text = format!("{titles}\n{table}");
+            assert_eq!(read_rows(&text), read_rows(table), "{titles:?}");
+            let rules = InputRules::default();
+            let title_lines = RowReader::new(text.as_bytes(), &rules).unwrap().title_lines;
+            assert_eq!(title_lines, Vec::from_iter(1..=titles.lines().count() as u64));
         }
-    }
-    let grants = "document,principal,role\na,anyone,viewer\n";
-    for titles in
-        ["Report,Permissions\nAccount,Acme\nStatus,Active", "id,user,access", "Status,Deleted,"]
-    {
-        assert_eq!(read_rows(format!("{titles}\n{grants}")), read_rows(grants), "{titles:?}");
     }
 }

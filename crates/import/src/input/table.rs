@@ -1,150 +1,89 @@
-//! Reads the rows of a table in CSV or in the text format of PostgreSQL's `COPY`.
+//! Assigns the fields of a table's record to columns, and refuses a record that is ambiguous.
 //!
-//! No header tells the two apart. Unless the caller states the format, each row is read in both,
-//! and is refused if the readings differ. No row decides for another, so blocks parse in parallel.
+//! No record decides for another, so blocks parse in parallel.
 
 use std::borrow::Cow;
-use std::io::BufRead;
-
-use freshledger_protocol::Role;
 
 use super::columns::{
     ACCOUNT, COLUMN_NAMES, Columns, DOCUMENT, EXPIRES_AT, GROUP, PARENT, PRINCIPAL, ROLE, STATUS,
     is_nullable, is_status,
 };
-use super::copy_text::{NULL_FIELD, decode_nullable_fields, is_bytea};
-use super::csv::{CsvRecord, Field, Padding, Quoting, TEXT_FORMAT_HINT};
-use super::header::{Header, count_grant_parts, count_used_fields, is_header};
-use super::lines::LineReader;
-use super::preamble::AmbiguousTitle;
+use super::copy_text::{NULL_FIELD, decode_copy_text};
+use super::header::{Header, Padding, is_header};
+use super::records::{Field, Record, count_used_fields};
 use super::row::has_short_offset;
 use super::rules::{holds_value, is_column_name, trim_column_name};
-use super::separator::select_separator;
 use super::{InputRules, Row, TableFormat};
 use crate::ImportError;
 
 const FORMAT_HINT: &str = "pass --format text if backslashes escape and quotes are ordinary \
                            characters, as in PostgreSQL's COPY, and otherwise --format csv";
 
-#[derive(Clone)]
 pub(super) struct Table<'a> {
-    rules: &'a InputRules,
-    header: Header,
-    record: CsvRecord,
-    /// A misaligned row is no evidence against a separator, so it is refused only once that is selected.
-    requires_alignment: bool,
+    pub(super) rules: &'a InputRules,
+    pub(super) header: Header,
 }
 
-/// One reading of a row.
-#[derive(PartialEq)]
-struct Reading<'a> {
-    /// The value of each of [`COLUMN_NAMES`].
-    values: Columns<&'a str>,
-    /// The other columns that hold a value and are not ignored.
-    unknown_columns: Vec<String>,
-}
-
-impl<'a> Table<'a> {
-    /// Starts at the current line of `lines`, and leaves it before the first row.
-    pub(super) fn open(
-        lines: &mut LineReader<impl BufRead>,
-        rules: &'a InputRules,
-    ) -> Result<(Self, Vec<AmbiguousTitle>), ImportError> {
-        let (header, titles) = if rules.columns.is_empty() {
-            Header::read_from(lines, rules)?
-        } else {
-            lines.unread_line();
-            let separator = select_separator(rules, &lines.line, lines.line_number)?;
-            (Header::from_columns(rules, separator)?, Vec::new())
-        };
-        Ok((Self { requires_alignment: true, ..Self::new(rules, header) }, titles))
+impl Table<'_> {
+    /// Returns `None` if `record` is blank or repeats the header.
+    pub(super) fn parse_row(&self, record: &Record) -> Result<Option<Row>, ImportError> {
+        let Record { line_number, ref fields, .. } = *record;
+        let values =
+            self.read_values(record).map_err(|it| ImportError::at_line(line_number, it))?;
+        let Some(values) = values else { return Ok(None) };
+        let unknown_indexes = (0..fields.len())
+            .filter(|it| self.header.find_column(*it).is_none() && holds_value(fields[*it].text));
+        let unknown_columns = self.list_unignored_names(unknown_indexes).map(Cow::into_owned);
+        self.rules.parse_row(line_number, values, unknown_columns.collect()).map(Some)
     }
 
-    pub(super) fn new(rules: &'a InputRules, header: Header) -> Self {
-        Self { rules, record: CsvRecord::new(header.separator), header, requires_alignment: false }
-    }
-
-    /// Returns the text of the record that starts on the current line of `lines`.
-    pub(super) fn read_raw_record<'b>(
-        &'b mut self,
-        lines: &'b mut LineReader<impl BufRead>,
-    ) -> Result<&'b str, ImportError> {
-        if self.rules.format == Some(TableFormat::Text) || !lines.line.contains('"') {
-            return Ok(&lines.line);
-        }
-        self.record.read_lines(lines)?;
-        Ok(&self.record.raw_text)
-    }
-
-    pub(super) fn read_row(
-        &mut self,
-        lines: &mut LineReader<impl BufRead>,
-    ) -> Result<Option<Row>, ImportError> {
-        while lines.read_nonblank_line()? {
-            let line_number = lines.line_number;
-            let is_text = self.rules.format == Some(TableFormat::Text);
-            if !is_text {
-                self.record.read_lines(lines)?;
-            }
-            let may_be_text = lines.line_number == line_number && self.may_be_text();
-            let line = lines.line.trim_start_matches('\u{feff}').trim_end_matches('\n');
-            let separator = char::from(self.header.separator);
-            let text =
-                (is_text || may_be_text).then(|| decode_nullable_fields(line, separator)).flatten();
-            let text_reading = self.read_text_fields(text.as_deref(), lines.has_line_ending);
-            let reading = if is_text {
-                text_reading.map_err(Cow::into_owned)
-            } else {
-                self.choose_reading(text_reading.ok().flatten(), lines.has_line_ending)
+    /// No header tells CSV from `COPY` text. Fails if `record` means something else in the latter.
+    fn require_one_reading(&self, Record { raw_text, fields, .. }: &Record) -> Result<(), String> {
+        let Header { separator, names, column_indexes, .. } = &self.header;
+        let line = raw_text.trim_end_matches('\n');
+        if line.contains('\n') {
+            // A stray quote can pair with one in a later row, and enclose the rows between them.
+            let required_indexes = (0..COLUMN_NAMES.len()).filter(|it| !is_nullable(*it));
+            let last_index = match self.header.has_documents() {
+                true => Some(names.len() - 1),
+                false => required_indexes.filter_map(|column| column_indexes[column]).max(),
             };
-            let reading = reading.map_err(|reason| ImportError::at_line(line_number, reason))?;
-            if let Some(Reading { values, unknown_columns }) = reading {
-                return self.rules.parse_row(line_number, values, unknown_columns).map(Some);
-            }
+            let rows = line.lines().filter(|it| Some(it.matches(*separator).count()) >= last_index);
+            return match rows.count() {
+                0 | 1 => Ok(()),
+                _ => Err(format!(
+                    "a quoted field spans lines that look like rows; remove the stray quotes, or \
+                     {FORMAT_HINT}"
+                )),
+            };
         }
-        Ok(None)
-    }
-
-    /// Returns whether the current record, of one line, must also be read as text.
-    fn may_be_text(&self) -> bool {
-        let Self { rules, header, record, .. } = self;
         // `COPY` separates with tabs by default. With another separator, a complete row is CSV.
-        rules.format.is_none()
-            && (header.separator == b'\t' || record.count_fields() != header.names.len())
-            && memchr::memchr2(b'"', b'\\', record.raw_text.as_bytes()).is_some()
-    }
-
-    /// Reads the current record as CSV, and compares that with its `text_reading`.
-    fn choose_reading<'b>(
-        &'b self,
-        text_reading: Option<Reading<'b>>,
-        has_line_ending: bool,
-    ) -> Result<Option<Reading<'b>>, String> {
-        let fields = self.record.list_fields();
-        fields.iter().try_for_each(|field| self.require_no_enclosed_row(field))?;
-        let csv_reading = self.read_fields(&fields, has_line_ending);
-        let is_tab = self.header.separator == b'\t';
-        let is_complete = fields.len() == self.header.names.len();
-        match (csv_reading, text_reading.filter(Reading::is_plausible_text)) {
-            (Ok(Some(csv)), Some(text)) if csv != text => {
-                if is_tab && !self.rules.has_verbatim_ids && text.differs_only_in_bytea(&csv) {
-                    return Ok(Some(text));
-                }
-                Err(format!("a backslash or quote gives the row two readings; {FORMAT_HINT}"))
+        let may_be_text = *separator == '\t' || fields.len() != names.len();
+        let texts = may_be_text.then(|| decode_copy_text(line, *separator)).flatten();
+        let Some(texts) = texts.filter(|texts| texts.len() == names.len()) else { return Ok(()) };
+        let mut is_different = texts.len() != fields.len();
+        for (column, index) in column_indexes.iter().enumerate() {
+            let Some(index) = *index else { continue };
+            let (text, is_id) = (&texts[index], matches!(column, DOCUMENT | PARENT));
+            // Only a CSV writer quotes a principal or a keyword, or doubles a quote.
+            if text.starts_with('"') && (!is_id || text.contains("\"\"")) {
+                return Ok(());
             }
-            // The text reading of a truncated CSV row could take a grant from a quoted field.
-            (Err(_), Some(text)) if is_tab && (is_complete || has_line_ending) => Ok(Some(text)),
-            (Err(reason), Some(_)) => Err(format!("{reason}; or {FORMAT_HINT}")),
-            (Ok(Some(csv)), _) if self.requires_alignment => {
-                self.require_aligned_fields(&fields, &csv).map(|()| Some(csv))
-            }
-            (csv_reading, _) => csv_reading,
+            is_different |= fields.get(index).is_none_or(|field| field.text != text);
+        }
+        match is_different {
+            true => Err(format!("a backslash or quote gives the row two readings; {FORMAT_HINT}")),
+            false => Ok(()),
         }
     }
 
     /// Fails if `fields` differ from the header in number, and an unquoted separator or line break
-    /// could have put a valid value of `reading` into another column.
-    fn require_aligned_fields(&self, fields: &[Field], reading: &Reading) -> Result<(), String> {
+    /// could have put a valid one of `values` into another column.
+    fn require_aligned_fields(
+        &self,
+        fields: &[Field],
+        values: &Columns<&str>,
+    ) -> Result<(), String> {
         let header = &self.header;
         let (field_count, column_count) = (fields.len(), header.names.len());
         if field_count > header.field_count
@@ -154,7 +93,7 @@ impl<'a> Table<'a> {
         }
         if field_count < column_count
             && header.has_documents()
-            && (header.has_other_columns() || reading.values[PARENT].is_some_and(is_status))
+            && (header.has_other_columns() || values[PARENT].is_some_and(is_status))
         {
             return Err(format!(
                 "the row has only {field_count} of the header's {column_count} fields; give each \
@@ -164,62 +103,9 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    /// Fails if `field` spans lines only because a stray quote pairs with one in a later row.
-    fn require_no_enclosed_row(&self, field: &Field) -> Result<(), String> {
-        if field.quoting == Quoting::Unquoted || !field.text.contains('\n') {
-            return Ok(());
-        }
-        if field.quoting == Quoting::Malformed {
-            return Err(format!(
-                "a quote opens a field that does not end with a quote on a later line; double each \
-                 quote in a quoted field, {TEXT_FORMAT_HINT}"
-            ));
-        }
-        let Header { separator, names, .. } = &self.header;
-        let has_all_columns =
-            |line: &str| line.split(char::from(*separator)).count() == names.len();
-        let mut lines = self.record.raw_text.lines().filter(|line| !line.trim().is_empty());
-        let evidence_count =
-            count_grant_parts(field.text, *separator) + usize::from(lines.all(has_all_columns));
-        let evidence_count_min = if self.header.has_grants() { 2 } else { 1 };
-        if self.rules.format.is_none() && evidence_count >= evidence_count_min {
-            return Err(format!(
-                "a quoted field spans lines that look like rows; remove the stray quotes, or \
-                 {FORMAT_HINT}"
-            ));
-        }
-        Ok(())
-    }
-
-    /// Reads the result of [`decode_nullable_fields`].
-    fn read_text_fields<'b>(
-        &self,
-        texts: Option<&'b [Option<String>]>,
-        has_line_ending: bool,
-    ) -> Result<Option<Reading<'b>>, Cow<'static, str>> {
-        let texts = texts.ok_or("a backslash starts no escape of COPY's text format; double it")?;
-        let fields = Vec::from_iter(texts.iter().map(|text| match text.as_deref() {
-            // Its escape tells this text from null, as quotes do in CSV.
-            Some(NULL_FIELD) => Field { text: NULL_FIELD, quoting: Quoting::Quoted },
-            text => Field::new_unquoted(text.unwrap_or(NULL_FIELD)),
-        }));
-        if fields.len() != self.header.names.len() {
-            return Err(self.describe_field_count(fields.len()).into());
-        }
-        let reading = self.read_fields(&fields, has_line_ending)?;
-        let mut values = reading.iter().flat_map(|it| it.values).enumerate();
-        match values.position(|(column, value)| value == Some(NULL_FIELD) && !is_nullable(column)) {
-            Some(index) => Err(format!("the {} is null", COLUMN_NAMES[index]).into()),
-            None => Ok(reading),
-        }
-    }
-
-    /// Returns `None` if `fields` are blank or repeat the header.
-    fn read_fields<'b>(
-        &self,
-        fields: &[Field<'b>],
-        has_line_ending: bool,
-    ) -> Result<Option<Reading<'b>>, String> {
+    /// Returns the value of each of [`COLUMN_NAMES`], or `None` as [`Self::parse_row`] does.
+    fn read_values<'b>(&self, record: &Record<'b>) -> Result<Option<Columns<&'b str>>, String> {
+        let fields = record.fields.as_slice();
         let Header { names, column_indexes, .. } = &self.header;
         let (field_count, column_count) = (count_used_fields(fields), names.len());
         if field_count == 0 {
@@ -242,6 +128,13 @@ impl<'a> Table<'a> {
                         itself, or pass --verbatim-ids if it is a row"
                 .to_owned());
         }
+        match self.rules.format {
+            Some(TableFormat::Text) if fields.len() != column_count => {
+                return Err(self.describe_field_count(fields.len()));
+            }
+            None if record.raw_text.contains(['"', '\\']) => self.require_one_reading(record)?,
+            _ => {}
+        }
         if field_count > column_count {
             return Err(self.describe_field_count(field_count));
         }
@@ -253,7 +146,7 @@ impl<'a> Table<'a> {
                 "the row has only {field_count} of the header's {column_count} fields"
             ));
         }
-        if !has_line_ending {
+        if !record.has_line_ending {
             self.require_whole_row(fields)?;
         }
         let mut values = Columns::default();
@@ -261,9 +154,8 @@ impl<'a> Table<'a> {
             values[column] =
                 index.map(|index| self.get_value(fields, index, column)).transpose()?;
         }
-        let valued_indexes = (0..field_count).filter(|index| holds_value(fields[*index].text));
-        let unknown_columns = self.list_unknown_columns(valued_indexes);
-        Ok(Some(Reading { values, unknown_columns }))
+        self.require_aligned_fields(fields, &values)?;
+        Ok(Some(values))
     }
 
     /// Returns whether `fields`, in a table of documents, resemble the header of another table.
@@ -297,8 +189,8 @@ impl<'a> Table<'a> {
     /// Fails if `fields`, which end the input, may be the start of a row with another meaning.
     fn require_whole_row(&self, fields: &[Field]) -> Result<(), String> {
         let (index, last) = (fields.len() - 1, fields[fields.len() - 1]);
-        let column = self.header.find_column(index).filter(|_| last.quoting != Quoting::Quoted);
-        let is_blank = last.quoting == Quoting::Unquoted && last.text.trim().is_empty();
+        let column = self.header.find_column(index).filter(|_| !last.is_quoted);
+        let is_blank = !last.is_quoted && last.text.trim().is_empty();
         let missing_indexes = fields.len() - usize::from(is_blank)..self.header.names.len();
         let missing_column = self.list_unignored_names(missing_indexes).next();
         // No role or status is a prefix of another, and `anyone` is a prefix of no other principal.
@@ -327,18 +219,14 @@ impl<'a> Table<'a> {
         fields: &[Field<'b>],
         index: usize,
         column: usize,
-    ) -> Result<&'b str, &'static str> {
-        let Some(&Field { text, quoting }) = fields.get(index) else { return Ok("") };
-        match (quoting, self.rules.format) {
-            (Quoting::Malformed, _) => Err(
-                "text follows a closing quote; quote the whole field, and double each quote in it",
-            ),
-            (Quoting::Unquoted, Some(TableFormat::Text))
-                if column == PARENT && text == NULL_FIELD =>
-            {
-                Ok("")
+    ) -> Result<&'b str, Cow<'static, str>> {
+        let Some(&Field { text, is_quoted }) = fields.get(index) else { return Ok("") };
+        match (is_quoted, self.rules.format) {
+            (false, Some(TableFormat::Text)) if text == NULL_FIELD => {
+                let describe_null = || format!("the {} is null", COLUMN_NAMES[column]).into();
+                is_nullable(column).then_some("").ok_or_else(describe_null)
             }
-            (Quoting::Unquoted, None) => match text.trim_ascii() {
+            (false, None) => match text.trim_ascii() {
                 "" | NULL_FIELD if column == PARENT => Ok(""),
                 "NULL" if column == PARENT => {
                     Err("the parent NULL may be an id or no parent; leave the field empty for no \
@@ -354,7 +242,8 @@ impl<'a> Table<'a> {
                     .remove_padding(text.trim_ascii_start(), self.find_id_padding(fields, index)),
                 trimmed if column == PRINCIPAL => Ok(trimmed),
                 _ => self.remove_padding(text, self.find_id_padding(fields, index)),
-            },
+            }
+            .map_err(Cow::Borrowed),
             _ => Ok(text),
         }
     }
@@ -365,7 +254,7 @@ impl<'a> Table<'a> {
         let indexes = [PRINCIPAL, ROLE, GROUP, ACCOUNT, EXPIRES_AT, STATUS].into_iter();
         let mut others =
             indexes.filter_map(|column| fields.get(self.header.column_indexes[column]?));
-        let is_typed = index > 0 && others.any(|field| field.find_padding().is_at_start);
+        let is_typed = index > 0 && others.any(|field| Padding::from(field).is_at_start);
         let padding = self.header.paddings.get(index).copied().unwrap_or_default();
         Padding { is_at_start: padding.is_at_start || is_typed, ..padding }
     }
@@ -381,12 +270,6 @@ impl<'a> Table<'a> {
             );
         }
         Ok(id)
-    }
-
-    /// Names those of the columns at `indexes` that are neither imported nor ignored.
-    fn list_unknown_columns(&self, indexes: impl Iterator<Item = usize>) -> Vec<String> {
-        let indexes = indexes.filter(|index| self.header.find_column(*index).is_none());
-        self.list_unignored_names(indexes).map(Cow::into_owned).collect()
     }
 
     fn list_unignored_names(
@@ -407,27 +290,4 @@ fn strip_id_suffix(name: &str) -> &str {
     let name = trim_column_name(name);
     let stem = ["id", "Id", "ID"].into_iter().find_map(|suffix| name.strip_suffix(suffix));
     stem.map(|it| it.trim_end_matches(['_', ' '])).filter(|it| !it.is_empty()).unwrap_or(name)
-}
-
-impl Reading<'_> {
-    /// Returns `false` if this text reading has kept quotes that only a CSV writer adds.
-    fn is_plausible_text(&self) -> bool {
-        self.values.into_iter().enumerate().all(|(column, value)| match (column, value) {
-            (_, None) => true,
-            (DOCUMENT | PARENT, Some(id)) => !(id.starts_with('"') && id.contains("\"\"")),
-            (ROLE, Some(role)) => role.parse::<Role>().is_ok(),
-            (_, Some(value)) => !value.starts_with('"'),
-        })
-    }
-
-    /// Returns whether `csv` equals this text reading, but for the escape of `bytea` ids.
-    fn differs_only_in_bytea(&self, csv: &Self) -> bool {
-        let is_same = |(text, csv): (&str, &str)| {
-            text == csv
-                || is_bytea(text.split_once(':').map_or(text, |(_, id)| id))
-                    && text.replace('\\', r"\\") == csv
-        };
-        self.unknown_columns == csv.unknown_columns
-            && self.values.into_iter().flatten().zip(csv.values.into_iter().flatten()).all(is_same)
-    }
 }

@@ -67,7 +67,7 @@ fn files_as_people_save_them_equal_the_clean_one() {
         &CLEAN.replace(',', "\t"),
         &CLEAN.replace(',', " , "),
         &format!("\u{feff}{CLEAN}\u{feff}{HEADER}"),
-        &format!("sep=,\nRole\nExported by,user:admin\n\n{CLEAN}"),
+        &format!("sep=,\nRole\nExported by user:admin\n\n{CLEAN}"),
         "ROLE,Note,Principal,Document\nEditor,\"a,\n\nb\",user:zoë,plan\n\"viewer\",,\"anyone\",\"notes\"",
         "\n{\"document\":\"plan\",\"principal\":\"user:zo\\u00eb\",\"role\":\"editor\"}\r\n\n\
          {\"role\":\"Viewer\",\"note\":[1],\"principal\":\"anyone\",\"document\":\"notes\"}",
@@ -108,7 +108,7 @@ fn errors_name_the_line_and_the_cause() {
             append_row("a,user:a,viewer,\"note\nb,user:b,viewer"),
             "line 5: a quoted field is not closed",
         ),
-        (append_row("\"Q3\" plan,user:a,viewer"), "line 5: text follows a closing quote"),
+        (append_row("\"Q3\" plan,user:a,viewer"), "line 5: a quote opens a field"),
         (append_row("a,link:1,viewer"), "line 5: invalid principal: a new link grant needs"),
         (
             append_row(&format!("a,link:sha256:{},viewer", "ab".repeat(32))),
@@ -271,7 +271,7 @@ fn file_truncated_at_any_byte_yields_only_rows_of_the_whole_file() {
 fn truncated_row_is_refused_if_its_remainder_could_change_the_grant() {
     for (text, expected) in [
         ("document,principal,role,ended\na,anyone,viewer", "before the column \"ended\""),
-        ("role\tdocument\tnote\tprincipal\tnote\nowner\ta\t\"x\tuser:eve\ty\"", "only 3"),
+        ("role\tdocument\tnote\tprincipal\tnote\nowner\ta\t\"x\tuser:eve\ty\"", "two readings"),
     ] {
         assert!(read_rows(text).unwrap_err().contains(expected), "{text:?}");
     }
@@ -316,7 +316,7 @@ fn row_with_two_readings_is_refused_until_the_format_is_stated() {
 #[test]
 fn tab_separated_row_with_one_reading_needs_no_format() {
     for (row, document) in [
-        ("\"Q3\" plan\t\"Quoted\"", "\"Q3\" plan"),
+        ("Q3 \"plan\"\t\"Quoted\"", "Q3 \"plan\""),
         ("\"a \"\"b\"\"\"\t\\N", "a \"b\""),
         ("corp\\alice\tC:\\", "corp\\alice"),
         ("a\tTwo\\nlines\\tand C:\\\\", "a"),
@@ -325,6 +325,13 @@ fn tab_separated_row_with_one_reading_needs_no_format() {
         let text = format!("document\tnote\tprincipal\trole\n{row}\tanyone\towner\n");
         assert_eq!(read_rows(text).unwrap(), [format!("{document}|anyone|owner")]);
     }
+}
+
+#[test]
+fn text_that_is_no_csv_needs_its_format() {
+    let text = format!("{HEADER}\"Q3\" plan,anyone,owner\n").replace(',', "\t");
+    assert!(read_rows(&text).unwrap_err().contains("pass --format text"));
+    assert_eq!(read_in_format(&text, TableFormat::Text).unwrap(), ["\"Q3\" plan|anyone|owner"]);
 }
 
 #[test]
