@@ -20,7 +20,6 @@ mod frontier_file;
 mod head_merge;
 mod head_store;
 mod job;
-mod parent_hints;
 mod runtime;
 mod shard_growth;
 mod state;

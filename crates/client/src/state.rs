@@ -3,13 +3,14 @@
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use freshledger_planner::{FilterCache, ParentHints};
 use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
     CredentialRole, LearnerList, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential,
     SignedManifest,
 };
 use freshledger_verifier::{
-    FilterCache, ForkEvidence, HeadTracker, SavedHeads, SignatureCache, TrustedManifest,
+    ForkEvidence, HeadTracker, SavedHeads, SignatureCache, TrustedManifest,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -18,7 +19,6 @@ use crate::api::ReceiptTime;
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::fork_report_state::{ForkReports, ReportedHeads};
-use crate::parent_hints::ParentHints;
 use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use freshledger_client::{Client, Error, ProvenRead};
+use freshledger_client::{Client, Error};
 use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
 use freshledger_protocol::limits::SHARD_LIST_ENTRIES_MAX;
 use freshledger_protocol::{ObjectKey, Read, ShardId};
@@ -73,7 +73,7 @@ async fn list_unmarked_accounts(
             for &account in &chunk[1..] {
                 let fingerprint = Fingerprint::for_account(&account);
                 let mut buckets =
-                    results[index..].iter().take(2).filter_map(ProvenRead::get_complete_bucket);
+                    results[index..].iter().take(2).filter_map(|it| it.get_complete_bucket());
                 match buckets.find(|bucket| bucket.to_range().contains(&fingerprint)) {
                     Some(bucket) if bucket.contains_mark(fingerprint) => {}
                     Some(_) => unmarked.push(account),

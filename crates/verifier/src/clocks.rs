@@ -17,7 +17,7 @@ impl Clocks {
     /// Adds the clocks of the signers of `results`.
     #[must_use]
     pub(crate) fn with_results(self, results: &[ProvenRead]) -> Self {
-        let times = results.iter().map(ProvenRead::signers_time);
+        let times = results.iter().map(|it| it.signers_time());
         Self { signers_time: times.fold(self.signers_time, Option::max), ..self }
     }
 

@@ -8,38 +8,36 @@
 //! 3. [`HeadTracker::accept_answer`] advances the head and returns the [`CertifiedAnswer`].
 //!
 //! A decision that takes several requests is a step machine, which states its next request and takes
-//! the proven results: [`Check`], [`MembershipCheck`], [`ListingScan`], [`PendingWrite`],
-//! [`HistorySearch`] and [`UnlinkedHeads`].
+//! the proven results: [`CheckDriver`], [`ListingScan`], [`PendingWrite`],
+//! [`HistorySearch`] and [`UnlinkedHeads`]. All access rules are in [`evaluate_check`].
 
 #![forbid(unsafe_code)]
 
-mod access_records;
 mod answer;
 mod attested_sizes;
 mod broken_variant;
 mod certified_head;
 mod certified_state;
-mod chain;
-mod check;
 mod clocks;
-mod conclusion;
 mod decision;
+mod driver;
 mod error;
+mod evaluator;
 mod file;
-mod filter_cache;
 mod fork;
 mod history_search;
 mod interval;
 mod leaves;
 mod listing;
 mod manifest;
-mod membership_check;
 mod pending_write;
 mod precomputed_key;
 mod quorum;
+mod read_result;
 mod reads;
 mod request;
 mod request_start;
+mod result_set;
 mod sequencer;
 mod tracker;
 mod trusted_head;
@@ -51,14 +49,16 @@ pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
 pub use broken_variant::BrokenVariant;
 pub use certified_head::CertifiedHead;
 pub use certified_state::CertifiedState;
-pub use check::Check;
 pub use decision::{CheckResult, DecidingGrant, Decision, DenialReason, Explanation};
+pub use driver::{CheckDriver, CheckStep, Conclusion};
 pub use error::{InvalidProof, VerifyError};
+pub use evaluator::{
+    AccessPath, AccessPaths, Chain, ChainEnd, Evaluation, Goals, Query, evaluate_check,
+};
 pub use file::{
     CheckRecorder, FileError, HistoryRecorder, PreviousCursor, Recorder, SavedCheck, SavedHeads,
     SavedHistory, VerifiedFile, verify_file,
 };
-pub use filter_cache::FilterCache;
 pub use fork::{ForkEvidence, ForkKind, HeadPair};
 pub use history_search::{
     HistorySearch, RetrySearch, SearchError, SearchStep, WriteAbsent, WriteProof,
@@ -66,11 +66,12 @@ pub use history_search::{
 pub use leaves::{ProvenLeaf, WriteReceipt};
 pub use listing::{ListedEntry, Listing, ListingScan, ListingStep};
 pub use manifest::TrustedManifest;
-pub use membership_check::MembershipCheck;
 pub use pending_write::{AttemptBase, CallEnded, PendingWrite, TimeSample, WriteDecision};
 pub use quorum::SignatureCache;
-pub use reads::ProvenRead;
+pub use read_result::ReadResult;
+pub use reads::{Certified, ProvenRead};
 pub use request::PendingRequest;
+pub use result_set::ResultSet;
 pub use sequencer::{AnswerSequencer, LinkId, Sequenced};
 pub use tracker::{Acceptance, HeadTracker, UnlinkedAnswer};
 pub use trusted_head::{PinnedHead, TrustedHead};

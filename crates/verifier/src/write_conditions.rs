@@ -39,7 +39,7 @@ impl ConditionProof {
                 return Err(InputError::new("expires", reason));
             }
         }
-        let base_size_max = results.iter().map(ProvenRead::size).min().unwrap_or(u64::MAX);
+        let base_size_max = results.iter().map(|it| it.size()).min().unwrap_or(u64::MAX);
         if let Some(base_size) = fixed_base_size.filter(|size| *size > base_size_max) {
             let reason = format!("{base_size} exceeds the shard's size of {base_size_max}");
             return Err(InputError::new("base_size", reason));

@@ -11,15 +11,18 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, IDENTIFIER_BYTES_MAX, SHARD_COUNT_MAX};
 use freshledger_protocol::{Entry, ObjectKey, Principal, Read, ShardId};
-use freshledger_verifier::{Check, ProvenRead};
+use freshledger_verifier::{Certified, ProvenRead, ReadResult};
 use tokio::sync::Notify;
 
 use super::single_check_budget::{SingleCheckBudget, SingleCheckShare};
 use crate::Client;
 use crate::call::CallContext;
 
+/// A result without its entries.
+pub(super) const RESULT_BYTES: usize = size_of::<ReadResult<Certified>>();
 /// The sum of the capacities of all cells' pools.
 const PENDING_BYTES_MAX: usize = 320 << 20;
 /// The capacity of the pool of held records.
@@ -308,12 +311,17 @@ pub(super) fn estimate_record_bytes(record: &ProvenRead) -> usize {
         Principal::User(id) | Principal::Service(id) | Principal::Group(id) => id.as_str().len(),
         Principal::Anyone | Principal::Link(_) => 0,
     });
+    let key_bytes = record.entries().len() * size_of::<ObjectKey>();
     let parent_bytes = record.parent().map_or(0, |parent| parent.document.as_str().len());
-    size_of::<ProvenRead>() + size_of_val(record.entries()) + id_bytes.sum::<usize>() + parent_bytes
+    RESULT_BYTES
+        + size_of_val(record.entries())
+        + key_bytes
+        + id_bytes.sum::<usize>()
+        + parent_bytes
 }
 
 /// Estimates the memory of `check` between two steps.
-pub(super) fn estimate_check_bytes(check: &Check) -> usize {
-    let record_bytes = check.earlier_records().iter().map(estimate_record_bytes);
+pub(super) fn estimate_check_bytes(check: &PlannedCheck) -> usize {
+    let record_bytes = check.list_results().map(estimate_record_bytes);
     size_of_val(check.reads()) + record_bytes.sum::<usize>()
 }

@@ -1,4 +1,4 @@
-//! Access checks. The verifier's [`Check`] decides; this module performs the reads that it asks for.
+//! Access checks. This module performs the reads that each [`PlannedCheck`] asks for.
 //!
 //! A check needs up to about 260 reads for each document of its chain, and cannot tell how many in
 //! advance. So a call sends its reads in bounded rounds. Started checks precede new ones, which bounds the call's memory, and
@@ -10,15 +10,16 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{Identifier, Principal, Read};
-use freshledger_verifier::{Check, CheckResult, ProvenRead};
+use freshledger_verifier::{CheckResult, ProvenRead, ResultSet};
 use tokio::sync::Notify;
 
 use super::check_budget::{
-    AvoidedCells, BudgetShare, BudgetedClient, CheckBudget, ReadCharge, estimate_check_bytes,
-    estimate_record_bytes,
+    AvoidedCells, BudgetShare, BudgetedClient, CheckBudget, RESULT_BYTES, ReadCharge,
+    estimate_check_bytes, estimate_record_bytes,
 };
 use super::hinted_reads::HintedReads;
 use super::reads::{JobTags, ReadCall};
@@ -53,7 +54,7 @@ pub(super) struct ReadTag {
 
 /// A check with the results of its current step.
 struct RunningCheck {
-    check: Check,
+    check: PlannedCheck,
     reads: Vec<Option<ProvenRead>>,
     missing_count: usize,
     hinted_reads: Option<Box<HintedReads>>,
@@ -94,6 +95,7 @@ impl RunningCheck {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "every check starts as a running one")]
 enum CheckState {
     Running(RunningCheck),
     Finished(Result<CheckResult, Error>),
@@ -133,7 +135,10 @@ pub(super) struct CheckCall<'a> {
 }
 
 impl<'a> CheckCall<'a> {
-    pub(super) fn new(context: CallContext<'a>, checks: impl IntoIterator<Item = Check>) -> Self {
+    pub(super) fn new(
+        context: CallContext<'a>,
+        checks: impl IntoIterator<Item = PlannedCheck>,
+    ) -> Self {
         Self::with_budget(context, None, None, checks)
     }
 
@@ -141,7 +146,7 @@ impl<'a> CheckCall<'a> {
         context: CallContext<'a>,
         budget: Option<&'a CheckBudget>,
         avoided_cells: Option<&'a AvoidedCells>,
-        checks: impl IntoIterator<Item = Check>,
+        checks: impl IntoIterator<Item = PlannedCheck>,
     ) -> Self {
         let checks = Vec::from_iter(checks.into_iter().map(|check| {
             CheckState::Running(RunningCheck {
@@ -195,7 +200,7 @@ impl<'a> CheckCall<'a> {
         context: CallContext<'a>,
         budget: Option<&'a CheckBudget>,
         avoided_cells: Option<&'a AvoidedCells>,
-        checks: impl IntoIterator<Item = Check>,
+        checks: impl IntoIterator<Item = PlannedCheck>,
     ) -> Self {
         let is_complete = context.state.is_filter_complete() == Some(true);
         let mut has_probe = false;
@@ -217,7 +222,7 @@ impl<'a> CheckCall<'a> {
     }
 
     /// Returns the check at `check_index`, which must not have finished.
-    pub(super) fn get_check(&mut self, check_index: usize) -> &mut Check {
+    pub(super) fn get_check(&mut self, check_index: usize) -> &mut PlannedCheck {
         &mut self.checks[check_index].unwrap_running().check
     }
 
@@ -393,7 +398,7 @@ impl<'a> CheckCall<'a> {
         // A restore's follow-ups add the ancestors to its first step.
         let mut hinted_reads = match (context.class, running.step_index) {
             (Class::Restore, 0) => Vec::new(),
-            _ => context.state.parent_hints.list_reads(&running.check),
+            _ => context.state.parent_hints.list_reads(&running.check, &ResultSet::default()),
         };
         if !self.share.admits_reads(context, &hinted_reads) {
             hinted_reads.clear();
@@ -415,7 +420,7 @@ impl<'a> CheckCall<'a> {
             self.dependent_read_count += hinted_reads.len();
         }
         let read_count = running.missing_count + hinted_reads.len();
-        let byte_count = running.held_bytes + read_count * size_of::<ProvenRead>();
+        let byte_count = running.held_bytes + read_count * RESULT_BYTES;
         self.share.set_held_bytes(&mut running.held_bytes, byte_count);
         Some(read_count)
     }
@@ -499,7 +504,7 @@ impl<'a> CheckCall<'a> {
 
     /// Passes a step's `reads` to its check, which then finishes or waits for a round.
     pub(super) fn finish_step(&mut self, check_index: usize, reads: &[ProvenRead]) {
-        if let Some(is_complete) = reads.iter().find_map(ProvenRead::is_filter_complete) {
+        if let Some(is_complete) = reads.iter().find_map(|it| it.is_filter_complete()) {
             self.reads.call.context.state.record_filter_state(is_complete);
         }
         let running = self.checks[check_index].unwrap_running();
@@ -512,7 +517,8 @@ impl<'a> CheckCall<'a> {
         let now = runtime.get_unix_time();
         running.check.set_client_time(now);
         self.evaluated_bytes += running.held_bytes;
-        if let Some(result) = running.check.handle_reads(reads) {
+        running.check.record_results(reads);
+        if let Some(result) = running.check.plan_step(&ResultSet::default()) {
             if let Some(signers_time) = result.signers_time {
                 state.clock_alert.compare_clocks(
                     signers_time,
@@ -545,8 +551,7 @@ impl<'a> CheckCall<'a> {
             else {
                 continue;
             };
-            if let Some(is_complete) =
-                reads.iter().flatten().find_map(ProvenRead::is_filter_complete)
+            if let Some(is_complete) = reads.iter().flatten().find_map(|it| it.is_filter_complete())
             {
                 context.state.record_filter_state(is_complete);
             }
@@ -632,7 +637,7 @@ impl Client {
         document: &Identifier,
         principal: &Principal,
     ) -> Result<CheckResult, Error> {
-        let check = Check::new(document, principal.clone());
+        let check = PlannedCheck::new(document, principal.clone());
         unwrap_single(
             CheckCall::with_account_filter(self.begin_call(), None, None, [check])
                 .run_steps()
@@ -659,8 +664,9 @@ impl BudgetedClient<'_> {
         self,
         checks: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
-        let checks =
-            checks.iter().map(|(document, principal)| Check::new(document, principal.clone()));
+        let checks = checks
+            .iter()
+            .map(|(document, principal)| PlannedCheck::new(document, principal.clone()));
         CheckCall::with_account_filter(self.client.begin_call(), self.budget, None, checks)
             .run_steps()
             .await
@@ -674,8 +680,11 @@ impl BudgetedClient<'_> {
     ) -> Option<Vec<Result<CheckResult, Error>>> {
         let context = self.client.begin_call();
         let cells = AvoidedCells { indexes: self.list_stalled_cells(), needed: Notify::new() };
-        let start_checks =
-            || checks.iter().map(|(document, principal)| Check::new(document, principal.clone()));
+        let start_checks = || {
+            checks
+                .iter()
+                .map(|(document, principal)| PlannedCheck::new(document, principal.clone()))
+        };
         if start_checks().any(|check| cells.contains_read(context, &check.reads()[0])) {
             return None;
         }

@@ -1,7 +1,8 @@
-//! The ancestors and memberships that one step of a check reads on [hints](crate::parent_hints).
+//! The ancestors and memberships that one step of a check reads on [hints](freshledger_planner::ParentHints).
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::Read;
-use freshledger_verifier::{Check, ProvenRead};
+use freshledger_verifier::{ProvenRead, ResultSet};
 
 use crate::Error;
 
@@ -35,12 +36,12 @@ impl HintedReads {
     /// The read of a wrong hint is neither awaited nor returned, so its shard may be unavailable.
     pub(super) fn extend_step(
         &mut self,
-        check: &mut Check,
+        check: &mut PlannedCheck,
         own_results: Vec<ProvenRead>,
     ) -> Option<Result<Vec<ProvenRead>, Error>> {
         self.step_results.extend(own_results);
         for (read, result) in &mut self.reads[self.next_index..] {
-            if check.confirms_prediction(&self.step_results, read) {
+            if check.confirms_prediction(&self.step_results, &ResultSet::default(), read) {
                 match result.take()? {
                     Ok(result) => self.step_results.push(result),
                     Err(error) => return Some(Err(error)),

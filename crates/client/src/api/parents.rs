@@ -149,7 +149,7 @@ impl CallContext<'_> {
         for parent in requests.iter_mut().filter_map(WriteRequest::find_new_parent_mut) {
             let chain = list_chain(&parents, &parent.document);
             parent.ancestor_hints = NewParent::build_hints(chain, |id| {
-                folders.get(id).into_iter().flatten().flat_map(ProvenRead::list_groups)
+                folders.get(id).into_iter().flatten().flat_map(|it| it.list_groups())
             });
         }
         validation

@@ -1,13 +1,15 @@
 //! Verified reads of records and of log leaves.
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::{
     CredentialId, CredentialRole, FormatVersion, Identifier, InputError, LeafRead, ObjectKey,
     ObjectKind, ObjectStatus, Principal, Read, ShardId, ShardMask,
 };
-use freshledger_verifier::{CertifiedHead, MembershipCheck, ProvenLeaf, ProvenRead};
+use freshledger_verifier::{CertifiedHead, ProvenLeaf, ProvenRead};
 use std::time::Instant;
 
+use super::checks::CheckCall;
 use super::{unwrap_results, unwrap_single};
 use crate::call::{Call, CallContext};
 use crate::job::{ShardResults, Work};
@@ -282,18 +284,9 @@ impl Client {
         group: &Identifier,
         principal: &Principal,
     ) -> Result<bool, Error> {
-        let (context, mut check) = (self.begin_call(), MembershipCheck::new(group, principal));
-        loop {
-            let results = context.read_many(check.reads()).await;
-            let errors = results.iter().filter_map(|result| result.as_ref().err()).cloned();
-            if let Some(error) = errors.reduce(|first, other| first.keep_more_severe(Some(other))) {
-                return Err(error);
-            }
-            check.set_client_time(context.runtime.get_unix_time());
-            if let Some(is_member) = check.handle_reads(results.into_iter().flatten().collect()) {
-                return Ok(is_member);
-            }
-        }
+        let check = PlannedCheck::for_membership(group, principal.clone());
+        let result = unwrap_single(CheckCall::new(self.begin_call(), [check]).run_steps().await)?;
+        Ok(result.decision.role().is_some())
     }
 
     async fn get_statuses<Id>(

@@ -8,10 +8,11 @@
 use std::ops::RangeInclusive;
 use std::time::Instant;
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{Identifier, ObjectKey, Principal, Read, ShardId};
-use freshledger_verifier::{CertifiedHead, Check, CheckResult, ProvenRead, SavedHeads};
+use freshledger_verifier::{CertifiedHead, CheckResult, ProvenRead, SavedHeads};
 
 use super::check_budget::{BudgetedClient, CheckBudget, estimate_record_bytes};
 use super::checks::CheckCall;
@@ -54,7 +55,7 @@ impl<'a> Restore<'a> {
     async fn start(
         context: CallContext<'a>,
         budget: Option<&'a CheckBudget>,
-        mut checks: Vec<Check>,
+        mut checks: Vec<PlannedCheck>,
         hold_deadline: Instant,
     ) -> Self {
         let mut accounts = Vec::new();
@@ -191,7 +192,7 @@ async fn expects_complete_filter(context: CallContext<'_>) -> bool {
 
 /// Makes `checks` read their accounts in the filters of a few shards, each for one range of
 /// fingerprints, so that no bucket is sent twice. Returns those accounts.
-fn read_marks_together(checks: &mut [Check], shard_count: u8) -> Vec<ObjectKey> {
+fn read_marks_together(checks: &mut [PlannedCheck], shard_count: u8) -> Vec<ObjectKey> {
     // Restores differ in their first document, which spreads them over the shards.
     let first_shard = checks[0].reads()[0].object().compute_shard(shard_count);
     let select_shard = |fingerprint: Fingerprint| {
@@ -206,7 +207,7 @@ impl Client {
         let context = self.begin_call().with_class(Class::Restore);
         let checks = working_set
             .iter()
-            .map(|(document, principal)| Check::for_restore(document, principal.clone()));
+            .map(|(document, principal)| PlannedCheck::for_restore(document, principal.clone()));
         // The call ends with its slowest shard, so follow-ups need not give way early to new nonces.
         let hold_deadline = context.deadline - (context.deadline - context.runtime.get_time()) / 4;
         Restore::start(context, None, checks.collect(), hold_deadline)
@@ -240,7 +241,7 @@ impl BudgetedClient<'_> {
         self,
         working_set: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
-        self.run_restore_checks(working_set, Check::new).await
+        self.run_restore_checks(working_set, PlannedCheck::new).await
     }
 
     /// See [`Client::restore_decisions`].
@@ -248,13 +249,13 @@ impl BudgetedClient<'_> {
         self,
         working_set: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
-        self.run_restore_checks(working_set, Check::for_restore).await
+        self.run_restore_checks(working_set, PlannedCheck::for_restore).await
     }
 
     async fn run_restore_checks(
         self,
         working_set: &[(Identifier, Principal)],
-        start_check: fn(&Identifier, Principal) -> Check,
+        start_check: fn(&Identifier, Principal) -> PlannedCheck,
     ) -> Vec<Result<CheckResult, Error>> {
         let context = self.client.begin_call().with_class(Class::Restore);
         let checks = working_set

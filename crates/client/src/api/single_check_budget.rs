@@ -3,11 +3,10 @@
 //! Each has an allowance, within which it never waits. It reserves any excess before a step. If that
 //! fails, it drops its records and waits in order of arrival, so checks cannot deadlock.
 
+use freshledger_planner::HintTable;
 use freshledger_protocol::ObjectKey;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-
-use crate::parent_hints::HintTable;
 
 /// Covers a document of unknown size with 16 small ancestors, or 100 memberships.
 const ALLOWANCE_BYTES: usize = 256 << 10;

@@ -1,7 +1,8 @@
 //! The status of an object, which a document may inherit from an ancestor.
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Read, ShardId, Version};
-use freshledger_verifier::{Check, CheckResult, Decision, ProvenRead};
+use freshledger_verifier::{CheckResult, Decision, ProvenRead};
 use serde::Serialize;
 
 use super::checks::CheckCall;
@@ -60,7 +61,8 @@ impl Client {
         let reads = Vec::from_iter(objects.iter().map(|&object| Read::Header { object }));
         let headers = context.read_many(&reads).await;
         let children = headers.iter().flatten().filter(|header| header.parent().is_some());
-        let checks = Vec::from_iter(children.map(|it| Check::for_status(*it.read().object())));
+        let checks =
+            Vec::from_iter(children.map(|it| PlannedCheck::for_status(*it.read().object())));
         let mut results = CheckCall::new(context, checks).run_steps().await.into_iter();
         let summaries = headers.into_iter().map(|header| {
             let summary = ObjectSummary::new(header?);

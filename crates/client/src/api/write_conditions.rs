@@ -23,7 +23,7 @@ impl CallContext<'_> {
         }
         // Boxed, so that this rare path does not enlarge the future of every write.
         let results = Box::pin(self.read_many(&reads)).await;
-        let fresh_size = results.iter().flatten().map(ProvenRead::size).max();
+        let fresh_size = results.iter().flatten().map(|it| it.size()).max();
         let (mut remaining, mut errors) = (&results[..], Vec::new());
         chunk.retain_mut(|pending| {
             let read_count = pending.list_condition_reads().count();

@@ -6,16 +6,13 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{
-    Identifier, Nonce, ObjectKey, Principal, PublicKey, Read, SignedManifest,
-};
+use freshledger_protocol::{Identifier, Nonce, ObjectKey, Principal, PublicKey, SignedManifest};
 use serde::{Deserialize, Serialize};
 
-use super::check_v1::CheckV1;
+use super::check_steps::CheckSteps;
 use super::transcript::{RecordedStep, Recorder, Transcript, replay_steps};
 use super::{Encoded, FileError, format_versioned_file};
-use crate::conclusion::Goals;
-use crate::{Check, CheckResult, InvalidProof, ProvenRead, TrustedManifest, VerifyError};
+use crate::{CheckResult, Goals, InvalidProof, Query, TrustedManifest, VerifyError};
 
 pub(super) const FORMAT: &str = "freshledger-check";
 /// Version 3 has the rules of version 2. It marks a file with a record or a certificate that an older
@@ -57,58 +54,25 @@ impl SavedCheck {
     }
 }
 
-/// The step rules of each format version.
-#[derive(Debug)]
-enum VersionedCheck {
-    V1(CheckV1),
-    V2(Check),
-}
-
-impl VersionedCheck {
-    fn reads(&self) -> &[Read] {
-        match self {
-            Self::V1(check) => check.reads(),
-            Self::V2(check) => check.reads(),
-        }
-    }
-
-    /// Returns the result and [`SavedCheck::is_account_unvalidated`] after the last step.
-    fn handle_reads(
-        &mut self,
-        results: &[ProvenRead],
-    ) -> Result<Option<(CheckResult, bool)>, InvalidProof> {
-        match self {
-            Self::V1(check) => check.handle_reads(results),
-            Self::V2(check) => Ok(check.handle_reads(results).map(|result| (result, false))),
-        }
-    }
-}
-
-/// Records a [`Check`].
+/// Records a check.
 #[derive(Debug)]
 pub struct CheckRecorder {
     document: Identifier,
     principal: Principal,
-    check: VersionedCheck,
-    format_version: u32,
+    check: CheckSteps,
     transcript: Transcript,
 }
 
 impl CheckRecorder {
     /// Starts a check of `principal`'s access to `document`.
     pub fn new(manifest: TrustedManifest, document: Identifier, principal: Principal) -> Self {
-        let check = VersionedCheck::V2(Check::with_goals(
+        let query = Query::for_document(
             ObjectKey::for_document(&document),
             principal.clone(),
             Goals::SAVED,
-        ));
-        Self {
-            document,
-            principal,
-            check,
-            format_version: 2,
-            transcript: Transcript::new(manifest),
-        }
+        );
+        let check = CheckSteps::new(query, 2);
+        Self { document, principal, check, transcript: Transcript::new(manifest) }
     }
 }
 
@@ -117,7 +81,7 @@ impl Recorder for CheckRecorder {
 
     fn build_requests(&self) -> Vec<ShardRequest> {
         let mut requests = BTreeMap::new();
-        for read in self.check.reads() {
+        for read in &self.check.reads {
             let shard = read.object().compute_shard(self.transcript.manifest().shard_count);
             requests.entry(shard).or_insert_with(|| ShardRequest::new(shard, 0)).reads.push(*read);
         }
@@ -140,13 +104,10 @@ impl Recorder for CheckRecorder {
                 results.into_iter().map(|(shard, results)| (shard, results.reads.into_iter())),
             );
             let shards =
-                self.check.reads().iter().map(|read| read.object().compute_shard(shard_count));
+                self.check.reads.iter().map(|read| read.object().compute_shard(shard_count));
             let reads = shards.map(|shard| shard_reads.get_mut(&shard)?.next());
             reads.collect::<Option<Vec<_>>>().ok_or(InvalidProof::FieldMismatch("responses"))
         })?;
-        if reads.iter().any(ProvenRead::needs_version_3) {
-            self.format_version = 3;
-        }
         let Some((result, is_account_unvalidated)) = self.check.handle_reads(&reads)? else {
             return Ok(None);
         };
@@ -159,7 +120,7 @@ impl Recorder for CheckRecorder {
             manifest: Encoded(self.transcript.manifest().signed().clone()),
             steps: self.transcript.steps().to_vec(),
         };
-        let format_version = self.format_version;
+        let format_version = self.check.format_version;
         Ok(Some(SavedCheck {
             document,
             principal,
@@ -184,8 +145,7 @@ pub(super) fn verify_check(
         Principal::parse_listed(&file.principal)?,
     );
     if format_version == 1 {
-        let check = CheckV1::new(&recorder.document, recorder.principal.clone());
-        (recorder.check, recorder.format_version) = (VersionedCheck::V1(check), 1);
+        recorder.check.format_version = 1;
     }
     let saved = replay_steps(recorder, &file.steps, nonce)?;
     let expected = &saved.file;

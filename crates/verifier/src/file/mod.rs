@@ -3,7 +3,7 @@
 //! Signed and hashed structures appear as the hex of their canonical encoding.
 
 mod check;
-mod check_v1;
+mod check_steps;
 mod evidence;
 mod heads;
 mod history;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use freshledger_planner::{FilterCache, PlannedCheck};
 use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
@@ -9,7 +10,6 @@ use freshledger_protocol::{
     Read, decode,
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
-use freshledger_verifier::{Check, FilterCache};
 
 use crate::ledger::*;
 
@@ -28,8 +28,8 @@ fn mark_users(ledger: &mut TestLedger, indexes: &[usize], batch_length: usize) {
     }
 }
 
-fn build_check(index: usize) -> Check {
-    let mut check = Check::new(&build_id("d"), build_user(index));
+fn build_check(index: usize) -> PlannedCheck {
+    let mut check = PlannedCheck::new(&build_id("d"), build_user(index));
     check.use_account_filter(false);
     check
 }

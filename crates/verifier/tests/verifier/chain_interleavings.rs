@@ -3,13 +3,14 @@
 
 use std::collections::BTreeMap;
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::{EntryPosition, ObjectKey, Read, Role};
-use freshledger_verifier::{Check, CheckResult, Decision, DenialReason};
+use freshledger_verifier::{CheckResult, Decision, DenialReason, ResultSet};
 
 use self::Change::*;
 use crate::history::{History, Ids};
 use crate::interleavings::{HeadSource, Schedule, list_sequences};
-use crate::ledger::build_id;
+use crate::ledger::{HandleReads, build_id};
 
 /// Document 0 is the checked one. Each of the three, and the account, has a shard of its own.
 const DOCUMENT_COUNT: usize = 3;
@@ -138,13 +139,15 @@ impl Scenario {
         chain.skip(1).copied().chain(group).collect()
     }
 
-    fn explore_check(&mut self, check: &Check, schedule: &Schedule) {
-        let predicted = check.list_predicted_reads(|document| self.predict_objects(document));
+    fn explore_check(&mut self, check: &PlannedCheck, schedule: &Schedule) {
+        let no_results = ResultSet::default();
+        let predicted =
+            check.list_predicted_reads(&no_results, |document| self.predict_objects(document));
         let reads = [check.reads(), &predicted].concat();
         for (schedule, mut results) in schedule.list_steps(&mut self.history, &reads) {
             let mut check = check.clone();
             for result in results.split_off(check.reads().len()) {
-                if check.confirms_prediction(&results, result.read()) {
+                if check.confirms_prediction(&results, &no_results, result.read()) {
                     check.add_dependent_read(*result.read());
                     results.push(result);
                 }
@@ -181,7 +184,10 @@ impl Scenario {
     fn explore_clients(mut self) {
         let (document, user) = (build_id(&self.documents[0]), self.history.ids.user.clone());
         for head_source in [HeadSource::None, HeadSource::BeforeCheck] {
-            self.explore_check(&Check::new(&document, user.clone()), &Schedule::new(head_source));
+            self.explore_check(
+                &PlannedCheck::new(&document, user.clone()),
+                &Schedule::new(head_source),
+            );
         }
         for pairs in [&[(0, 1), (1, 2)][..], &[(1, 2)]] {
             let compute_key =
@@ -191,12 +197,12 @@ impl Scenario {
                 .map(|&(child, parent)| (compute_key(child), compute_key(parent)))
                 .collect();
             let schedule = Schedule::new(HeadSource::BeforeCheck);
-            self.explore_check(&Check::new(&document, user.clone()), &schedule);
+            self.explore_check(&PlannedCheck::new(&document, user.clone()), &schedule);
         }
         self.predicted_parents.clear();
         self.history.record_greetings();
         let (position, mut check) =
-            (EntryPosition::for_principal(&user), Check::for_restore(&document, user));
+            (EntryPosition::for_principal(&user), PlannedCheck::for_restore(&document, user));
         for folder in &self.documents[1..] {
             check.add_dependent_read(Read::Access {
                 object: ObjectKey::for_document(&build_id(folder)),

@@ -1,10 +1,11 @@
 //! The compact encoding delivers exactly what the prover built, and omits what the client has.
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::compact::{ProofParts, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
 use freshledger_protocol::{EntryPosition, Header, ObjectKey, ObjectStatus, Read, encode};
-use freshledger_verifier::{Check, ForkKind};
+use freshledger_verifier::ForkKind;
 
 use crate::heads::{build_fork, build_ledger, build_tracker, expect_fork};
 use crate::ledger::*;
@@ -162,7 +163,7 @@ fn parent_expiry_and_suspension_have_short_forms() {
         1,
         &format!("set-parent d {UUID}; grant d group:{UUID} owner 9; suspend user:u"),
     );
-    let reads = Check::new(&build_id("d"), "user:u".parse().unwrap()).reads().to_vec();
+    let reads = PlannedCheck::new(&build_id("d"), "user:u".parse().unwrap()).reads().to_vec();
     let suspension = encode(&Header {
         status: ObjectStatus::Suspended,
         last_leaf_index: 2,

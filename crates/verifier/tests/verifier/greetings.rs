@@ -1,8 +1,9 @@
 //! Which greetings let a client without heads allow in one step, and reads at a certified state.
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{Cell, Epoch, Greeting, NodeId, ShardId, ShardMask};
-use freshledger_verifier::{Check, HeadTracker, InvalidProof};
+use freshledger_verifier::{HeadTracker, InvalidProof};
 
 use crate::history::Ids;
 use crate::ledger::*;
@@ -11,10 +12,10 @@ const NODE: NodeId = NodeId(2);
 const SIGNER: NodeId = NodeId(3);
 
 /// The document is on shard 1, where its grant is leaf 0. The account is in the other cell.
-fn create_ledger() -> (TestLedger, Check) {
+fn create_ledger() -> (TestLedger, PlannedCheck) {
     let Ids { document, user, .. } = Ids::for_shards([1, 2, 3, 3]);
     let ledger = TestLedger::new(4, &format!("grant {document} {user} viewer"));
-    (ledger, Check::new(&build_id(&document), user))
+    (ledger, PlannedCheck::new(&build_id(&document), user))
 }
 
 fn get_cell() -> Cell {
@@ -141,7 +142,7 @@ fn allows_after_mark(script: &str) -> bool {
     let other_document = Ids::for_shards([2, 2, 3, 3]).document;
     let mut ledger = TestLedger::new(4, &format!("trash {other_document}; complete-filter"));
     let (mut tracker, mut check) =
-        (ledger.create_tracker(), Check::for_restore(&build_id(&document), user.clone()));
+        (ledger.create_tracker(), PlannedCheck::for_restore(&build_id(&document), user.clone()));
     check.use_filter_of_shard(|_| ShardId(2));
     let mark = ledger.run_read(&mut tracker, check.reads()[1]);
     let script = script.replace("USER", &user.to_string());

@@ -3,9 +3,10 @@
 
 use std::collections::BTreeMap;
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::Role::{Editor, Owner, Viewer};
 use freshledger_protocol::{EntryPosition, ObjectKey, Read, ShardId};
-use freshledger_verifier::{Check, CheckResult, MembershipCheck, ProvenRead};
+use freshledger_verifier::{CheckResult, ProvenRead};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -15,7 +16,7 @@ use crate::history::Change::{
 };
 use crate::history::Grantee::{Anyone, Group, User};
 use crate::history::{Change, HeadTimes, History, Ids, State};
-use crate::ledger::build_id;
+use crate::ledger::{HandleReads, build_id};
 
 /// Which heads the client holds, apart from those of the check's own reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -134,7 +135,7 @@ fn list_subsequences<T: Copy>(values: &[T]) -> Vec<Vec<T>> {
     list_sequences(&[false, true], values.len()).into_iter().map(apply_mask).collect()
 }
 
-fn explore_check(history: &mut History, check: &Check, schedule: &Schedule) {
+fn explore_check(history: &mut History, check: &PlannedCheck, schedule: &Schedule) {
     for (schedule, results) in schedule.list_steps(history, check.reads()) {
         let mut check = check.clone();
         let Some(result) = check.handle_reads(&results) else {
@@ -210,13 +211,14 @@ fn compute_step_limit(history: &History) -> usize {
     4 + 2 * pairs.filter(|pair| list_group_roles(&pair[0]) != list_group_roles(&pair[1])).count()
 }
 
-fn explore_membership(history: &mut History, check: &MembershipCheck, schedule: &Schedule) {
+fn explore_membership(history: &mut History, check: &PlannedCheck, schedule: &Schedule) {
     for (schedule, results) in schedule.list_steps(history, check.reads()) {
         let mut check = check.clone();
-        let Some(is_member) = check.handle_reads(results) else {
+        let Some(result) = check.handle_reads(&results) else {
             explore_membership(history, &check, &schedule);
             continue;
         };
+        let is_member = result.decision.role().is_some();
         let states = &history.states[..=schedule.end_time];
         let gives_result =
             |state: &State| is_member == (state.is_member[0] && !state.is_account_deleted);
@@ -227,7 +229,8 @@ fn explore_membership(history: &mut History, check: &MembershipCheck, schedule: 
 
 /// Explores a restore whose first step includes follow-ups for any of the groups that have a grant.
 fn explore_restore(history: &mut History) {
-    let check = Check::for_restore(&build_id(&history.ids.document), history.ids.user.clone());
+    let check =
+        PlannedCheck::for_restore(&build_id(&history.ids.document), history.ids.user.clone());
     let schedule = Schedule { is_restore: true, ..Schedule::new(HeadSource::AfterStep) };
     let has_grant = |index: &usize| {
         history.states.iter().any(|state| state.grants.contains_key(&Group(*index)))
@@ -246,8 +249,8 @@ fn explore_restore(history: &mut History) {
 
 fn explore_history(mut history: History) {
     let Ids { document, user, groups } = history.ids.clone();
-    let membership_check = MembershipCheck::new(&build_id(&groups[0]), &user);
-    let check = Check::new(&build_id(&document), user);
+    let membership_check = PlannedCheck::for_membership(&build_id(&groups[0]), user.clone());
+    let check = PlannedCheck::new(&build_id(&document), user);
     for schedule in HEAD_SOURCES.map(Schedule::new) {
         explore_check(&mut history, &check, &schedule);
         explore_membership(&mut history, &membership_check, &schedule);
@@ -281,7 +284,7 @@ fn every_interleaving_of_three_writes_and_marks_agrees_with_the_history() {
         for writes in list_sequences(&changes, 3) {
             let mut history = History::new(ids.clone(), &initial, &writes, 0);
             for is_header_read in [false, true] {
-                let mut check = Check::new(&build_id(&ids.document), ids.user.clone());
+                let mut check = PlannedCheck::new(&build_id(&ids.document), ids.user.clone());
                 assert!(check.use_account_filter(is_header_read));
                 for schedule in HEAD_SOURCES.map(Schedule::new) {
                     explore_check(&mut history, &check, &schedule);
@@ -289,7 +292,7 @@ fn every_interleaving_of_three_writes_and_marks_agrees_with_the_history() {
             }
             // A restore reads the mark on a further shard, and perhaps the account in a follow-up.
             history.record_greetings();
-            let mut check = Check::for_restore(&build_id(&ids.document), ids.user.clone());
+            let mut check = PlannedCheck::for_restore(&build_id(&ids.document), ids.user.clone());
             let object = check.use_filter_of_shard(|_| ShardId(3)).unwrap();
             let schedule = Schedule { is_restore: true, ..Schedule::new(HeadSource::AfterStep) };
             explore_check(&mut history, &check, &schedule);

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, MemoryLog, MemoryTree};
 use freshledger_merkle::state::PageAccess;
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
 use freshledger_protocol::compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
@@ -134,7 +135,20 @@ pub(crate) fn parse_body(text: &str) -> WriteBody {
 }
 
 pub(crate) fn build_access(document: &str, principal: &str) -> Read {
-    Check::new(&build_id(document), principal.parse().unwrap()).reads()[0]
+    PlannedCheck::new(&build_id(document), principal.parse().unwrap()).reads()[0]
+}
+
+/// The steps of a check that shares no result with others.
+pub(crate) trait HandleReads {
+    /// Takes one step's results. Returns `None` if another step is needed.
+    fn handle_reads(&mut self, results: &[ProvenRead]) -> Option<CheckResult>;
+}
+
+impl HandleReads for PlannedCheck {
+    fn handle_reads(&mut self, results: &[ProvenRead]) -> Option<CheckResult> {
+        self.record_results(results);
+        self.plan_step(&ResultSet::default())
+    }
 }
 
 pub(crate) struct TestLedger {

@@ -1,5 +1,6 @@
 //! Checks of parents, expiries and suspensions, without concurrent writes.
 
+use freshledger_planner::PlannedCheck;
 use freshledger_protocol::{FormatVersion, ObjectKey, Read, Role, UnixTime, decode, encode};
 use freshledger_verifier::*;
 use serde_json::{Value, json};
@@ -10,7 +11,7 @@ use crate::ledger::*;
 fn run_check(ledger: &mut TestLedger, client_ms: u64) -> (CheckResult, usize) {
     let mut tracker = ledger.create_tracker();
     ledger.refresh_heads(&mut tracker).unwrap();
-    let mut check = Check::new(&build_id("d"), "user:u".parse().unwrap());
+    let mut check = PlannedCheck::new(&build_id("d"), "user:u".parse().unwrap());
     check.set_client_time(UnixTime(client_ms));
     let run_step = |step_count| {
         let results =
@@ -146,11 +147,12 @@ fn membership_check_applies_expiries_and_suspensions() {
         let mut ledger =
             TestLedger { signer_clocks: [0, signer_ms, 0], ..TestLedger::new(8, script) };
         let mut tracker = ledger.create_tracker();
-        let mut check = MembershipCheck::new(&build_id("g"), &"user:u".parse().unwrap());
+        let mut check = PlannedCheck::for_membership(&build_id("g"), "user:u".parse().unwrap());
         check.set_client_time(UnixTime(client_ms));
         let run_step = |_| {
             let results = check.reads().iter().map(|read| ledger.run_read(&mut tracker, *read));
-            check.handle_reads(results.collect())
+            let results = Vec::from_iter(results);
+            Some(check.handle_reads(&results)?.decision.role().is_some())
         };
         assert_eq!((0..2).find_map(run_step), Some(expected), "{script}, {client_ms}, {signer_ms}");
     }
@@ -190,7 +192,7 @@ fn untrash_of_a_folder_in_a_cell_of_version_1_does_not_revive_a_revoked_grant() 
     ledger.apply_script("set-parent d f; grant d anyone viewer");
     let mut tracker = ledger.create_tracker();
     ledger.refresh_heads(&mut tracker).unwrap();
-    let mut check = Check::new(&build_id("d"), "anyone".parse().unwrap());
+    let mut check = PlannedCheck::new(&build_id("d"), "anyone".parse().unwrap());
     assert_eq!(check.handle_reads(&[ledger.run_read(&mut tracker, check.reads()[0])]), None);
     ledger.apply_script("revoke d anyone");
     ledger.format_version = FormatVersion::V1;

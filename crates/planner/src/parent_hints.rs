@@ -1,8 +1,8 @@
 //! The ancestors and inherited groups that a client expects documents to have, so that a check reads
 //! them in one step.
 //!
-//! No safety rule depends on this module. A hint only selects a read, and a check uses that read only
-//! if a record that it has proven names the same parent or group.
+//! A hint only selects a read. A check uses that read only if a record that it has proven names the
+//! same parent or group.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::OnceLock;
@@ -10,8 +10,10 @@ use std::sync::OnceLock;
 use freshledger_proof::Hash;
 use freshledger_protocol::limits::{ANCESTORS_MAX, HINTED_GROUPS_MAX};
 use freshledger_protocol::{ObjectKey, ObjectKind, Read};
-use freshledger_verifier::{Check, ProvenRead};
+use freshledger_verifier::{ProvenRead, ResultSet};
 use parking_lot::Mutex;
+
+use crate::PlannedCheck;
 
 /// Fills a hash table of 16,384 slots, which takes about 1 MiB.
 const PARENT_ENTRIES_MAX: usize = 14_336;
@@ -21,17 +23,19 @@ const GROUP_ENTRIES_MAX: usize = 3_584;
 /// A value for the digests of some documents. An entry that is not set for a whole generation of
 /// `ENTRIES_MAX` is dropped.
 #[derive(Default)]
-pub(crate) struct HintTable<Value, const ENTRIES_MAX: usize> {
+pub struct HintTable<Value, const ENTRIES_MAX: usize> {
     current: HashMap<Hash, Value>,
     previous: HashMap<Hash, Value>,
 }
 
 impl<Value, const ENTRIES_MAX: usize> HintTable<Value, ENTRIES_MAX> {
-    pub(crate) fn find_value(&self, document: &Hash) -> Option<&Value> {
+    /// Returns the value of `document`.
+    pub fn find_value(&self, document: &Hash) -> Option<&Value> {
         self.current.get(document).or_else(|| self.previous.get(document))
     }
 
-    pub(crate) fn set_value(&mut self, document: Hash, value: Option<Value>) {
+    /// Sets or removes the value of `document`.
+    pub fn set_value(&mut self, document: Hash, value: Option<Value>) {
         let Some(value) = value else {
             self.current.remove(&document);
             self.previous.remove(&document);
@@ -59,13 +63,13 @@ impl HintTables {
     }
 }
 
-/// A client that has met no parent takes no lock.
+/// The expected ancestors and groups of documents. A client that has met no parent takes no lock.
 #[derive(Default)]
-pub(crate) struct ParentHints(OnceLock<Box<Mutex<HintTables>>>);
+pub struct ParentHints(OnceLock<Box<Mutex<HintTables>>>);
 
 impl ParentHints {
     /// Takes a node's `chains`. They date from each document's last move, so they replace no parent.
-    pub(crate) fn record_chains(&self, chains: &[Vec<ObjectKey>]) {
+    pub fn record_chains(&self, chains: &[Vec<ObjectKey>]) {
         let mut tables = self.0.get_or_init(Box::default).lock();
         for chain in chains {
             let is_document = |object: &&ObjectKey| object.kind == ObjectKind::Document;
@@ -82,7 +86,7 @@ impl ParentHints {
     }
 
     /// Takes the parents, and the lack of them, that `results` prove.
-    pub(crate) fn record_results(&self, results: &[ProvenRead]) {
+    pub fn record_results(&self, results: &[ProvenRead]) {
         if self.0.get().is_none() && results.iter().all(|result| result.parent().is_none()) {
             return;
         }
@@ -94,19 +98,16 @@ impl ParentHints {
     }
 
     /// Lists the reads of the ancestors and groups that the next step of `check` will probably lead to.
-    pub(crate) fn list_reads(&self, check: &Check) -> Vec<Read> {
+    pub fn list_reads(&self, check: &PlannedCheck, shared_results: &ResultSet) -> Vec<Read> {
         let Some(tables) = self.0.get().map(|tables| tables.lock()) else { return Vec::new() };
-        check.list_predicted_reads(|document| {
+        check.list_predicted_reads(shared_results, |document| {
             let groups = tables.groups.find_value(&document.digest).into_iter().flatten();
             tables.list_ancestors(document).chain(groups.copied()).collect()
         })
     }
 
     /// Lists the reads of the probable ancestors of each [`Read::Access`] among `reads`.
-    pub(crate) fn list_ancestor_reads<'a>(
-        &self,
-        reads: impl Iterator<Item = &'a Read>,
-    ) -> Vec<Read> {
+    pub fn list_ancestor_reads<'a>(&self, reads: impl Iterator<Item = &'a Read>) -> Vec<Read> {
         let Some(tables) = self.0.get().map(|tables| tables.lock()) else { return Vec::new() };
         let mut ancestor_reads = Vec::new();
         for read in reads {
@@ -118,10 +119,7 @@ impl ParentHints {
     }
 
     /// Lists the reads of the groups that hints have named above each [`Read::Access`] among `reads`.
-    pub(crate) fn list_group_reads<'a>(
-        &self,
-        reads: impl Iterator<Item = &'a Read>,
-    ) -> HashSet<Read> {
+    pub fn list_group_reads<'a>(&self, reads: impl Iterator<Item = &'a Read>) -> HashSet<Read> {
         let mut group_reads = HashSet::new();
         let Some(tables) = self.0.get().map(|tables| tables.lock()) else { return group_reads };
         for read in reads {

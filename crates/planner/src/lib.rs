@@ -1,0 +1,16 @@
+//! Selects the reads of each step of a check, and predicts those of later steps.
+//!
+//! No safety rule depends on this crate. The verifier's [`CheckDriver`](freshledger_verifier::CheckDriver)
+//! decides from whatever proven results it gets, so a wrong plan costs only bytes and steps. Like the
+//! verifier, the crate performs no I/O and reads no clock.
+
+#![forbid(unsafe_code)]
+
+mod filter_cache;
+mod next_reads;
+mod parent_hints;
+mod planned_check;
+
+pub use filter_cache::FilterCache;
+pub use parent_hints::{HintTable, ParentHints};
+pub use planned_check::PlannedCheck;

@@ -1,0 +1,292 @@
+//! A check as a sequence of steps, each of which is a list of parallel reads.
+//!
+//! The first step reads the document and the account. Each later one reads what the verifier still
+//! lacks, and any further read only saves a step. Without a parent or an expiry, a check takes at most
+//! two steps, or four with groups. Each ancestor adds one, unless it was predicted.
+
+use freshledger_protocol::account_filter::Fingerprint;
+use freshledger_protocol::{
+    Identifier, ObjectKey, ObjectKind, Principal, Read, Role, ShardId, UnixTime,
+};
+use freshledger_verifier::{
+    Chain, ChainEnd, CheckDriver, CheckResult, CheckStep, Goals, ProvenRead, Query, ResultSet,
+    evaluate_check,
+};
+
+use crate::FilterCache;
+use crate::next_reads::list_next_reads;
+
+/// Up to this many results are searched without an index.
+const UNINDEXED_RESULTS_MAX: usize = 16;
+
+/// One check in progress. Perform [`Self::reads`], pass the results to [`Self::record_results`], and
+/// repeat that until [`Self::plan_step`] returns the result.
+#[derive(Debug, Clone)]
+pub struct PlannedCheck {
+    driver: CheckDriver,
+    reads: Vec<Read>,
+    finished_step_count: u32,
+    /// A cached bucket, which replaces the first step's read of the account's mark.
+    cached_bucket: Option<ProvenRead>,
+    /// Whether the earlier steps leave open that a group of an unread ancestor raises the role.
+    may_inherit_group_role: bool,
+}
+
+impl PlannedCheck {
+    /// Starts a check of `principal`'s access to `document`.
+    pub fn new(document: &Identifier, principal: Principal) -> Self {
+        Self::for_query(Query::for_document(
+            ObjectKey::for_document(document),
+            principal,
+            Goals::ALL,
+        ))
+    }
+
+    /// Starts a check that repeats no read for [`CheckResult::version`], and omits it instead. It
+    /// also omits the role that a trashed document would give.
+    pub fn for_restore(document: &Identifier, principal: Principal) -> Self {
+        let document = ObjectKey::for_document(document);
+        Self::for_query(Query::for_document(document, principal, Goals::RESTORE))
+    }
+
+    /// Starts a check that finds out whether `document` is trashed or deleted through an ancestor.
+    pub fn for_status(document: ObjectKey) -> Self {
+        Self::for_query(Query::for_document(document, Principal::Anyone, Goals::SAVED))
+    }
+
+    /// Starts a check that allows if `principal` is an active account and a member of `group`.
+    pub fn for_membership(group: &Identifier, principal: Principal) -> Self {
+        Self::for_query(Query::for_group(ObjectKey::for_group(group), principal))
+    }
+
+    fn for_query(query: Query) -> Self {
+        Self {
+            reads: query.list_first_reads(),
+            driver: CheckDriver::new(query),
+            finished_step_count: 0,
+            cached_bucket: None,
+            may_inherit_group_role: false,
+        }
+    }
+
+    /// Drops the results of the earlier steps, so that a first step is next.
+    pub fn restart(&mut self) {
+        self.driver.clear_results();
+        self.reads = self.driver.get_query().list_first_reads();
+        (self.finished_step_count, self.cached_bucket) = (0, None);
+        self.may_inherit_group_role = false;
+    }
+
+    /// Lists the results that the check holds from its earlier steps.
+    pub fn list_results(&self) -> impl Iterator<Item = &ProvenRead> {
+        self.driver.list_results()
+    }
+
+    /// See [`CheckDriver::set_client_time`].
+    pub fn set_client_time(&mut self, now: UnixTime) {
+        self.driver.set_client_time(now);
+    }
+
+    /// Returns the read of the account's mark at the document's head, if there is an account.
+    fn build_mark_read(&self) -> Option<Read> {
+        let query = self.driver.get_query();
+        let fingerprint = Fingerprint::for_account(&query.get_account()?);
+        Some(Read::Mark { object: *query.get_subject_read().object(), fingerprint })
+    }
+
+    /// Returns whether the first step is next, and reads the account only on its own shard.
+    fn reads_account_header(&self) -> bool {
+        self.finished_step_count == 0 && matches!(self.reads[..], [_, Read::Header { .. }])
+    }
+
+    /// Makes the first step read the account's mark at the document's head. With `is_header_read`, it
+    /// still reads the account's own shard too, so that an incomplete filter costs no step.
+    ///
+    /// Returns `false`, and changes nothing, unless the first step of an account's check is next.
+    pub fn use_account_filter(&mut self, is_header_read: bool) -> bool {
+        let is_usable = self.reads_account_header();
+        if is_usable {
+            self.reads.truncate(1 + usize::from(is_header_read));
+            self.reads.extend(self.build_mark_read());
+        }
+        is_usable
+    }
+
+    /// Omits the read of the mark that [`Self::use_account_filter`] has added, if `cache` expects that
+    /// the document's head has no such mark. If that head has another filter, the next step reads it.
+    pub fn use_filter_cache(&mut self, cache: &FilterCache, shard_count: u8) {
+        if let (&[_, Read::Mark { object, fingerprint }], 0) =
+            (&self.reads[..], self.finished_step_count)
+        {
+            let shard = object.compute_shard(shard_count);
+            self.cached_bucket = cache.find_unmarked_bucket(shard, fingerprint).cloned();
+            self.reads.pop_if(|_| self.cached_bucket.is_some());
+        }
+    }
+
+    /// Makes the first step read the account's mark on the shard that `select_shard` returns, instead
+    /// of its header. Returns the account, unless [`Self::use_account_filter`] would return `false`.
+    pub fn use_filter_of_shard(
+        &mut self,
+        select_shard: impl FnOnce(Fingerprint) -> ShardId,
+    ) -> Option<ObjectKey> {
+        let account =
+            self.driver.get_query().get_account().filter(|_| self.reads_account_header())?;
+        let fingerprint = Fingerprint::for_account(&account);
+        let object = ObjectKey::for_first_account(select_shard(fingerprint));
+        self.reads[1] = Read::Mark { object, fingerprint };
+        Some(account)
+    }
+
+    /// Makes the first step read nothing of the account but its mark at the document's head.
+    ///
+    /// # Panics
+    /// Unless the first step of an account's check is next.
+    pub fn use_only_document_filter(&mut self) {
+        let mark = self.build_mark_read().filter(|_| self.finished_step_count == 0);
+        self.reads = vec![self.reads[0], mark.expect("an account's first step is next")];
+        self.cached_bucket = None;
+    }
+
+    /// Returns the reads of the next step. They may run in parallel under different nonces, all
+    /// created after the previous step's results were delivered by the same tracker.
+    pub fn reads(&self) -> &[Read] {
+        &self.reads
+    }
+
+    /// Lists the reads of ancestors, memberships and the account that are missing from `results`,
+    /// which answer [`Self::reads`].
+    pub fn list_dependent_reads(&self, results: &[ProvenRead]) -> Vec<Read> {
+        let mut reads = self.list_missing_reads(results, &ResultSet::default());
+        reads.retain(|read| !matches!(read, Read::Time { .. }));
+        reads
+    }
+
+    /// Lists the reads that the check would lack after it has recorded the step's `results`.
+    fn list_missing_reads(&self, results: &[ProvenRead], shared_results: &ResultSet) -> Vec<Read> {
+        let mut index = ResultSet::default();
+        let is_unindexed = results.len() <= UNINDEXED_RESULTS_MAX;
+        results.iter().filter(|_| !is_unindexed).for_each(|it| _ = index.insert_result(it.clone()));
+        let find_result = |read: &Read| {
+            let result = match (read, is_unindexed) {
+                (_, false) => index.find_result(read),
+                (Read::Mark { .. }, _) => results.iter().find(|it| it.filter_stage().is_some()),
+                _ => results.iter().rfind(|result| result.read() == read),
+            };
+            result.or_else(|| self.find_earlier_result(read, shared_results)).map(|it| &**it)
+        };
+        let query = self.driver.get_query();
+        let subject =
+            find_result(query.get_subject_read()).expect("a first step reads the subject");
+        evaluate_check(query, self.driver.compute_time(results), subject, find_result).missing_reads
+    }
+
+    fn find_earlier_result<'a>(
+        &'a self,
+        read: &Read,
+        shared_results: &'a ResultSet,
+    ) -> Option<&'a ProvenRead> {
+        self.driver.find_result(read).or_else(|| shared_results.find_result(read))
+    }
+
+    /// Lists the reads of the ancestors, nearest first, and then of the groups that `predict_objects`
+    /// expects for the document that the next step reads for the first time. It repeats no read, so a
+    /// prediction cannot keep the check from ending.
+    pub fn list_predicted_reads(
+        &self,
+        shared_results: &ResultSet,
+        predict_objects: impl FnOnce(&ObjectKey) -> Vec<ObjectKey>,
+    ) -> Vec<Read> {
+        let document = self.reads.iter().rfind(|read| matches!(read, Read::Access { .. }));
+        let Some(document) = document.filter(|read| self.driver.find_result(read).is_none()) else {
+            return Vec::new();
+        };
+        let (query, mut reads) = (self.driver.get_query(), Vec::new());
+        for object in predict_objects(document.object()) {
+            let read = match object.kind {
+                ObjectKind::Document => query.build_access_read(object),
+                ObjectKind::Group if self.may_inherit_group_role => {
+                    query.build_membership_read(object)
+                }
+                _ => continue,
+            };
+            if !(reads.contains(&read)
+                || self.reads.contains(&read)
+                || self.find_earlier_result(&read, shared_results).is_some())
+            {
+                reads.push(read);
+            }
+        }
+        reads
+    }
+
+    /// Returns whether `results`, which answer [`Self::reads`], confirm that the check needs the
+    /// predicted `read`.
+    pub fn confirms_prediction(
+        &self,
+        results: &[ProvenRead],
+        shared_results: &ResultSet,
+        read: &Read,
+    ) -> bool {
+        let Read::Access { object, .. } = read else {
+            return self.list_missing_reads(results, shared_results).contains(read);
+        };
+        // An evaluation would also visit every grant, once for each ancestor.
+        let query = self.driver.get_query();
+        let find_document = |object| {
+            let read = query.build_access_read(object);
+            let result = results.iter().rfind(|result| *result.read() == read);
+            result.or_else(|| self.find_earlier_result(&read, shared_results)).map(|it| &**it)
+        };
+        find_document(*query.get_subject_read().object())
+            .is_some_and(|it| Chain::new(it, find_document).end == ChainEnd::Unread(*object))
+    }
+
+    /// Appends a read that is or may become one of [`Self::list_dependent_reads`] to the current step.
+    pub fn add_dependent_read(&mut self, read: Read) {
+        self.reads.push(read);
+    }
+
+    /// Takes one step's results.
+    ///
+    /// # Panics
+    /// If `results` do not answer [`Self::reads`] in order.
+    pub fn record_results(&mut self, results: &[ProvenRead]) {
+        assert!(results.iter().map(|it| it.read()).eq(&self.reads), "results must match reads");
+        if let (Some(bucket), 0) = (&self.cached_bucket, self.finished_step_count) {
+            let mark =
+                self.build_mark_read().and_then(|it| results[0].derive_absent_mark(it, bucket));
+            self.cached_bucket.take_if(|_| mark.is_some());
+            self.driver.record_results(mark.as_slice());
+        } else {
+            self.cached_bucket = None;
+        }
+        self.driver.record_results(results);
+        self.finished_step_count += 1;
+    }
+
+    /// Returns the check's result, or else selects the reads of its next step. Until those are sent, it
+    /// may be called again with further `shared_results`, which are those of other checks of the call.
+    ///
+    /// # Panics
+    /// If no step has finished.
+    pub fn plan_step(&mut self, shared_results: &ResultSet) -> Option<CheckResult> {
+        let conclusion = match self.driver.decide_check(shared_results) {
+            CheckStep::Decided(result) => return Some(result),
+            CheckStep::Undecided(conclusion) => conclusion,
+        };
+        let paths = conclusion.evaluation.paths.as_ref();
+        self.may_inherit_group_role = self.driver.get_query().get_account().is_some()
+            && paths.is_some_and(|paths| paths.direct_role < Some(Role::Owner));
+        self.reads = list_next_reads(conclusion, self.finished_step_count == 1);
+        // The document's head has another filter than the cached one. It is still nearer than the account.
+        if self.cached_bucket.is_some() && self.reads.pop_if(is_header_read).is_some() {
+            self.reads.extend(self.build_mark_read());
+        }
+        None
+    }
+}
+
+fn is_header_read(read: &mut Read) -> bool {
+    matches!(read, Read::Header { .. })
+}

@@ -1,0 +1,255 @@
+//! The decoded records that answer one read, whether or not they are proven.
+
+use freshledger_proof::state::{self, Record};
+use freshledger_protocol::account_filter::{Bucket, FilterStage};
+use freshledger_protocol::limits::INDIRECT_GRANTS_MAX;
+use freshledger_protocol::{
+    DecodeError, Entry, EntryPosition, Header, ObjectKey, ObjectStatus, Parent, Principal, Read,
+    UntrashRecord, Version, decode,
+};
+
+use crate::BrokenVariant;
+
+/// The result of one [`Read`]. `Proof` states why it is true: [`Certified`](crate::Certified) in a
+/// [`ProvenRead`](crate::ProvenRead), and `()` for a node's own state.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ReadResult<Proof> {
+    read: Read,
+    header: Option<Header>,
+    parent_key: Option<ObjectKey>,
+    untrash_index: Option<u64>,
+    pub(crate) entries: Vec<Entry>,
+    /// The key of each group among `entries`, with its index. The checks of a batch share them.
+    groups: Vec<(ObjectKey, u16)>,
+    /// The lowest `added_index` among `entries`.
+    first_added_index: Option<u64>,
+    has_expiry: bool,
+    /// Whether the result comes with a reading of the clocks.
+    is_timed: bool,
+    /// For a [`Read::Mark`], the filter's stage and whether it marks the fingerprint.
+    mark: Option<(FilterStage, bool)>,
+    /// For a [`Read::Mark`], the bucket of the fingerprint.
+    bucket: Option<Box<Bucket>>,
+    /// The result of a [`Read::Accounts`].
+    accounts: Box<[(ObjectKey, Version)]>,
+    pub(crate) proof: Proof,
+}
+
+impl<Proof> ReadResult<Proof> {
+    fn without_records(read: Read, is_timed: bool, proof: Proof) -> Self {
+        let (header, parent_key, untrash_index, entries, groups) = Default::default();
+        let (first_added_index, has_expiry, mark, bucket, accounts) = Default::default();
+        Self {
+            read,
+            header,
+            parent_key,
+            untrash_index,
+            entries,
+            groups,
+            first_added_index,
+            has_expiry,
+            is_timed,
+            mark,
+            bucket,
+            accounts,
+            proof,
+        }
+    }
+
+    /// Decodes the records of the up to two [queries](Read::append_queries) of `read`.
+    pub(crate) fn decode_records(
+        read: Read,
+        [first, second]: [&[Record]; 2],
+        is_timed: bool,
+        proof: Proof,
+    ) -> Result<Self, DecodeError> {
+        let mut result = Self::without_records(read, is_timed, proof);
+        match read {
+            Read::Mark { fingerprint, .. } => {
+                let stage = FilterStage::from_record(first.first().map(|record| record.value))?;
+                // A filter without a bucket for one fingerprint has no bucket at all.
+                let bucket = second.first().map(|it| Bucket::from_record(fingerprint, it.value));
+                let bucket = bucket.transpose()?.unwrap_or_default();
+                result.mark = Some((stage, bucket.contains_mark(fingerprint)));
+                result.bucket = Some(Box::new(bucket));
+            }
+            Read::Accounts { .. } => {
+                let accounts = first.iter().map(|record| {
+                    let account = decode(&record.key[..size_of::<ObjectKey>()])?;
+                    Ok((account, decode::<Header>(record.value)?.version))
+                });
+                result.accounts = accounts.collect::<Result<_, DecodeError>>()?;
+            }
+            _ => result.decode_object(first, second)?,
+        }
+        Ok(result)
+    }
+
+    /// Decodes the records of a read's `first` query, which starts at the header, and its `second`.
+    fn decode_object(&mut self, first: &[Record], second: &[Record]) -> Result<(), DecodeError> {
+        // The queries overlap when `anyone` or a group asks for access.
+        let is_new = |record: &&Record| first.last().is_none_or(|last| last.key < record.key);
+        let mut records = first.iter().chain(second.iter().filter(is_new)).peekable();
+        let mut take_value = |position| {
+            let key = self.read.object().to_entry_key(position);
+            records.next_if(|record| record.key == key).map(|record| record.value)
+        };
+        self.header = take_value(&EntryPosition::HEADER).map(decode).transpose()?;
+        self.untrash_index = match take_value(&EntryPosition::UNTRASH) {
+            Some(value) => Some(decode::<UntrashRecord>(value)?.leaf_index),
+            // A document with that many indirect grants omits its untrash record.
+            None => self.version().filter(|_| first.len() > INDIRECT_GRANTS_MAX),
+        };
+        self.parent_key = self.parent().map(|parent| ObjectKey::for_document(&parent.document));
+        self.entries.reserve_exact(records.clone().count());
+        for record in records {
+            let entry: Entry = decode(record.value)?;
+            if let (Read::Access { .. }, Principal::Group(group)) = (self.read, &entry.principal) {
+                self.groups.push((ObjectKey::for_group(group), self.entries.len() as u16));
+            }
+            self.has_expiry |= entry.expires_at.is_some();
+            self.entries.push(entry);
+        }
+        self.first_added_index = self.entries.iter().filter_map(|entry| entry.added_index).min();
+        Ok(())
+    }
+
+    /// Returns the result of the [`Read::Mark`] `read` in a complete filter that lacks that mark.
+    pub(crate) fn for_absent_mark(read: Read, is_timed: bool, proof: Proof) -> Self {
+        let mark = Some((FilterStage::Complete, false));
+        Self { mark, ..Self::without_records(read, is_timed, proof) }
+    }
+
+    /// Returns the read that this answers.
+    pub fn read(&self) -> &Read {
+        &self.read
+    }
+
+    /// Returns the object's header, or `None` if the object was never written.
+    pub fn header(&self) -> Option<&Header> {
+        self.header.as_ref()
+    }
+
+    /// Returns the object's status.
+    pub fn status(&self) -> ObjectStatus {
+        self.header().map(|header| header.status).unwrap_or_default()
+    }
+
+    /// Returns the object's version.
+    pub fn version(&self) -> Version {
+        self.header()?.version
+    }
+
+    /// Returns the document's parent.
+    pub fn parent(&self) -> Option<&Parent> {
+        self.header()?.parent.as_deref()
+    }
+
+    /// Returns the key of the document's parent.
+    pub fn parent_key(&self) -> Option<&ObjectKey> {
+        self.parent_key.as_ref()
+    }
+
+    /// Returns whether an entry expires, and this result cannot tell whether it has.
+    pub(crate) fn lacks_time(&self) -> bool {
+        self.has_expiry && !self.is_timed && !BrokenVariant::UntimedExpiry.is_enabled()
+    }
+
+    /// Returns whether that is true of `entry`, which is one of [`Self::entries`].
+    pub(crate) fn lacks_time_for(&self, entry: &Entry) -> bool {
+        entry.expires_at.is_some() && self.lacks_time()
+    }
+
+    /// Returns whether a client of format version 2 could not verify this result.
+    pub(crate) fn needs_version_3(&self) -> bool {
+        self.is_timed || self.has_expiry || self.header().is_some_and(Header::needs_version_3)
+    }
+
+    /// For a [`Read::Access`], returns an index that no untrash of format version 2 or later exceeds.
+    pub(crate) fn get_untrash_index(&self) -> Option<u64> {
+        self.untrash_index
+    }
+
+    pub(crate) fn get_first_added_index(&self) -> Option<u64> {
+        self.first_added_index
+    }
+
+    /// Returns every entry that the read covers, in order of position. For [`Read::Access`] these
+    /// are the grants to `anyone`, to groups and to the principal.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    /// For a [`Read::Access`], lists the grants to groups, each with its group's key.
+    pub(crate) fn list_group_grants(&self) -> impl Iterator<Item = (&ObjectKey, &Entry)> {
+        self.groups.iter().map(|(group, index)| (group, &self.entries[usize::from(*index)]))
+    }
+
+    /// Lists the groups among the principals of [`Self::entries`].
+    pub fn list_groups(&self) -> impl Iterator<Item = ObjectKey> {
+        self.entries().iter().filter_map(|entry| match &entry.principal {
+            Principal::Group(group) => Some(ObjectKey::for_group(group)),
+            _ => None,
+        })
+    }
+
+    /// Returns the `start` of the next page of a [`Read::List`], or `None` after the last page.
+    pub fn find_next_start(&self) -> Option<EntryPosition> {
+        let Read::List { object, limit, .. } = self.read else { return None };
+        let last_entry =
+            self.entries().last().filter(|_| self.entries().len() == limit as usize)?;
+        let last_key = object.to_entry_key(&EntryPosition::for_principal(&last_entry.principal));
+        let next_key = state::increment_key(&last_key)?;
+        let position = &next_key[next_key.len() - size_of::<EntryPosition>()..];
+        Some(decode(position).expect("a state key ends with a position"))
+    }
+
+    /// For a [`Read::Mark`], returns the stage of the shard's account filter.
+    pub fn filter_stage(&self) -> Option<FilterStage> {
+        self.mark.map(|(stage, _)| stage)
+    }
+
+    /// For a [`Read::Mark`], returns whether the filter has a mark for every deleted account.
+    pub fn is_filter_complete(&self) -> Option<bool> {
+        let stage = self.filter_stage()?;
+        Some(stage == FilterStage::Complete || BrokenVariant::IncompleteFilter.is_enabled())
+    }
+
+    /// Returns whether this is a [`Read::Mark`] that leaves the account's status open. Any other one
+    /// proves that the account was active from the start until the read's instant.
+    pub fn is_inconclusive_mark(&self) -> bool {
+        let is_marked = self.mark.is_some_and(|(_, is_marked)| is_marked);
+        self.is_filter_complete() == Some(false)
+            || (is_marked && !BrokenVariant::IgnoredMark.is_enabled())
+    }
+
+    /// For a [`Read::Mark`], returns the fingerprint's bucket. Below the stage `Complete`, the absence of
+    /// a mark proves nothing.
+    pub fn get_bucket(&self) -> Option<&Bucket> {
+        self.bucket.as_deref()
+    }
+
+    /// For a [`Read::Mark`] of a complete filter, returns the fingerprint's bucket.
+    pub fn get_complete_bucket(&self) -> Option<&Bucket> {
+        self.get_bucket().filter(|_| self.is_filter_complete() == Some(true))
+    }
+
+    /// Lists the accounts in the page of a [`Read::Accounts`] that were ever deleted or suspended.
+    pub fn list_changed_accounts(&self) -> impl Iterator<Item = ObjectKey> {
+        self.accounts.iter().filter(|(_, version)| version.is_some()).map(|(account, _)| *account)
+    }
+
+    /// Returns the last account of a full page of a [`Read::Accounts`], at which the next page starts.
+    pub fn find_next_account(&self) -> Option<ObjectKey> {
+        let is_full = self.read.get_limit() == Some(self.accounts.len() as u32);
+        self.accounts.last().filter(|_| is_full).map(|(account, _)| *account)
+    }
+}
+
+impl ReadResult<()> {
+    /// Decodes the `records` of the up to two [queries](Read::append_queries) of `read`, for a caller of
+    /// [`evaluate_check`](crate::evaluate_check) that only predicts reads.
+    pub fn decode_unproven(read: Read, records: [&[Record]; 2]) -> Result<Self, DecodeError> {
+        Self::decode_records(read, records, false, ())
+    }
+}

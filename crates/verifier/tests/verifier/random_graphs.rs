@@ -1,0 +1,249 @@
+//! Compares checks with the [reference model](crate::reference_model), on random graphs and under random
+//! interleavings of reads and writes.
+
+use std::collections::{HashMap, HashSet};
+
+use freshledger_planner::PlannedCheck;
+use freshledger_proof::state::{Query as StateQuery, Record, verify_proof};
+use freshledger_protocol::{ObjectKey, ObjectStatus, Read, UnixTime};
+use freshledger_verifier::*;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::ledger::*;
+use crate::reference_model::*;
+
+/// One call of a client, beside a writer.
+struct Run {
+    rng: StdRng,
+    ledger: TestLedger,
+    tracker: HeadTracker,
+    /// Each state since the call began.
+    states: Vec<Model>,
+    /// The remaining writes, last first.
+    writes: Vec<String>,
+    shared_results: ResultSet,
+}
+
+impl Run {
+    fn new(mut rng: StdRng, initial_writes: &[String], mut writes: Vec<String>) -> Self {
+        let shard_count = *[1, 4, 16].choose(&mut rng).unwrap();
+        let mut ledger = TestLedger {
+            signer_clocks: [NOW_MS; _],
+            is_always_timed: rng.random_bool(0.25),
+            ..TestLedger::new(shard_count, &initial_writes.join(";"))
+        };
+        let (mut tracker, mut model) = (ledger.create_tracker(), Model::default());
+        initial_writes.iter().for_each(|write| model.apply_write(write));
+        if rng.random() {
+            ledger.refresh_heads(&mut tracker).unwrap();
+        }
+        writes.reverse();
+        Self { rng, ledger, tracker, states: vec![model], writes, shared_results: <_>::default() }
+    }
+
+    fn for_random_graph(seed: u64, write_count: usize) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let [initial_writes, writes] = [rng.random_range(5..40), write_count]
+            .map(|count| Vec::from_iter((0..count).map(|_| generate_write(&mut rng))));
+        Self::new(rng, &initial_writes, writes)
+    }
+
+    fn apply_some_writes(&mut self) {
+        for _ in 0..*[0, 0, 1, 2, 2, 4].choose(&mut self.rng).unwrap() {
+            let Some(write) = self.writes.pop() else { return };
+            let mut state = self.states.last().unwrap().clone();
+            state.apply_write(&write);
+            self.states.push(state);
+            self.ledger.apply_script(&write);
+        }
+    }
+
+    /// Sends `reads` together, and answers them in a random order between writes.
+    fn run_step(&mut self, reads: &[Read]) -> Vec<ProvenRead> {
+        let (sending_tracker, mut results) = (self.tracker.clone(), vec![None; reads.len()]);
+        let mut indexes = Vec::from_iter(0..reads.len());
+        indexes.shuffle(&mut self.rng);
+        for index in indexes {
+            self.apply_some_writes();
+            self.ledger.run_read(&mut self.tracker, reads[index]);
+            results[index] = Some(self.ledger.run_read(&mut sending_tracker.clone(), reads[index]));
+        }
+        results.into_iter().flatten().collect()
+    }
+
+    /// Runs `check`, and leaves half of its results to later checks, however stale they become.
+    fn run_check(&mut self, mut check: PlannedCheck) -> CheckResult {
+        for _ in 0..20 + self.writes.len() {
+            let results = self.run_step(check.reads());
+            check.record_results(&results);
+            for result in results.into_iter().filter(|_| self.rng.random()) {
+                self.shared_results.insert_result(result);
+            }
+            if let Some(result) = check.plan_step(&self.shared_results) {
+                return result;
+            }
+        }
+        panic!("the check does not end: {check:?}");
+    }
+
+    /// Decodes the records of `read`, without any certificate.
+    fn read_unproven(&mut self, read: Read) -> ReadResult<()> {
+        let shard = read.object().compute_shard(self.ledger.manifest.shard_count);
+        let answer = self.ledger.prove_request(&build_read_request(shard, read), 0);
+        let mut queries: Vec<StateQuery> = Vec::new();
+        read.append_queries(&mut queries);
+        let mut records: [Vec<Record>; 2] = Default::default();
+        if !queries.is_empty() {
+            let results = verify_proof(&answer.head.state_root, &queries, &answer.state_proof);
+            records.iter_mut().zip(results.unwrap().iter()).for_each(|(all, it)| all.extend(it));
+        }
+        ReadResult::decode_unproven(read, [&records[0], &records[1]]).unwrap()
+    }
+}
+
+fn start_check(document: &str, user: &str) -> PlannedCheck {
+    PlannedCheck::new(&build_id(document), user.parse().unwrap())
+}
+
+fn list_pairs(objects: &[&'static str]) -> Vec<(&'static str, &'static str)> {
+    objects.iter().flat_map(|object| USERS.map(|user| (*object, user))).collect()
+}
+
+#[test]
+fn checks_without_concurrent_writes_equal_the_model() {
+    let mut decisions = HashSet::new();
+    for seed in 0..150 {
+        let mut run = Run::for_random_graph(seed, 0);
+        let model = run.states[0].clone();
+        for (document, user) in list_pairs(&DOCUMENTS) {
+            let (result, expected) = (
+                run.run_check(start_check(document, user)),
+                model.compute_decision(document, user),
+            );
+            let role = model.list_roles(document, user).pop_last();
+            assert_eq!(
+                (result.decision, result.grant.map(|grant| grant.role)),
+                (expected, role.filter(|_| expected != Decision::Deleted)),
+                "seed {seed}, {document}, {user}"
+            );
+            decisions.insert((result.decision, result.reason.map(|reason| reason as u8)));
+        }
+        for (group, user) in list_pairs(&GROUPS) {
+            let check = PlannedCheck::for_membership(&build_id(group), user.parse().unwrap());
+            let expected = model.is_member(&format!("group:{group}"), user);
+            let is_member = run.run_check(check).decision.role().is_some();
+            assert_eq!(is_member, expected, "seed {seed}, {group}, {user}");
+        }
+    }
+    // Four roles, two statuses and five reasons.
+    assert_eq!(decisions.len(), 11, "{decisions:?}");
+}
+
+#[test]
+fn evaluation_of_unproven_records_finds_reads_that_prove_the_check_in_one_step() {
+    for seed in 0..100 {
+        let mut run = Run::for_random_graph(seed, 0);
+        run.ledger.refresh_heads(&mut run.tracker).unwrap();
+        for (document, user) in list_pairs(&DOCUMENTS) {
+            let object = ObjectKey::for_document(&build_id(document));
+            let query = Query::for_document(object, user.parse().unwrap(), Goals::ALL);
+            let (mut results, mut reads) = (HashMap::new(), query.list_first_reads());
+            while !reads.is_empty() {
+                results.extend(reads.iter().map(|read| (*read, run.read_unproven(*read))));
+                let subject = &results[query.get_subject_read()];
+                reads = evaluate_check(&query, UnixTime(NOW_MS), subject, |read| results.get(read))
+                    .missing_reads;
+            }
+            let mut driver = CheckDriver::new(query);
+            driver.record_results(&run.run_step(&Vec::from_iter(results.into_keys())));
+            let CheckStep::Decided(result) = driver.decide_check(&run.shared_results) else {
+                panic!("undecided: seed {seed}, {document}, {user}");
+            };
+            assert_eq!(result.decision, run.states[0].compute_decision(document, user), "{seed}");
+        }
+    }
+}
+
+#[test]
+fn roles_and_statuses_under_concurrent_writes_held_at_one_instant() {
+    for seed in 0..300 {
+        let mut run = Run::for_random_graph(seed, 100);
+        for (document, user) in list_pairs(&DOCUMENTS) {
+            let CheckResult { decision, reason, .. } = run.run_check(start_check(document, user));
+            let has_held = run.states.iter().any(|state| match decision {
+                Decision::Allowed(role) => {
+                    state.compute_decision(document, user).role().is_some()
+                        && state.list_roles(document, user).contains(&role)
+                }
+                Decision::Trashed => state.inherits_status(document, ObjectStatus::Trashed),
+                Decision::Deleted => state.inherits_status(document, ObjectStatus::Deleted),
+                // Any other denial may combine the absences of different instants.
+                Decision::Denied => {
+                    reason != Some(DenialReason::ParentCycle) || !state.has_valid_chain(document)
+                }
+            });
+            assert!(has_held, "seed {seed}, {document}, {user}: {decision:?}");
+        }
+    }
+}
+
+/// The writes that create and remove each edge of the only path from `d0` to `user:u`.
+const EDGES: [[&str; 2]; 8] = [
+    ["set-parent d0 d1", "clear-parent d0"],
+    ["set-parent d1 d2", "clear-parent d1"],
+    ["grant d2 group:g0 editor", "revoke d2 group:g0"],
+    ["add g0 user:u", "remove g0 user:u"],
+    ["resume user:u", "suspend user:u"],
+    ["untrash d0", "trash d0"],
+    ["untrash d2", "trash d2"],
+    ["untrash d3", "trash d3"],
+];
+
+/// Removes another edge before it restores the missing one. Returns whether a check allows.
+fn allows_broken_path(seed: u64) -> bool {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut missing_index = rng.random_range(0..EDGES.len());
+    let creations = EDGES.iter().map(|[creation, _]| *creation).chain(["set-parent d2 d3"]);
+    let initial_writes =
+        Vec::from_iter(creations.chain([EDGES[missing_index][1]]).map(String::from));
+    let mut writes = Vec::new();
+    for _ in 0..12 {
+        let next_index = (missing_index + rng.random_range(1..EDGES.len())) % EDGES.len();
+        writes.extend([EDGES[next_index][1], EDGES[missing_index][0]].map(String::from));
+        missing_index = next_index;
+    }
+    let mut run = Run::new(rng, &initial_writes, writes);
+    let decisions = [(); 3].map(|()| run.run_check(start_check("d0", "user:u")).decision);
+    assert!(run.states.iter().all(|it| it.compute_decision("d0", "user:u").role().is_none()));
+    decisions.iter().any(|decision| decision.role().is_some())
+}
+
+const BROKEN_PATH_SEEDS: std::ops::Range<u64> = 0..1_000;
+
+#[test]
+fn path_whose_edges_never_exist_all_at_once_does_not_allow() {
+    for seed in BROKEN_PATH_SEEDS {
+        assert!(!allows_broken_path(seed), "seed {seed}");
+    }
+}
+
+#[cfg(feature = "broken-variants")]
+#[test]
+fn broken_variants_allow_by_a_path_whose_edges_never_exist_all_at_once() {
+    use BrokenVariant::*;
+    for variant in [
+        UnvalidatedAccount,
+        IgnoredResumption,
+        IgnoredUntrash,
+        IgnoredMove,
+        UnvalidatedUpperChain,
+        UnvalidatedLowerChain,
+    ] {
+        BrokenVariant::set_enabled(Some(variant));
+        let is_detected = BROKEN_PATH_SEEDS.into_iter().any(allows_broken_path);
+        BrokenVariant::set_enabled(None);
+        assert!(is_detected, "{variant:?}");
+    }
+}
