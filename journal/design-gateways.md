@@ -43,9 +43,9 @@ To a cell, a gateway is a client that restores continuously. It reuses the clien
 
 1. **Close** the batch. Build an RFC 6962 tree of the calls' nonces, and of one *anchor leaf* for each cell: `H(00 || "freshledger/v4/anchor" || Certificate)` of its newest certificate for reads, signatures included. The root is the **round nonce**, an ordinary nonce upstream. Later calls wait for the next round.
 2. **Open** each cell when a read first needs it: one `Certified` request for *all* its shards, with the union of the reads. A round with at least as many reads as cells opens them all at once.
-3. **Follow.** Parse each proof into the shard's `PartialTree`, and run `evaluate_check` for the waiting items. Send the union of the missing and hinted reads as one `FollowUp` for each cell, at the retained heads. Repeat.
-4. **Validate.** Apply the interval rule as the client will. An item with an early read, or a `NotRetained`, joins the next round with its call's nonce. After eight rounds it is refused.
-5. **Answer.** Prove only the items' witnesses from the partial trees, in one proof for each shard and round.
+3. **Follow.** Parse each proof into the shard's `PartialTree`, and run `evaluate_check` over its `ReadResult<()>`s for the waiting items. Send the union of the missing and hinted reads as one `FollowUp` for each cell, at the retained heads. Repeat.
+4. **Validate.** Apply the client's `list_early_reads`, made generic over the proof type. An item with an early read, or a `NotRetained`, joins the next round with its call's nonce. After eight rounds it is refused.
+5. **Answer.** Prove only the reads that each final evaluation looked up, from the partial trees, in one proof for each shard and round.
 
 An item is `Queued`, `Reading`, `Decided` or `Refused`. A call's decided items leave together, or 50 ms after the first.
 
@@ -77,7 +77,7 @@ Greeting  = { gateways: Vec<Endpoint>, shares }
 
 `known_sizes` and `epochs` hold only changes since the connection's last call. `proof` is the multi-leaf proof of the nonce and the anchors. In `reads`, the compact encoding names the call's objects and principals by index, so only a dependent read costs its 35 bytes, about 5% of a path.
 
-The client computes the round nonce from its own nonce, verifies each `CertifiedResponse` for it as today, and runs `evaluate_check` on the proven reads. It verifies an anchor when the interval rule first needs it. `decided` is only a prompt: if the reads do not suffice, the client leaves that gateway and repeats the item elsewhere under a new nonce.
+The client computes the round nonce from its own nonce, verifies each `CertifiedResponse` for it as today, and gives the proven reads to each item's `CheckDriver`. It verifies an anchor when the interval rule first needs it. `decided` is only a prompt: if the reads do not suffice, the client leaves that gateway and repeats the item elsewhere under a new nonce.
 
 A node accepts `Forwarded` only with the TLS client certificate of a listed node. It verifies every credential, and looks up its revocation in the certified state of the first answered shard. It serves the reads if one valid credential has the role, and records each write under its own credential. The gateway holds no credential, checks each call's role, and drops the calls of refused credentials. A learner likewise forwards the signed credential with each write, instead of its id.
 
@@ -108,7 +108,7 @@ Of the known wrong designs, a gateway touches four. It serves no *cached certifi
 
 Nothing stored changes, except the gateway's entry in the [list of nodes](design-membership.md). Clients use gateways once a greeting lists them, which begins with the activation of format 5. Until then they go direct, and clients of 0.3.0 get empty hints and no sizes, so they take a second nonce.
 
-Delete `attested_sizes.rs`, both `quorum_sizes.rs`, `SizeStatement`, `greeting_model.rs`, `GroupHints` with the lease for hints, the client's `follow_ups.rs`, `hinted_reads.rs` and `engine/restore.rs`, and its spare connection for each cell. `parent_hints.rs` moves to the gateway. Learners stay as warm spares: they add provers, and serving keeps their caches warm.
+Delete `attested_sizes.rs`, both `quorum_sizes.rs`, `SizeStatement`, `greeting_model.rs`, `GroupHints` with the lease for hints, the client's `follow_ups.rs`, `hinted_reads.rs` and `engine/restore.rs`, and its spare connection for each cell. Only the gateway then uses the `planner` crate. Learners stay as warm spares: they add provers, and serving keeps their caches warm.
 
 ## Model check and simulator
 
@@ -123,10 +123,10 @@ Steps 1 to 4 run in parallel, after one commit with the messages in `protocol/sr
 | Step | Files | Lands as |
 | --- | --- | --- |
 | 1. `PartialTree`, `LogNodes` | new `merkle/src/state/partial.rs`, `merkle/src/log_nodes.rs` | unreachable; a property test requires the real prover's bytes for every subset |
-| 2. Round nonces and anchors, with the model | new `verifier/src/anchor.rs`; `request_start.rs`, `tracker.rs`; `simulator/src/anchor_model.rs` | unreachable |
+| 2. Round nonces and anchors, with the model | new `verifier/src/anchor.rs`; `request_start.rs`, `tracker.rs`, `interval.rs`; `simulator/src/anchor_model.rs` | unreachable |
 | 3. `Forwarded`, links, learners' credentials | `service/src/request.rs`, `session/`; `server/src/clients/{backend,credentials}.rs`; `replica/src/consensus/learners/`; `transport/src/tls.rs` | whole for learners |
 | 4. Rounds, items and bounds, without I/O | new `gateway/`, which the client depends on; the engine's cell pools move there | unreachable |
-| 5. The direct path, then the deletions | `client/src/api/{checks,restore}.rs` | whole, with the existing tests |
+| 5. The direct path, then the deletions | the checks and `restore.rs` in `client/src/api/` | whole, with the existing tests |
 | 6. Serving and choosing | new `server/src/gateway.rs`; `client/src/engine/{roster,node_choice}.rs`; `simulator/src/host/` | whole; compare both paths on 1, 3, 12 and 64 cells |
 | 7. `cluster add-gateway` and `remove-gateway`, `--gateways`, metrics, unit, guide, fault scenarios | `cluster/src/learners.rs`, `cli/`, `bench/`, `fault-test/` | whole; parallel to 6, after membership's `Enroll` |
 

@@ -5,7 +5,7 @@ Not built yet. Figures marked *counted* are computed, not measured. P1 to P5 and
 
 ## Problem
 
-Groups do not nest, a page cannot be restricted inside a shared folder, and an account cannot be removed from one workspace. `clear-parent` revives a document whose folder is deleted. We need 16 levels of groups with several parents and expiring edges, and 100 ancestors.
+Groups do not nest, a page cannot be restricted inside a shared folder, and an account cannot be removed from one workspace. A move that races its folder's deletion revives the document. We need 16 levels of groups with several parents and expiring edges, and 100 ancestors.
 
 | | 0.3.0 | Required | This design, counted |
 | --- | --- | --- | --- |
@@ -28,11 +28,11 @@ A path in a state tree takes about 580 bytes at 50 million records, and 820 at 1
 | R8 | Reading the chain before the move: a deletion can be reported in between. Marking all descendants: unbounded. | A move in two writes. |
 | The account filter | Keeping it. It [saves](account-filter.md) a restore 1.11 times the bytes, and must gain 1.3 times in p99 to stay. | Remove it, after one comparison through a gateway. |
 
-The flat miss is inherent. Proving absence among 62,500 deleted accounts of a shard takes about 450 uncached bytes, beside 1,250. A record for every account would meet the ratio only by enlarging the control.
+We found no design that avoids the flat miss. Proving absence among 62,500 deleted accounts of a shard takes about 450 uncached bytes, beside 1,250. A record for every account would meet the ratio only by enlarging the control.
 
 ## Records
 
-A format 5 leaf rewrites its object's header in this form, and removes the untrash record. Older headers stay valid.
+These extend format 5 while it is unreleased. Its leaf rewrites its object's header in this form, and removes the untrash record. Older headers stay valid.
 
 ```
 Header  = { status + 128: u8, last_leaf_index, version, link_index: Option<u64>,
@@ -59,11 +59,11 @@ Rejection      += MoveNotBegun | Present
 Read           += Block(Object, Position) | Reverse(Object, section, start, limit) | IndexState(Object)
 ```
 
-`Join` replaces `Add` and `AddUntil`, and `Move` replaces `SetParent` and `ClearParent`. The old changes add no leaf in format 5. A `Reverse` write touches no header. `Override` and the index's two writes need an admin. For R7, a block is a removal and its own key; an unblock widens; a `Move` does both. A deletion drops the blocks too.
+`Join` replaces `Add` and `AddUntil`, and `Move` replaces `SetParent` and `ClearParent`. The old changes add no leaf in format 5. A `Reverse` write touches no header. `Override` and the index's two writes need an admin. For R7, a block is a removal and its own key; an unblock widens; a `Move` does both. A deletion drops blocks too.
 
 ## Evaluation
 
-`evaluate_check` stays one pure function. It gains the goal `Decision(role)`, which `--decision-only` and AuthZEN use.
+`evaluate_check` stays one pure function. `Goals` gains a sufficient role, for `--decision-only` and AuthZEN. A chain then accepts a `Header` read in place of `Access`, and `AccessPath` holds a list of edges. `list_early_reads` becomes linear, by the latest start of each shard.
 
 1. Follow the chain to its root. A cycle or more than 100 ancestors denies.
 2. A deleted ancestor gives `deleted`, unless a document below it has a pending move. That denies with `move_pending`. Then come the trash, the account, and a block on any document of the chain.
@@ -71,7 +71,7 @@ Read           += Block(Object, Position) | Reverse(Object, section, start, limi
 4. **An allow** needs each document's header and any block record, the account, one grant, and at most 16 edges from the account to the grantee. Each is an `Entry` or `Header` read, so other grants cost nothing. All enter the interval rule.
 5. **A denial, or "no higher role"**, needs `Access` on the granting documents, and excludes each sufficient group. A group without subgroups is excluded by the user's absent entry, as today. Otherwise the evaluator needs the user's *closure*: `IndexState` and the `Reverse` records of the account and of each group above it, breadth first, to 16 levels. A sufficient group in the closure is excluded only if every path to it has a proven absent or expired edge.
 
-The evaluator accepts whichever proof it is given. The planner, outside the trusted code, tries the closure if a group has subgroups or there are more than four groups. A batch reads each closure once. Visiting each group once ends a cycle.
+The evaluator accepts whichever proof it is given. The untrusted planner tries the closure if a group has subgroups or there are more than four groups. A batch reads each closure once. Visiting each group once ends a cycle.
 
 If an index on the way is incomplete, or the closure exceeds 4,096 groups, the check goes down from the grants through at most 1,024 groups. Beyond that it fails with an error that names the limit, and never denies. The client refuses an edge that it sees form a cycle or exceed 16 levels. A result lists the folders and groups of its witnesses.
 
@@ -101,7 +101,7 @@ A document without a parent, or one that keeps its parent, takes one `Move`. Oth
 
 Only the mover commits, so R7's deadline covers the move. Any writer may abort. An agent with a writer's credential does so when a check meets `move_pending`. An abort changes the version, so `reconcile` then reports the deletion. A dead mover's pending move affects nothing while the chain is alive.
 
-This costs a move one more write and read. `--override-deletion` skips the steps, for the procedure after a restore.
+Step 1 is today's guard; the rest costs one more write and read. `--override-deletion` sends `Override`.
 
 ## Safety
 
@@ -111,7 +111,7 @@ This costs a move one more write and read. `--override-deletion` skips the steps
 
 **R7** covers the new widenings by the existing rules. **P1, P3, P5, R1 to R3, R5, R6 and R9** are untouched: these are ordinary records under ordinary certificates.
 
-Of the known wrong designs, this touches three. *Parallel reads* pass the interval rule. A *reissued write* repeats its reverse record and keeps its pending index. Nothing is *flattened in the background*. It changes nothing about log proofs as answers, acknowledgement at commit, differently signed heads, floors, cached certificates or spares.
+Of the known wrong designs, this touches three. *Parallel reads* pass the interval rule. A *reissued write* repeats its reverse record and keeps its pending index. Nothing is *flattened in the background*. The other six concern certification and membership, which do not change.
 
 ## Bytes
 
@@ -138,9 +138,9 @@ Step 1 comes first. Steps 2 to 6 then run in parallel. Each of 2 to 5 lands whol
 | Step | Files |
 | --- | --- |
 | 1. Records and rules, unreachable | `protocol/src/{record,change,write,read,limits}.rs`, `compact/record.rs`; `replica/src/state_machine/{plan,write}.rs`; `merkle/src/state/block/record_codec.rs` |
-| 2. Moves and R8 | `client/src/api/parents.rs`; `verifier/`; `audit/src/ancestors.rs`; `cluster/src/backup/{narrowings,hierarchy}.rs` |
-| 3. Blocks, restrictions, 100 ancestors, decisions | `verifier/`, `planner/`; `agent/src/endpoints/{checks,authzen}.rs` |
-| 4. Nested groups, the superset, the backfill | new `client/src/api/reverse_index.rs`; `write_pipeline.rs`; a new groups module in `verifier/` |
-| 5. Removing the filter | both `account_filter.rs`, and the files above |
+| 2. Moves and R8 | `client/src/api/{parents,move_guard}.rs`; `verifier/src/evaluator/chain.rs`; `audit/src/ancestors.rs`; `cluster/src/backup/{narrowings,hierarchy}.rs` |
+| 3. Blocks, restrictions, 100 ancestors, decisions | `verifier/src/evaluator/{query,witness}.rs`, `interval.rs`; `planner/`; `agent/src/endpoints/{checks,authzen}.rs` |
+| 4. Nested groups, the superset, the backfill | new `client/src/api/reverse_index.rs`; `write_pipeline.rs`; `verifier/src/evaluator/paths.rs` |
+| 5. Removing the filter | both `account_filter.rs`; `verifier/src/evaluator/account.rs` |
 | 6. The data set and the comparison of bytes | `bench/src/{dataset,folders}.rs` |
 | 7. Commands, `import`, `reconcile`, `changes`, `audit`, saved proofs, backups, the checkers and the example | `cli/`, `import/`, `audit/`, `replay/`, `verifier/src/file/`, `simulator/src/observer/`, `fault-test/src/checker/` |
