@@ -55,6 +55,7 @@ An entry whose decision was replaced says so below its title.
 - [state-page-store](state-page-store.md): a file of fixed slots against embedded databases.
 - [compact-state](compact-state.md): packed blocks, a cache of hot blocks, shared slots and patches.
 - [reference-runs](reference-runs.md): every run on 15 machines, up to a billion records.
+- [where-the-time-goes](where-the-time-goes.md): the main job with a billion records, beside its floor.
 - [full-size](full-size.md): 333 million records on each machine; the load, the archive and the herd.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
 - [batch-throughput](batch-throughput.md): a client's cache of the account filter, one traversal for a changed page, and the roofline of batched writes.

@@ -15,7 +15,7 @@ average, and a call makes two requests. The rest was between the machines:
 - The hosts took 0 to 27% of a VM's CPU time. A sleep of 2 ms ended up to 4 ms late at p99.
 - Waking a thread on an idle virtual CPU costs about 50 us, so the core thread was 50% busy at 3,000 wake-ups a second.
 
-`experiments/network-floor` therefore makes only a call's round trips and moves only its bytes. Each range is over
+`experiments/network-floor`, which [the benchmark's floor](where-the-time-goes.md) has since replaced, therefore makes only a call's round trips and moves only its bytes. Each range is over
 four client machines.
 
 | | bare p50, ms | bare p99, ms | product p50, ms | product p99, ms |

@@ -64,6 +64,7 @@ pub(crate) struct LatencyFigures {
     pub(crate) completed_count: u64,
     pub(crate) failed_count: u64,
     pub(crate) p50_ms: Option<f64>,
+    pub(crate) p90_ms: Option<f64>,
     pub(crate) p99_ms: Option<f64>,
     pub(crate) max_ms: Option<f64>,
 }
@@ -74,6 +75,7 @@ impl From<&Latencies> for LatencyFigures {
             completed_count: latencies.count_completed(),
             failed_count: latencies.failed_count,
             p50_ms: latencies.compute_quantile_ms(0.5),
+            p90_ms: latencies.compute_quantile_ms(0.9),
             p99_ms: latencies.compute_quantile_ms(0.99),
             max_ms: latencies.compute_quantile_ms(1.0),
         }

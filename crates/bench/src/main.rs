@@ -10,8 +10,12 @@ mod dataset;
 mod deployment;
 mod etcd;
 mod fault;
+mod floor;
 mod folders;
 mod generator;
+mod host_figures;
+mod host_recorder;
+mod host_sampler;
 mod interfaces;
 mod latencies;
 mod ledger;
@@ -21,11 +25,14 @@ mod node_histograms;
 mod options;
 mod parsers;
 mod plan;
+mod probe;
 mod recording;
 mod report;
+mod restore_profile;
 mod runner;
 mod summary;
 mod system;
+mod time_table;
 mod worker;
 mod workload;
 
@@ -65,6 +72,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
             if faults.is_empty() && !options.no_fault && options.run.generator.config.is_none() {
                 faults.push(Fault { kind: FaultKind::ZoneDown, offset: None });
             }
+            options.run.has_floor = !options.no_floor;
             if options.interface == Interface::Agent {
                 ensure!(options.run.peer.is_none(), "--peer has no agent; omit --interface");
                 options.run.agent_program = Some(find_program(options.program.as_deref())?);
@@ -96,6 +104,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
                 return Ok(EXIT_WRONG_ANSWER.into());
             }
         }
+        Command::Probe(options) => probe::run_probe(options)?,
         Command::Node { config } => freshledger_cluster::run_node_process(&config)?,
         Command::Worker => worker::run_worker()?,
     }

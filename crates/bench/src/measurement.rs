@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::breakdown::Breakdown;
 use crate::call_outcome::CallOutcome;
+use crate::host_sampler::HostSample;
 use crate::latencies::Latencies;
 use crate::node_histograms::HistogramFigures;
+use crate::restore_profile::RestoreSample;
 use crate::system::{CallError, Traffic};
 
 /// Width of one point of the timeline.
@@ -188,6 +190,19 @@ pub(crate) struct Measurement {
     pub(crate) nodes: BTreeMap<u32, NodeFigures>,
     #[serde(default)]
     pub(crate) breakdown: Breakdown,
+    #[serde(default)]
+    pub(crate) restores: Vec<RestoreSample>,
+    /// By node id. Only the first part of a run receives them.
+    #[serde(default)]
+    pub(crate) node_hosts: BTreeMap<u64, Vec<HostSample>>,
+    /// By the index of the load machine's part.
+    #[serde(default)]
+    pub(crate) part_hosts: BTreeMap<u64, Vec<HostSample>>,
+    #[serde(default)]
+    pub(crate) floor: Option<Box<Self>>,
+    /// The parts and processes without a result, whose calls no figure includes.
+    #[serde(default)]
+    pub(crate) missing_parts: Vec<String>,
 }
 
 impl Measurement {
@@ -204,6 +219,13 @@ impl Measurement {
         self.server = self.server.or(other.server);
         self.nodes.extend(other.nodes);
         self.breakdown.merge(other.breakdown);
+        self.restores.extend(other.restores);
+        self.node_hosts.extend(other.node_hosts);
+        self.part_hosts.extend(other.part_hosts);
+        self.missing_parts.extend(other.missing_parts);
+        if let Some(floor) = other.floor {
+            self.floor.get_or_insert_default().merge(*floor);
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use crate::dataset::DatasetOptions;
 use crate::fault::Fault;
 use crate::parsers::{parse_duration, parse_positive_duration, parse_unix_time};
 use crate::plan::{BatchSize, Benchmark, Herd, Interface, KeyOptions, Pacing, Part, Plan, Stream};
+use crate::probe::ProbeAddress;
 
 /// Measures freshledger, and etcd beside it. Every answer is verified and compared with the expected one.
 #[derive(Debug, Parser)]
@@ -37,7 +38,9 @@ pub(crate) enum Command {
     Reconcile(crate::ledger::ReconcileOptions),
     /// Writes the data set into a running cluster
     Load(LoadOptions),
-    /// Combines the --output files of all parts of a run into one report
+    /// Runs beside a node of a running cluster, to sample its host and to serve the floor
+    Probe(crate::probe::ProbeOptions),
+    /// Combines the --output files of a run's parts into one report, which names any missing part
     Merge {
         /// One file for each part
         #[arg(required = true)]
@@ -83,6 +86,9 @@ pub(crate) struct HerdOptions {
     /// Inject no fault. Without this option, --fault or --config, one zone is down
     #[arg(long, conflicts_with = "faults")]
     pub(crate) no_fault: bool,
+    /// Omit the floor, which first runs the same herd and fleet as bare trips and bytes
+    #[arg(long, default_value_if("cold_cache", "true", "true"))]
+    pub(crate) no_floor: bool,
     #[command(flatten)]
     pub(crate) run: RunOptions,
 }
@@ -184,7 +190,7 @@ pub(crate) struct RunOptions {
     #[arg(long, conflicts_with = "config")]
     pub(crate) peer: Option<Peer>,
     /// Runs of each system; a local cluster is new for each
-    #[arg(long, default_value = "1", conflicts_with = "start_at")]
+    #[arg(long, default_value = "1", conflicts_with = "start")]
     pub(crate) repeats: NonZeroUsize,
     /// Print JSON
     #[arg(long)]
@@ -195,6 +201,9 @@ pub(crate) struct RunOptions {
     /// The program whose agents are the herd's clients.
     #[arg(skip)]
     pub(crate) agent_program: Option<PathBuf>,
+    /// Whether the floor is measured if there are probes.
+    #[arg(skip)]
+    pub(crate) has_floor: bool,
     #[command(flatten, next_help_heading = "Data and skew")]
     dataset: DatasetOptions,
     #[command(flatten)]
@@ -261,11 +270,17 @@ pub(crate) struct GeneratorOptions {
     #[arg(long)]
     pub(crate) config: Option<PathBuf>,
     /// Generate only part I of N of the load, counted from 0
-    #[arg(long, value_name = "I/N", requires_all = ["start_at", "output"])]
+    #[arg(long, value_name = "I/N", requires_all = ["start", "output"])]
     pub(crate) part: Option<Part>,
     /// When the measured time begins, in seconds since the Unix epoch
-    #[arg(long, value_name = "SECONDS", requires = "config", value_parser = parse_unix_time)]
+    #[arg(long, value_name = "SECONDS", group = "start", requires = "config", value_parser = parse_unix_time)]
     pub(crate) start_at: Option<SystemTime>,
+    /// Print `prepared`, and then read from standard input when all load begins, in the unit of --start-at
+    #[arg(long, group = "start", requires = "config")]
+    pub(crate) wait_for_start: bool,
+    /// The `probe` beside a live node of the --config cluster; repeatable
+    #[arg(long = "probe", value_name = "NODE_ID=HOST:PORT", requires = "config")]
+    pub(crate) probes: Vec<ProbeAddress>,
     /// Load generator processes [default: enough for the CPUs and the open file limit]
     #[arg(long, value_parser = value_parser!(u64).range(1..=1_024))]
     pub(crate) processes: Option<u64>,

@@ -1,5 +1,6 @@
 //! The load of one run, and its division over machines and processes.
 
+use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
@@ -37,6 +38,12 @@ impl Part {
 
     pub(crate) fn count_indexes(self, total_count: u64) -> u64 {
         total_count.saturating_sub(self.index).div_ceil(self.count)
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.index, self.count)
     }
 }
 

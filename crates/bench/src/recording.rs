@@ -41,23 +41,37 @@ impl Recording {
         Ok(recording)
     }
 
-    /// Merges `paths`, which must hold every part of one plan exactly once.
+    /// Merges `paths`, which hold different parts of one plan. A part that has no readable file is
+    /// listed as missing, because a load machine that fails leaves an empty file or none.
     pub(crate) fn merge_files(paths: &[PathBuf]) -> Result<Self> {
-        let load_file = |path: &PathBuf| {
-            Self::load(path).with_context(|| format!("cannot read the --output file {path:?}"))
-        };
-        let mut recordings = paths.iter().map(load_file).collect::<Result<Vec<_>>>()?;
+        let mut recordings = Vec::new();
+        for path in paths {
+            match Self::load(path) {
+                Ok(recording) => recordings.push(recording),
+                Err(error) => eprintln!("cannot read the --output file {path:?}: {error:#}"),
+            }
+        }
         recordings.sort_by_key(|recording| recording.part.index);
-        let parts = recordings.iter().map(|recording| recording.part);
+        let parts = Vec::from_iter(recordings.iter().map(|recording| recording.part));
+        let part_count = parts.first().context("no file holds a part")?.count;
         ensure!(
-            parts.clone().eq(Part::WHOLE.split_into(paths.len() as u64)),
+            parts
+                .windows(2)
+                .all(|pair| pair[0].index < pair[1].index && pair[1].count == part_count),
             "expected every part exactly once, found {}",
-            Vec::from_iter(parts.map(|part| format!("{}/{}", part.index, part.count))).join(", ")
+            Vec::from_iter(parts.iter().map(Part::to_string)).join(", ")
         );
         let mut total = Self { part: Part::WHOLE, ..recordings.remove(0) };
         for Self { plan, part, runs, .. } in recordings {
-            ensure!(plan == total.plan, "part {} ran with other options than part 0", part.index);
+            ensure!(
+                plan == total.plan,
+                "part {part} ran with other options than part {}",
+                parts[0]
+            );
             total.runs.iter_mut().zip(runs).for_each(|(total, run)| total.merge(run));
+        }
+        for part in Part::WHOLE.split_into(part_count).filter(|part| !parts.contains(part)) {
+            total.runs.iter_mut().for_each(|run| run.missing_parts.push(format!("part {part}")));
         }
         Ok(total)
     }

@@ -2,7 +2,7 @@
 //!
 //! - `operations_per_second`, `writes_per_second`: checks or writes that succeeded within the
 //!   measured time.
-//! - `p50_ms`, `p99_ms`, `max_ms`: latency of the calls scheduled in the measured time, rounded up
+//! - `p50_ms`, `p90_ms`, `p99_ms`, `max_ms`: latency of the calls scheduled in the measured time, rounded up
 //!   by at most 0.8%.
 //! - `completed_count`, `failed_count`, `completed_p99_ms`: those calls by outcome, and the p99
 //!   without the failed ones.
@@ -38,6 +38,12 @@
 //! - `nodes`: for each node id, its `cpu_seconds` and the increase of its `histograms`, such as
 //!   `stage_seconds/restore/queue`: `count`, `mean_ms`, and `p50_ms` and `p99_ms` interpolated
 //!   within a bucket.
+//! - `restores`: the figures of [`crate::restore_profile`].
+//! - `node_hosts`, `part_hosts`: those of [`crate::host_figures`] for the host of each node and each
+//!   load machine, until 90% of the restores had ended.
+//! - `floor`: the latencies of the [`crate::floor`], its `last_ready_ms`, `response_bytes_per_call`
+//!   and `failed_fleet_call_count`.
+//! - `missing_parts`: the parts and processes without a result. No figure includes their calls.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,12 +53,15 @@ use serde::{Serialize, Serializer};
 use crate::breakdown::{ByNode, CallFigures};
 use crate::call_outcome::CallType;
 use crate::fault::Fault;
+use crate::host_figures::HostFigures;
+use crate::host_sampler::{HostSample, SAMPLE_INTERVAL};
 use crate::latencies::{Latencies, LatencyFigures};
 use crate::measurement::{
     Measurement, NodeFigures, ServerUsage, StreamMeasurement, TIMELINE_INTERVAL,
 };
 use crate::plan::{Benchmark, Pacing, Plan};
 use crate::recording::Recording;
+use crate::restore_profile::RestoreProfile;
 use crate::system::Traffic;
 
 #[derive(Debug, Clone, Serialize)]
@@ -125,7 +134,35 @@ pub(crate) struct RunFigures {
     pub(crate) fleet_traffic: Option<Traffic>,
     pub(crate) overhead: Overhead,
     pub(crate) call_types: BTreeMap<CallType, ByNode<CallFigures>>,
-    nodes: BTreeMap<u32, NodeFigures>,
+    pub(crate) nodes: BTreeMap<u32, NodeFigures>,
+    pub(crate) restores: Option<RestoreProfile>,
+    pub(crate) node_hosts: BTreeMap<u64, HostFigures>,
+    pub(crate) part_hosts: BTreeMap<u64, HostFigures>,
+    pub(crate) floor: Option<FloorFigures>,
+    pub(crate) missing_parts: Vec<String>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub(crate) struct FloorFigures {
+    #[serde(flatten)]
+    pub(crate) latency: LatencyFigures,
+    last_ready_ms: Option<usize>,
+    pub(crate) response_bytes_per_call: f64,
+    pub(crate) failed_fleet_call_count: u64,
+}
+
+impl From<&Measurement> for FloorFigures {
+    fn from(Measurement { reads, writes, background_checks, traffic, .. }: &Measurement) -> Self {
+        let latency = LatencyFigures::from(&reads.sum_latencies());
+        let call_count = (latency.completed_count + latency.failed_count).max(1);
+        Self {
+            last_ready_ms: (latency.failed_count == 0).then(|| reads.get_last_completion_ms()),
+            latency,
+            response_bytes_per_call: traffic.response_bytes as f64 / call_count as f64,
+            failed_fleet_call_count: writes.sum_latencies().failed_count
+                + background_checks.sum_latencies().failed_count,
+        }
+    }
 }
 
 /// Shares of all requests of all clients, follow-ups and probes included.
@@ -179,8 +216,19 @@ impl RunFigures {
             let check_count = calls.latency.completed_count * herd.working_set_size;
             let seconds = herd.arrival_window.as_secs_f64().max(elapsed_ms / 1e3);
             calls.operations_per_second = check_count as f64 / seconds;
-            last_ready_ms = (calls.latency.failed_count == 0).then_some(elapsed_ms);
+            last_ready_ms =
+                (calls.latency.completed_count == herd.client_count).then_some(elapsed_ms);
         }
+        let restores = RestoreProfile::new(&measurement.restores);
+        let period_seconds =
+            restores.as_ref().map_or(plan.duration.as_secs_f64(), |it| it.mostly_ready_seconds);
+        let summarize_hosts = |hosts: &BTreeMap<u64, Vec<HostSample>>| {
+            let period_seconds = period_seconds.max(2.0 * SAMPLE_INTERVAL.as_secs_f64());
+            hosts
+                .iter()
+                .map(|(id, samples)| (*id, HostFigures::new(samples, period_seconds)))
+                .collect()
+        };
         Self {
             calls,
             client_count: plan.benchmark.get_client_count(),
@@ -196,6 +244,11 @@ impl RunFigures {
             overhead: traffic.combine_with(measurement.fleet_traffic, u64::saturating_add).into(),
             call_types: measurement.breakdown.to_figures(),
             nodes: measurement.nodes.clone(),
+            restores,
+            node_hosts: summarize_hosts(&measurement.node_hosts),
+            part_hosts: summarize_hosts(&measurement.part_hosts),
+            floor: measurement.floor.as_deref().map(FloorFigures::from),
+            missing_parts: measurement.missing_parts.clone(),
         }
     }
 

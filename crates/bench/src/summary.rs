@@ -8,6 +8,7 @@ use crate::latencies::LatencyFigures;
 use crate::plan::Benchmark;
 use crate::report::{Overhead, Report, RunFigures, StreamFigures, SystemReport};
 use crate::system::Traffic;
+use crate::time_table::write_time_table;
 
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -66,6 +67,10 @@ fn write_system(
         0 => writeln!(formatter, "{system}")?,
         run_count => writeln!(formatter, "{system}, median of {run_count} runs")?,
     }
+    let all_runs = if runs.is_empty() { std::slice::from_ref(median) } else { runs };
+    for part in all_runs.iter().flat_map(|run| &run.missing_parts) {
+        write_row(formatter, "MISSING", part.replace(char::is_control, " "))?;
+    }
     match benchmark {
         Benchmark::Herd(_) => {
             write_stream(formatter, "time to ready", "checks", &median.calls)?;
@@ -105,8 +110,12 @@ fn write_system(
             format_args!("{}; {:.0}/s", calls.latency, calls.operations_per_second),
         )?;
     }
-    let all_runs = if runs.is_empty() { std::slice::from_ref(median) } else { runs };
-    let streams = all_runs.iter().flat_map(|run| {
+    write_samples(formatter, all_runs)?;
+    write_time_table(formatter, median)
+}
+
+fn write_samples(formatter: &mut Formatter<'_>, runs: &[RunFigures]) -> fmt::Result {
+    let streams = runs.iter().flat_map(|run| {
         run.background_writes.iter().chain(&run.background_checks).chain([&run.calls])
     });
     for stream in streams {

@@ -6,7 +6,8 @@
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
-use std::time::SystemTime;
+use std::sync::mpsc;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, getrlimit};
@@ -16,6 +17,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::clock::convert_to_instant;
 use crate::etcd::EtcdSystem;
+use crate::floor::{FloorSystem, FloorTarget};
 use crate::generator::{Generator, start_fleet};
 use crate::ledger::{AgentSystem, LedgerSystem};
 use crate::measurement::Measurement;
@@ -24,12 +26,15 @@ use crate::system::System;
 
 /// Open files that a worker needs besides the sockets of its clients.
 const RESERVED_FILE_COUNT: u64 = 256;
+/// Time for a worker to catch up and to send its result, after the timeout of its last call.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How a worker reaches the system under test.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Target {
     Ledger { config_path: PathBuf },
     Etcd { addresses: Vec<String> },
+    Floor(FloorTarget),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,17 +78,25 @@ pub(crate) fn run_worker() -> Result<()> {
         Target::Etcd { addresses } => {
             generate_load(&runtime, EtcdSystem::new(addresses, &plan), plan, part)
         }
+        Target::Floor(target) => {
+            generate_load(&runtime, FloorSystem::new(target, &plan), plan, part)
+        }
     }
+}
+
+/// Ends this process when its parent does.
+pub(crate) fn exit_when_input_closes() {
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        std::process::exit(1);
+    });
 }
 
 fn generate_load(runtime: &Runtime, system: impl System, plan: Plan, part: Part) -> Result<()> {
     let fleet = runtime.block_on(start_fleet(&system, &plan, part))?;
     send_message(io::stdout(), &())?;
     let start = convert_to_instant(receive_message(io::stdin().lock())?);
-    std::thread::spawn(|| {
-        let _ = io::copy(&mut io::stdin(), &mut io::sink());
-        std::process::exit(1);
-    });
+    exit_when_input_closes();
     let measurement = runtime.block_on(Generator::run_plan(system, fleet, plan, part, start))?;
     send_message(io::stdout(), &measurement)
 }
@@ -92,7 +105,9 @@ fn generate_load(runtime: &Runtime, system: impl System, plan: Plan, part: Part)
 struct Worker {
     process: Child,
     input: ChildStdin,
-    output: BufReader<ChildStdout>,
+    /// Taken by the thread that waits for the result.
+    output: Option<BufReader<ChildStdout>>,
+    part: Part,
 }
 
 impl Drop for Worker {
@@ -139,8 +154,8 @@ impl Workers {
             let mut process =
                 command.arg("worker").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
             let input = process.stdin.take().expect("stdin is piped");
-            let output = BufReader::new(process.stdout.take().expect("stdout is piped"));
-            let worker = Worker { process, input, output };
+            let output = process.stdout.take().map(BufReader::new);
+            let worker = Worker { process, input, output, part };
             let assignment = Assignment {
                 target: target.clone(),
                 agent_program: agent_program.map(Path::to_owned),
@@ -151,17 +166,42 @@ impl Workers {
             send_message(&worker.input, &assignment)?;
             workers.push(worker);
         }
-        workers.iter_mut().try_for_each(|worker| receive_message::<()>(&mut worker.output))?;
+        workers
+            .iter_mut()
+            .flat_map(|worker| &mut worker.output)
+            .try_for_each(receive_message::<()>)?;
         Ok(Self(workers))
     }
 
-    /// Runs the plan with its measured time beginning at `start`, and merges the results.
-    pub(crate) fn measure_from(&mut self, start: SystemTime) -> Result<Measurement> {
-        self.0.iter().try_for_each(|worker| send_message(&worker.input, &start))?;
+    /// Starts the plan, whose measured time begins at `start`. A worker that has exited is
+    /// reported by [`Self::collect_results`].
+    pub(crate) fn send_start(&self, start: SystemTime) {
+        self.0.iter().for_each(|worker| _ = send_message(&worker.input, &start));
+    }
+
+    /// Merges the results, and names the workers that exit or stay silent instead.
+    pub(crate) fn collect_results(mut self, plan: &Plan, start: Instant) -> Result<Measurement> {
+        // The fleet's last call begins when the last restore times out.
+        let deadline = start + plan.duration + 2 * plan.timeout + REPORT_TIMEOUT;
+        let spawn_reader = |worker: &mut Worker| {
+            let (sender, receiver) = mpsc::channel();
+            let output = worker.output.take().expect("the results are collected once");
+            std::thread::spawn(move || _ = sender.send(receive_message::<Measurement>(output)));
+            (worker.part, receiver)
+        };
         let mut total = Measurement::default();
-        for worker in &mut self.0 {
-            total.merge(receive_message(&mut worker.output)?);
+        for (part, receiver) in Vec::from_iter(self.0.iter_mut().map(spawn_reader)) {
+            let result = receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+            match result.context("it did not report in time").flatten() {
+                Ok(measurement) => total.merge(measurement),
+                Err(error) => total.missing_parts.push(format!("process {part}: {error}")),
+            }
         }
+        ensure!(
+            total.missing_parts.len() < self.0.len(),
+            "no load generator reported: {}",
+            total.missing_parts.join("; ")
+        );
         Ok(total)
     }
 }

@@ -93,6 +93,21 @@ fn herd_becomes_ready_with_a_zone_down() {
     }
     assert!(report["writes_per_second"].is_number());
     assert_call_types_account_for_the_herd(&report);
+    assert_time_table_covers_the_herd(&report);
+}
+
+/// `report` is that of 21 clients on 7 live nodes.
+fn assert_time_table_covers_the_herd(report: &Value) {
+    let floor = &report["floor"];
+    assert_eq!([&floor["completed_count"], &floor["failed_fleet_call_count"]], [21, 0], "{floor}");
+    let [floor_bytes, real_bytes] = [floor, &report["call_types"]["restore"]["all"]]
+        .map(|figures| figures["response_bytes_per_call"].as_f64().unwrap());
+    assert!((1.0..real_bytes).contains(&floor_bytes), "{floor_bytes}, {real_bytes}");
+    for phase in report["restores"]["durations"].as_array().unwrap() {
+        assert_eq!(phase["completed_count"], 21);
+    }
+    let host_counts = ["node_hosts", "part_hosts"].map(|it| report[it].as_object().unwrap().len());
+    assert_eq!(host_counts, [7, 1]);
 }
 
 /// `report` is that of 21 clients on two cells, beside writes.
@@ -224,10 +239,15 @@ fn parts_load_run_and_merge() {
     let merged =
         parse_report(build_command(&directory, "merge 1.json 0.json --json").output().unwrap());
     assert_all_completed(&merged, 9);
-    for files in ["0.json", "0.json 0.json"] {
-        assert!(
-            get_error(&directory, &format!("merge {files}")).contains("every part exactly once")
-        );
+    assert_eq!(merged["missing_parts"], serde_json::json!([]));
+    assert!(get_error(&directory, "merge 0.json 0.json").contains("every part exactly once"));
+    std::fs::write(directory.path().join("1.json"), "").unwrap();
+    for files in ["0.json", "0.json 1.json"] {
+        let output = build_command(&directory, &format!("merge {files} --json")).output();
+        let report = parse_report(output.unwrap());
+        assert_all_completed(&report, 5);
+        assert_eq!(report["missing_parts"], serde_json::json!(["part 1/2"]));
+        assert!(report["last_ready_ms"].is_null());
     }
 }
 

@@ -212,6 +212,7 @@ impl LocalCluster for EtcdCluster {
             },
             sockets_per_client: 1,
             metrics_addresses: (0..).zip((0..MEMBER_COUNT).map(get_address)).collect(),
+            layout: None,
         })
     }
 

@@ -22,12 +22,15 @@ use crate::clock::{PreciseTimer, read_cpu_seconds};
 use crate::dataset::mix_bits;
 use crate::measurement::{Measurement, StreamMeasurement};
 use crate::plan::{BatchSize, Benchmark, Herd, Pacing, Part, Plan, Stream};
+use crate::restore_profile::RestoreSample;
 use crate::system::{Answers, CallError, Session, System, Traffic};
 use crate::workload::{Change, Check, Workload};
 
 /// Bounds the memory of an open-loop stream in one process. A call beyond it counts as failed.
 const OUTSTANDING_OPERATIONS_MAX: u32 = 500_000;
 const WARM_UP_CONCURRENCY: usize = 32;
+/// A call is canceled this long after its timeout, so that the client's own error usually comes first.
+const CANCEL_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy)]
 enum CallKind {
@@ -74,6 +77,7 @@ pub(crate) struct Generator<S: System> {
     revocations: Mutex<StreamMeasurement>,
     background_checks: Mutex<StreamMeasurement>,
     breakdown: Mutex<Breakdown>,
+    restores: Mutex<Vec<RestoreSample>>,
 }
 
 impl<S: System> Generator<S> {
@@ -104,6 +108,7 @@ impl<S: System> Generator<S> {
             revocations: Mutex::default(),
             background_checks: Mutex::default(),
             breakdown: Mutex::default(),
+            restores: Mutex::default(),
             fleet,
         });
         let benchmark = tokio::spawn(Arc::clone(&generator).run_benchmark());
@@ -123,6 +128,7 @@ impl<S: System> Generator<S> {
         let process_traffic = generator.system.stop_clients().await;
         Ok(Measurement {
             breakdown: std::mem::take(&mut generator.breakdown.lock()),
+            restores: std::mem::take(&mut generator.restores.lock()),
             reads: std::mem::take(&mut generator.reads.lock()),
             writes: std::mem::take(&mut generator.writes.lock()),
             revocations: std::mem::take(&mut generator.revocations.lock()),
@@ -173,14 +179,17 @@ impl<S: System> Generator<S> {
             timer.sleep_until(scheduled).await?;
             let generator = Arc::clone(self);
             clients.spawn(async move {
-                let checks = generator.sample_checks(herd.working_set_size, &mut rng);
                 let trace = CallTrace::default();
-                let (answers, session) =
-                    generator.system.restore_client(client_index, &checks, &trace).await;
-                let outcome =
-                    classify_answers(&checks, answers).with_trace(CallType::Restore, &trace);
+                let restore = async {
+                    let checks = generator.sample_checks(herd.working_set_size, &mut rng);
+                    let (answers, session) =
+                        generator.system.restore_client(client_index, &checks, &trace).await;
+                    generator.sessions.lock().extend(session.map(Arc::new));
+                    classify_answers(&checks, answers)
+                };
+                let outcome = generator.run_bounded(scheduled, restore).await;
+                let outcome = outcome.with_trace(CallType::Restore, &trace);
                 generator.record_call(CallKind::Restore, scheduled, outcome);
-                generator.sessions.lock().extend(session.map(Arc::new));
             });
         }
         clients.join_all().await;
@@ -238,7 +247,8 @@ impl<S: System> Generator<S> {
             };
             let (generator, session) = (Arc::clone(self), Arc::clone(session));
             tokio::spawn(async move {
-                let outcome = generator.execute_call(kind, batch_size, &session, &mut rng).await;
+                let outcome =
+                    generator.execute_call(kind, scheduled, batch_size, &session, &mut rng).await;
                 generator.record_call(kind, scheduled, outcome);
                 drop(permit);
             });
@@ -265,8 +275,9 @@ impl<S: System> Generator<S> {
                 let mut scheduled = Instant::now();
                 while scheduled < generator.run.end {
                     let batch_size = batch_size.sample_size(&mut rng);
-                    let outcome =
-                        generator.execute_call(kind, batch_size, &session, &mut rng).await;
+                    let outcome = generator
+                        .execute_call(kind, scheduled, batch_size, &session, &mut rng)
+                        .await;
                     scheduled = generator.record_call(kind, scheduled, outcome);
                     // A call that fails without I/O would otherwise never yield.
                     tokio::task::consume_budget().await;
@@ -276,6 +287,21 @@ impl<S: System> Generator<S> {
         callers.join_all().await;
     }
 
+    /// Bounds `call` from its `scheduled` time, so that a run ends whatever the clients and the
+    /// generator's backlog do. A call whose timeout has already passed is not started.
+    async fn run_bounded(
+        &self,
+        scheduled: Instant,
+        call: impl Future<Output = CallOutcome>,
+    ) -> CallOutcome {
+        let deadline = scheduled + self.plan.timeout;
+        if Instant::now() > deadline {
+            return CallError::Failed("the load generator was too late to start it".into()).into();
+        }
+        let result = tokio::time::timeout_at((deadline + CANCEL_DELAY).into(), call).await;
+        result.unwrap_or_else(|_| CallError::Failed("canceled after its timeout".into()).into())
+    }
+
     fn sample_checks(&self, count: u64, rng: &mut SmallRng) -> Vec<Check> {
         (0..count).map(|_| self.workload.sample_check(rng)).collect()
     }
@@ -283,16 +309,19 @@ impl<S: System> Generator<S> {
     async fn execute_call(
         &self,
         kind: CallKind,
+        scheduled: Instant,
         batch_size: u64,
         session: &S::Session,
         rng: &mut SmallRng,
     ) -> CallOutcome {
         let trace = &CallTrace::default();
         if !matches!(kind, CallKind::Write) {
-            let checks = self.sample_checks(batch_size, rng);
+            let call = async {
+                let checks = self.sample_checks(batch_size, rng);
+                classify_answers(&checks, session.check_batch(&checks, trace).await)
+            };
             let call_type = if batch_size == 1 { CallType::Check } else { CallType::CheckBatch };
-            let outcome = classify_answers(&checks, session.check_batch(&checks, trace).await);
-            return outcome.with_trace(call_type, trace);
+            return self.run_bounded(scheduled, call).await.with_trace(call_type, trace);
         }
         let write_change = |change: Change| async move {
             let result = session.write_change(&change, trace).await;
@@ -300,14 +329,17 @@ impl<S: System> Generator<S> {
         };
         let changes: Vec<_> = (0..batch_size).map(|_| self.workload.sample_change(rng)).collect();
         let is_revocation = changes.iter().all(|change| change.role.is_none());
-        let mut outcome =
-            CallOutcome { operation_count: batch_size, is_revocation, ..CallOutcome::default() };
-        for result in join_all(changes.into_iter().map(write_change)).await {
-            match result {
-                Ok(shard) => outcome.shards.insert(shard),
-                Err(error) => outcome.errors.push(error),
+        let call = async {
+            let mut outcome = CallOutcome { operation_count: batch_size, ..CallOutcome::default() };
+            for result in join_all(changes.into_iter().map(write_change)).await {
+                match result {
+                    Ok(shard) => outcome.shards.insert(shard),
+                    Err(error) => outcome.errors.push(error),
+                }
             }
-        }
+            outcome
+        };
+        let outcome = CallOutcome { is_revocation, ..self.run_bounded(scheduled, call).await };
         outcome.with_trace(CallType::Write, trace)
     }
 
@@ -322,6 +354,10 @@ impl<S: System> Generator<S> {
         }
         if scheduled >= self.run.start {
             self.breakdown.lock().record_call(&(scheduled..now), &outcome);
+        }
+        if matches!(kind, CallKind::Restore) {
+            let sample = RestoreSample::new(self.run.start, &(scheduled..now), &outcome);
+            self.restores.lock().push(sample);
         }
         if outcome.is_revocation {
             let is_success = outcome.errors.is_empty();

@@ -18,6 +18,7 @@ enum Defect {
     AllowsEveryone,
     OmitsAnAnswer,
     FailsChecks,
+    NeverAnswers,
 }
 
 #[derive(Clone)]
@@ -45,6 +46,9 @@ impl Session for MockSystem {
     async fn check_batch(&self, checks: &[Check], _: &CallTrace) -> Result<Answers, CallError> {
         if self.defect == Some(Defect::FailsChecks) {
             return Err(CallError::Failed("unavailable".to_owned()));
+        }
+        if self.defect == Some(Defect::NeverAnswers) {
+            return std::future::pending().await;
         }
         let compute_decision = |check: &Check| match self.roles.lock().get(&check.user) {
             _ if self.defect == Some(Defect::AllowsEveryone) => Decision::Allowed(Role::Owner),
@@ -122,6 +126,12 @@ async fn failures_are_neither_wrong_answers_nor_goodput() {
         (reads.sum_latencies().failed_count, reads.wrong_count, reads.goodput_count),
         (1_000, 0, 0)
     );
+}
+
+#[tokio::test]
+async fn run_ends_and_counts_every_call_although_none_returns() {
+    let reads = run_checks(Some(Defect::NeverAnswers), Duration::ZERO, "100ms").await.reads;
+    assert_eq!(reads.sum_latencies().failed_count, 1_000);
 }
 
 #[tokio::test]

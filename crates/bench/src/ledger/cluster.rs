@@ -6,14 +6,15 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use freshledger_cluster::{ClusterDirectory, InitOptions, LearnerOptions, TemporaryCluster};
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{Cell, NodeId};
 
 use super::{load_client_parts, load_part};
 use crate::dataset::DatasetOptions;
-use crate::deployment::{Endpoints, LocalCluster, evict_files};
+use crate::deployment::{Endpoints, Layout, LocalCluster, evict_files};
 use crate::fault::{Fault, FaultKind, PAUSE_DURATION};
 use crate::options::LocalClusterOptions;
 use crate::plan::Part;
+use crate::probe::LocalProbes;
 use crate::system::PREPARATION_TIMEOUT;
 use crate::worker::Target;
 
@@ -31,7 +32,9 @@ pub(super) fn find_cluster_directory(config_path: &Path) -> Result<Option<Cluste
 ///
 /// The nodes' metrics addresses are known only if that file is in a cluster directory.
 pub(crate) fn find_endpoints(config_path: &Path) -> Result<Endpoints> {
-    let cell_count = load_client_parts(config_path)?.heads.manifest().cells.len() as u64;
+    let heads = load_client_parts(config_path)?.heads;
+    let list_members = |cell: &Cell| cell.members.iter().map(|member| member.id.0).collect();
+    let cells: Vec<_> = heads.manifest().cells.iter().map(list_members).collect();
     let config_path = std::path::absolute(config_path)?;
     let mut metrics_addresses = Vec::new();
     if let Some(cluster) = find_cluster_directory(&config_path)? {
@@ -39,8 +42,10 @@ pub(crate) fn find_endpoints(config_path: &Path) -> Result<Endpoints> {
         metrics_addresses
             .extend(nodes.into_iter().filter_map(|node| Some((node.id.0, node.metrics_address?))));
     }
-    let sockets_per_client = SOCKETS_PER_CELL * cell_count;
-    Ok(Endpoints { target: Target::Ledger { config_path }, sockets_per_client, metrics_addresses })
+    let sockets_per_client = SOCKETS_PER_CELL * cells.len() as u64;
+    let layout = Some(Layout { cells, shard_count: heads.manifest().shard_count });
+    let target = Target::Ledger { config_path };
+    Ok(Endpoints { target, sockets_per_client, metrics_addresses, layout })
 }
 
 pub(crate) struct LedgerCluster {
@@ -133,6 +138,21 @@ impl LocalCluster for LedgerCluster {
         self.cluster.stop_all_nodes()?;
         evict_files(self.cluster.path())?;
         Ok(self.cluster.start_stopped_nodes()?)
+    }
+
+    fn start_probes(&self, faults: &[Fault]) -> Result<LocalProbes> {
+        let is_zone_down = faults.contains(&Fault { kind: FaultKind::ZoneDown, offset: None });
+        let mut probes = LocalProbes::default();
+        for cell in &self.cluster.load_manifest()?.cells {
+            let mut nodes = Vec::new();
+            for node in cell.members.iter().map(|member| member.id) {
+                if !(is_zone_down && self.zone_nodes.contains(&node)) {
+                    nodes.extend(self.cluster.find_pid(node)?.map(|pid| (node.0, pid)));
+                }
+            }
+            probes.start_cell(&nodes)?;
+        }
+        Ok(probes)
     }
 
     fn inject_fault(&self, kind: FaultKind) -> Result<()> {

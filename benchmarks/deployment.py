@@ -1,0 +1,258 @@
+"""The hosts of the reference deployment, and the long-lived processes on each."""
+
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+# The cell and zone of each node. Zone a is the one that fails, which leaves 3, 3 and 4 members.
+LIVE_LAYOUT = [(cell, zone) for cell, zones in enumerate(["bbc", "bcc", "bbcc"]) for zone in zones]
+LOST_LAYOUT = [(cell, "a") for cell in (0, 0, 1, 1, 2)]
+SHARD_COUNT = 64
+SEGMENT_LEAF_COUNT = 65_536
+# About 3.3 GB of leaves.
+UNARCHIVED_SEGMENTS_MAX = 200
+START_TIMEOUT_SECONDS = 150
+S3_IDENTITY = {
+    "name": "benchmark",
+    "credentials": [{"accessKey": "benchmark", "secretKey": "benchmark"}],
+    "actions": ["Admin", "Read", "Write", "List"],
+}
+
+
+@dataclass(frozen=True)
+class Node:
+    id: int
+    host: str
+    cell: int
+    zone: str
+
+    @property
+    def port(self) -> int:
+        """The client port. Those of the peers, the metrics and the probe follow it."""
+        return 7400 + 4 * self.id
+
+    @property
+    def probe_address(self) -> str:
+        return f"{self.host}:{self.port + 3}"
+
+    @property
+    def archive_port(self) -> int:
+        """The first of the eight ports of the node's S3 server."""
+        return 7500 + 8 * self.id
+
+
+@dataclass(frozen=True)
+class Deployment:
+    live_servers: list[str]
+    lost_servers: list[str]
+    load_machines: list[str]
+    record_count: int
+    scale: float
+    has_s3_archive: bool
+    listen_ip: str
+
+    @staticmethod
+    def load(directory: Path) -> "Deployment":
+        return Deployment(**json.loads((directory / "deployment.json").read_text()))
+
+    def list_nodes(self) -> list[Node]:
+        pairs = zip(self.live_servers + self.lost_servers, LIVE_LAYOUT + LOST_LAYOUT, strict=True)
+        return [Node(index + 1, host, *layout) for index, (host, layout) in enumerate(pairs)]
+
+    def list_live_nodes(self) -> list[Node]:
+        return self.list_nodes()[: len(LIVE_LAYOUT)]
+
+    def get_archive_host(self, node: Node) -> str:
+        return self.load_machines[-node.id % len(self.load_machines)]
+
+    def create_files(self, directory: Path, program: Path, runtime_root: Path) -> None:
+        directory.mkdir(parents=True)
+        (directory / "deployment.json").write_text(json.dumps(asdict(self)))
+        topology = directory / "topology.toml"
+        entries = (
+            f'[[nodes]]\naddress = "{node.host}:{node.port}"\nzone = "{node.zone}"\n'
+            f'cell = {node.cell}\nruntime_root = "{runtime_root}"\n'
+            for node in self.list_nodes()
+        )
+        settings = "[settings.storage]\nlocal_leaves_mib = 256\n" if self.has_s3_archive else ""
+        topology.write_text("".join(entries) + settings)
+        options = [f"--dir={directory}/cluster", f"--shards={SHARD_COUNT}"]
+        subprocess.run([program, "cluster", "init", *options, "--topology", topology], check=True)
+
+
+def wait_until(is_done: Callable[[], bool], description: str, timeout_seconds: float) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not is_done():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout_seconds} s for {description}")
+        time.sleep(0.1)
+
+
+def fetch_page(request: urllib.request.Request | str) -> str | None:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with suppress(OSError), opener.open(request, timeout=3) as response:
+        return str(response.read().decode())
+    return None
+
+
+def count_unarchived_segments(node: Node) -> float:
+    """The count is valid until the node restarts."""
+    lines = (fetch_page(f"http://{node.host}:{node.port + 2}/metrics") or "").splitlines()
+    leaf_count, archived_count = (
+        sum(float(line.split()[-1]) for line in lines if line.startswith(f"freshledger_{name}"))
+        for name in ("replica_size{", "archived_files_total")
+    )
+    return leaf_count / SEGMENT_LEAF_COUNT - archived_count
+
+
+def pace_loader(pid: int, nodes: list[Node]) -> None:
+    """Waits one period, and pauses the loader for most of it while an archive is behind.
+
+    Otherwise the leaves would fill the log's volume. A pause is far shorter than a write's timeout.
+    """
+    if max(map(count_unarchived_segments, nodes)) > UNARCHIVED_SEGMENTS_MAX:
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(5)
+        os.kill(pid, signal.SIGCONT)
+    else:
+        time.sleep(3)
+    time.sleep(0.5)
+
+
+class Daemon:
+    """A process that outlives this script. Its working directory identifies it."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.resolve()
+
+    def start(self, *command: str | Path) -> None:
+        self.directory.mkdir(parents=True, exist_ok=True)
+        with (self.directory / "log").open("a") as log:
+            process = subprocess.Popen(
+                command, cwd=self.directory, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+        (self.directory / "process-id").write_text(str(process.pid))
+
+    def find_pid(self) -> int | None:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            pid = int((self.directory / "process-id").read_text())
+            if Path(f"/proc/{pid}/cwd").readlink() == self.directory:
+                return pid
+        return None
+
+    def list_threads(self) -> list[Path]:
+        return list(Path(f"/proc/{self.find_pid()}/task").glob("*"))
+
+    def stop(self, signal_number: int = signal.SIGKILL) -> None:
+        if pid := self.find_pid():
+            descriptor = os.pidfd_open(pid)
+            signal.pidfd_send_signal(descriptor, signal_number)
+            # The descriptor becomes readable once the last thread has released the files.
+            select.select([descriptor], [], [])
+            os.close(descriptor)
+
+
+def start_archive(
+    daemon: Daemon, node: Node, program: str, listen_ip: str, second_volume: Path | None
+) -> None:
+    """Starts the SeaweedFS server that holds the old leaves of `node`."""
+    daemon.directory.mkdir(parents=True)
+    (daemon.directory / "s3.json").write_text(json.dumps({"identities": [S3_IDENTITY]}))
+    directories = [daemon.directory]
+    if second_volume:
+        directories.append(second_volume / daemon.directory.name)
+        directories[1].mkdir(parents=True)
+    options = f"""-ip=127.0.0.1 -ip.bind=127.0.0.1 -master.peers=none -master.telemetry=false
+        -master.volumeSizeLimitMB=256 -volume.max=0 -volume.minFreeSpace=0 -s3
+        -s3.ip.bind={listen_ip} -s3.config=s3.json -s3.port.iceberg=0 -s3.localSocket=s3.sock
+        -filer.localSocket=filer.sock""".split()
+    options += [f"-dir={','.join(map(str, directories))}", f"-master.dir={daemon.directory}"]
+    for index, service in enumerate(["s3", "filer", "master", "volume"]):
+        port = node.archive_port + index
+        options += [f"-{service}.port={port}", f"-{service}.port.grpc={port + 4}"]
+    daemon.start(program, "server", *options)
+
+
+def wait_for_archive(node: Node) -> None:
+    """The first file creates the bucket."""
+    url = f"http://127.0.0.1:{node.archive_port + 1}/buckets/ledger/ready"
+    request = urllib.request.Request(url, b"1", {"Content-Type": "text/plain"}, method="PUT")
+    wait_until(lambda: fetch_page(request) is not None, url, START_TIMEOUT_SECONDS)
+
+
+class Server:
+    """A node and its probe, on this host."""
+
+    def __init__(self, deployment: Deployment, node: Node, work_directory: Path) -> None:
+        self.deployment, self.node = deployment, node
+        self.process = Daemon(work_directory / "node")
+        self.probe = Daemon(work_directory / "probe")
+
+    def install_files(self, cluster_directory: Path) -> None:
+        directory = self.process.directory
+        shutil.copytree(cluster_directory / f"nodes/{self.node.id}", directory)
+        if self.deployment.has_s3_archive and self.node.zone != "a":
+            endpoint = f"{self.deployment.get_archive_host(self.node)}:{self.node.archive_port}"
+            with (directory / "node.toml").open("a") as config:
+                config.write(
+                    '\n[storage.archive.s3]\nurl = "s3://ledger/archive"\n'
+                    f'options = {{ endpoint = "http://{endpoint}", allow_http = "true", '
+                    'access_key_id = "benchmark", secret_access_key = "benchmark" }\n'
+                )
+
+    def move_logs(self, log_directory: Path) -> None:
+        """Frees the data volume for the state. The stopped node must have run once."""
+        log_directory.mkdir(parents=True, exist_ok=True)
+        for shard in self.process.directory.glob("data/shards/*"):
+            (shard / "log").symlink_to(shutil.move(shard / "log", log_directory / shard.name))
+
+    def start_processes(self, programs: Path) -> None:
+        self.process.start(programs / "freshledger", "node", "--config", "node.toml")
+        peers = [
+            f"--peer={peer.probe_address}"
+            for peer in self.deployment.list_live_nodes()
+            if peer.cell == self.node.cell and peer != self.node
+        ]
+        listen = f"--listen={self.deployment.listen_ip}:{self.node.port + 3}"
+        self.probe.start(programs / "freshledger-bench", "probe", listen, *peers)
+
+    def stop_processes(self, signal_number: int = signal.SIGKILL) -> None:
+        self.probe.stop()
+        self.process.stop(signal_number)
+
+    def wait_until_ready(self) -> None:
+        url = f"http://{self.node.host}:{self.node.port + 2}/ready"
+        wait_until(lambda: fetch_page(url) is not None, url, START_TIMEOUT_SECONDS)
+
+    def wait_until_warm(self) -> None:
+        def is_warm() -> bool:
+            with suppress(FileNotFoundError, ProcessLookupError):
+                names = [(thread / "comm").read_text() for thread in self.process.list_threads()]
+                return "page-warmup\n" not in names
+            return False
+
+        wait_until(is_warm, "the warm-up of the cache", 2 * START_TIMEOUT_SECONDS)
+
+    def evict_files(self) -> None:
+        """Empties the kernel's cache of the stopped node's files."""
+        for directory, _, names in os.walk(self.process.directory / "data", followlinks=True):
+            for name in names:
+                with Path(directory, name).open("rb") as file:
+                    os.fdatasync(file)
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def limit_cpus(self, share: float) -> None:
+        """Confines the node to `share` of the CPUs that this script may use."""
+        cpus = sorted(os.sched_getaffinity(0))
+        for thread in self.process.list_threads():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cpus[: max(1, int(len(cpus) * share))])

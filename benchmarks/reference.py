@@ -1,0 +1,268 @@
+#!/usr/bin/env python3
+"""Sets up the reference deployment, and runs its scenarios. See docs/reference/benchmark-tool.md.
+
+`init` writes DIRECTORY, which you copy to every host. Then run the same `run` command on all hosts
+at once, each with its own --host. The first load machine prints and saves the reports.
+"""
+
+import argparse
+import signal
+import subprocess
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from deployment import (
+    LIVE_LAYOUT,
+    LOST_LAYOUT,
+    Daemon,
+    Deployment,
+    Server,
+    pace_loader,
+    start_archive,
+    wait_for_archive,
+)
+from rendezvous import RendezvousClient, RendezvousServer
+
+LOAD_TIMEOUT_SECONDS = 3600
+# Time for the start time to reach every load machine.
+START_DELAY_SECONDS = 1.5
+WARMUP_SECONDS = 7
+COLD_START_SECONDS = 10
+
+
+@dataclass(frozen=True)
+class Scenario:
+    client_count: int = 12_000
+    arrival_seconds: int = 30
+    has_floor: bool = False
+    # These nodes are in the first cell, which has three live members.
+    slow_node_ids: tuple[int, ...] = ()
+    is_cold: bool = False
+
+
+SCENARIOS = {
+    "headline": Scenario(has_floor=True),
+    "one-slow": Scenario(slow_node_ids=(1,)),
+    "two-slow": Scenario(slow_node_ids=(1, 3)),
+    "instant": Scenario(arrival_seconds=0, has_floor=True),
+    "cold": Scenario(is_cold=True),
+    # The control for the fleet's latencies: one restore for each load machine.
+    "fleet": Scenario(client_count=0, arrival_seconds=5),
+}
+STEPS_HELP = f"""install: start the S3 servers and all 15 nodes, after which you cut off zone a;
+load: write the records; use=DIRECTORY: take other programs for the later steps;
+restart: restart the live nodes, and wait until their caches are warm; stop: end all processes;
+a scenario: {", ".join(SCENARIOS)}. `cold` restarts the nodes too"""
+
+
+class Host:
+    """Runs this host's share of each step."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options, self.name = options, options.host
+        self.programs: Path = options.programs
+        self.deployment = deployment = Deployment.load(options.directory)
+        self.parts_directory: Path = options.work_directory / "parts"
+        self.parts_directory.mkdir(parents=True, exist_ok=True)
+        nodes = [node for node in deployment.list_nodes() if node.host == self.name]
+        self.server = Server(deployment, nodes[0], options.work_directory) if nodes else None
+        machines = deployment.load_machines
+        if not nodes and self.name not in machines:
+            sys.exit(f"--host {self.name} is not in {options.directory}/deployment.json")
+        self.archives = {
+            node: Daemon(options.work_directory / f"archive-{node.id}")
+            for node in deployment.list_live_nodes()
+            if deployment.has_s3_archive and deployment.get_archive_host(node) == self.name
+        }
+        self.is_first = self.name == machines[0]
+        if self.is_first:
+            hosts = deployment.live_servers + machines
+            RendezvousServer(deployment.listen_ip, hosts, self.parts_directory)
+        self.rendezvous = RendezvousClient(machines[0], self.name)
+        self.run_name = ""
+
+    def wait_for_hosts(self, barrier: str, timeout_seconds: float = 180) -> float:
+        if self.name in self.deployment.lost_servers:
+            return time.time()
+        return self.rendezvous.wait_for_hosts(f"{self.run_name}/{barrier}", timeout_seconds)
+
+    def run_step(self, step_index: int, step: str) -> None:
+        self.run_name = f"{self.options.label}-{step_index:02}-{step}-{self.programs.name}"
+        if step.startswith("use="):
+            self.programs = Path(step.removeprefix("use=")).resolve()
+        elif step == "install":
+            self.install_processes()
+        elif step == "stop":
+            self.stop_processes()
+        elif self.name in self.deployment.lost_servers:
+            return
+        elif step == "load":
+            if not self.server:
+                self.load_records()
+            self.wait_for_hosts("loaded", LOAD_TIMEOUT_SECONDS)
+        elif step == "restart":
+            if self.server:
+                self.server.stop_processes(signal.SIGTERM)
+            self.start_nodes()
+            if self.server:
+                self.server.wait_until_warm()
+            self.wait_for_hosts("warm", 400)
+        else:
+            self.run_scenario(SCENARIOS[step])
+
+    def install_processes(self) -> None:
+        for node, daemon in self.archives.items():
+            program, listen_ip = self.options.s3_program, self.deployment.listen_ip
+            start_archive(daemon, node, program, listen_ip, self.options.log_directory)
+        for node in self.archives:
+            wait_for_archive(node)
+        if self.server:
+            self.server.install_files(self.options.directory / "cluster")
+        self.start_nodes()
+        if self.options.log_directory and self.name not in self.deployment.lost_servers:
+            if self.server:
+                self.server.stop_processes(signal.SIGTERM)
+                self.server.move_logs(self.options.log_directory)
+            self.run_name += "-again"
+            self.start_nodes()
+
+    def start_nodes(self) -> float:
+        """Returns when the last node became ready."""
+        self.wait_for_hosts("stopped")
+        if self.server:
+            self.server.start_processes(self.programs)
+            self.server.wait_until_ready()
+        return self.wait_for_hosts("ready")
+
+    def stop_processes(self) -> None:
+        if self.server:
+            self.server.stop_processes()
+        for daemon in self.archives.values():
+            daemon.stop()
+
+    def build_command(self, subcommand: str) -> list[str]:
+        machines = self.deployment.load_machines
+        return [
+            f"{self.programs}/freshledger-bench",
+            subcommand,
+            f"--config={self.options.directory}/cluster/client.toml",
+            f"--records={self.deployment.record_count}",
+            f"--part={machines.index(self.name)}/{len(machines)}",
+        ]
+
+    def load_records(self) -> None:
+        nodes = self.deployment.list_live_nodes()
+        with subprocess.Popen(self.build_command("load")) as loader:
+            while self.deployment.has_s3_archive and loader.poll() is None:
+                pace_loader(loader.pid, nodes)
+        if loader.returncode != 0:
+            sys.exit(f"the loader exited with {loader.returncode}; repeat the step `load`")
+
+    def start_generator(self, scenario: Scenario, output: Path) -> subprocess.Popen[str]:
+        """Returns once the generator has prepared its clients, or has failed."""
+        deployment, scale = self.deployment, self.deployment.scale
+        client_count = max(int(scenario.client_count * scale), len(deployment.load_machines))
+        command = self.build_command("herd")
+        command += f"""--clients={client_count} --arrival-window={scenario.arrival_seconds}s
+            --fleet-clients={int(12_000 * scale)} --check-rate={int(250_000 * scale)}
+            --write-rate={int(30_000 * scale)} --warmup={WARMUP_SECONDS}s""".split()
+        command += ["--wait-for-start", f"--output={output}"]
+        command += [] if scenario.has_floor else ["--no-floor"]
+        command += [f"--probe={it.id}={it.probe_address}" for it in deployment.list_live_nodes()]
+        process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+        assert process.stdout is not None
+        process.stdout.readline()
+        return process
+
+    def run_scenario(self, scenario: Scenario) -> None:
+        server, output = self.server, self.parts_directory / f"{self.run_name}.{self.name}.json"
+        generator = None if server else self.start_generator(scenario, output)
+        load_time = self.wait_for_hosts("prepared") + START_DELAY_SECONDS
+        if scenario.is_cold:
+            if server:
+                server.stop_processes()
+                server.evict_files()
+            load_time = self.start_nodes() + COLD_START_SECONDS - WARMUP_SECONDS
+        if server and server.node.id in scenario.slow_node_ids:
+            server.limit_cpus(0.5)
+        if generator:
+            generator.communicate(f"{load_time}\n")
+            if output.exists() and not self.is_first:
+                self.rendezvous.upload_part(output)
+                output.unlink()
+        self.wait_for_hosts("finished", 300)
+        if server:
+            server.limit_cpus(1)
+        if self.is_first:
+            self.save_reports()
+        if server and scenario.is_cold:
+            server.wait_until_warm()
+        self.wait_for_hosts("reported", 400)
+
+    def save_reports(self) -> None:
+        parts = sorted(self.parts_directory.glob(f"{self.run_name}.*.json"))
+        self.options.output_directory.mkdir(parents=True, exist_ok=True)
+        for suffix, options in [("json", ["--json"]), ("txt", [])]:
+            command = [f"{self.programs}/freshledger-bench", "merge", *map(str, parts), *options]
+            report = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+            (self.options.output_directory / f"{self.run_name}.{suffix}").write_text(report)
+        print(self.run_name, report, sep="\n", flush=True)
+
+
+def parse_path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def parse_step(text: str) -> str:
+    if text in ["install", "load", "restart", "stop", *SCENARIOS] or text.startswith("use="):
+        return text
+    raise argparse.ArgumentTypeError(f"unknown step {text!r}")
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    init, run = commands.add_parser("init"), commands.add_parser("run")
+    for command in (init, run):
+        command.add_argument("directory", type=parse_path)
+        programs_help = "a directory with freshledger and freshledger-bench"
+        command.add_argument("--programs", type=parse_path, required=True, help=programs_help)
+    init.add_argument("--live-servers", nargs=len(LIVE_LAYOUT), required=True, metavar="HOST")
+    init.add_argument("--lost-servers", nargs=len(LOST_LAYOUT), required=True, metavar="HOST")
+    init.add_argument("--load-machines", nargs="+", required=True, metavar="HOST")
+    init.add_argument("--records", type=int, default=1_000_000_000)
+    init.add_argument("--scale", type=float, default=1.0, help="multiplies clients and rates")
+    init.add_argument("--s3-archive", action="store_true", help="archive on the load machines")
+    init.add_argument("--listen-ip", default="0.0.0.0", help="of the probes, S3 and the barriers")
+    init.add_argument("--runtime-root", type=parse_path, default=Path("/dev/shm"))
+    run.add_argument("steps", nargs="+", type=parse_step, help=STEPS_HELP)
+    run.add_argument("--host", required=True, help="this host, as named to `init`")
+    run.add_argument("--work-directory", type=parse_path, required=True, help="this host's data")
+    run.add_argument("--log-directory", type=parse_path, help="a second volume for logs and S3")
+    run.add_argument("--output-directory", type=parse_path, default=Path.cwd())
+    run.add_argument("--s3-program", default="weed", help="SeaweedFS, for --s3-archive")
+    run.add_argument("--label", default="run", help="begins the names of the reports")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    if options.command == "init":
+        hosts = (options.live_servers, options.lost_servers, options.load_machines)
+        settings = (options.records, options.scale, options.s3_archive, options.listen_ip)
+        program = options.programs / "freshledger"
+        Deployment(*hosts, *settings).create_files(options.directory, program, options.runtime_root)
+        return
+    host = Host(options)
+    for step_index, step in enumerate(options.steps):
+        host.run_step(step_index, step)
+    # The other hosts still receive the response to their last barrier.
+    time.sleep(1 if host.is_first else 0)
+
+
+if __name__ == "__main__":
+    main()
