@@ -8,4 +8,4 @@ pub mod log;
 mod sha256;
 pub mod state;
 
-pub use sha256::{Hash, hash_concatenation};
+pub use sha256::{Hash, append_padding, hash_concatenation, hash_padded};

@@ -18,20 +18,50 @@ const INITIAL_STATE: [u32; 8] = [
 #[inline(always)]
 pub fn hash_concatenation<const N: usize>(parts: [&[u8]; N]) -> Hash {
     let total_length: usize = parts.iter().map(|part| part.len()).sum();
-    let block_count = (total_length + PADDING_BYTES_MIN).div_ceil(BLOCK_BYTES);
-    if block_count > 2 {
+    let padded_length = compute_padded_length(total_length);
+    if padded_length > 2 * BLOCK_BYTES {
         return parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into();
     }
-    let mut blocks = [[0; BLOCK_BYTES]; 2];
-    let (bytes, mut length) = (blocks.as_flattened_mut(), 0);
+    let (mut bytes, mut length) = ([0; 2 * BLOCK_BYTES], 0);
     for part in parts {
         bytes[length..length + part.len()].copy_from_slice(part);
         length += part.len();
     }
-    bytes[length] = 0x80;
-    bytes[block_count * BLOCK_BYTES - 8..][..8].copy_from_slice(&(length as u64 * 8).to_be_bytes());
+    write_padding(&mut bytes[..padded_length], length);
+    hash_padded(&bytes[..padded_length])
+}
+
+/// Returns the length of a message of `length` bytes with its padding.
+#[inline]
+pub(crate) fn compute_padded_length(length: usize) -> usize {
+    (length + PADDING_BYTES_MIN).next_multiple_of(BLOCK_BYTES)
+}
+
+/// Pads the message `buffer[start..]` for [`hash_padded`].
+#[inline]
+pub fn append_padding(buffer: &mut Vec<u8>, start: usize) {
+    let length = buffer.len() - start;
+    // A copy of constant length needs no call.
+    buffer.extend_from_slice(&[0; BLOCK_BYTES + PADDING_BYTES_MIN]);
+    buffer.truncate(start + compute_padded_length(length));
+    write_padding(&mut buffer[start..], length);
+}
+
+/// Writes the padding of the first `length` bytes of `padded`, whose other bytes are zero.
+#[inline(always)]
+pub(crate) fn write_padding(padded: &mut [u8], length: usize) {
+    padded[length] = 0x80;
+    *padded.last_chunk_mut().expect("a block holds a length") = (length as u64 * 8).to_be_bytes();
+}
+
+/// Returns the SHA-256 of a message that [`append_padding`] has padded.
+///
+/// The CPU overlaps consecutive calls, unless a message was written just before its call. So a loop
+/// over finished messages takes a third less time than one that also builds them.
+#[inline]
+pub fn hash_padded(padded: &[u8]) -> Hash {
     let mut state = INITIAL_STATE;
-    compress256(&mut state, &blocks[..block_count]);
+    compress256(&mut state, padded.as_chunks().0);
     let mut hash = Hash::default();
     for (bytes, word) in hash.as_chunks_mut().0.iter_mut().zip(state) {
         *bytes = word.to_be_bytes();
@@ -50,6 +80,9 @@ mod tests {
             let (first, second) = input[..length].split_at(length / 3);
             let expected = Hash::from(Sha256::digest(&input[..length]));
             assert_eq!(hash_concatenation([first, second]), expected, "length {length}");
+            let mut buffer = [b"earlier", &input[..length]].concat();
+            append_padding(&mut buffer, 7);
+            assert_eq!(hash_padded(&buffer[7..]), expected, "length {length}");
         }
     }
 }

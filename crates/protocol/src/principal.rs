@@ -4,9 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_proof::Hash;
+use freshledger_proof::{Hash, hash_concatenation};
 use hex::FromHex;
-use sha2::{Digest, Sha256};
 
 use crate::{Identifier, InputError, LinkHash};
 
@@ -63,7 +62,7 @@ impl Principal {
             Self::Link(hash) => (3, hash.as_bytes()),
             Self::Group(id) => (4, id.as_str().as_bytes()),
         };
-        Sha256::new().chain_update([tag]).chain_update(id).finalize().into()
+        hash_concatenation([&[tag], id])
     }
 }
 

@@ -4,10 +4,9 @@ use std::io;
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_proof::Hash;
 use freshledger_proof::state::{KEY_BYTES, Key};
+use freshledger_proof::{Hash, hash_concatenation};
 use serde::Serialize;
-use sha2::{Digest, Sha256};
 
 use crate::schedule::{deserialize_trailer, serialize_trailer};
 use crate::{Access, CredentialId, EntryPosition, Identifier, Principal, Role, ShardId, UnixTime};
@@ -44,10 +43,7 @@ pub struct ObjectKey {
 
 impl ObjectKey {
     fn new(kind: ObjectKind, id: &[u8]) -> Self {
-        Self {
-            kind,
-            digest: Sha256::new().chain_update([kind as u8]).chain_update(id).finalize().into(),
-        }
+        Self { kind, digest: hash_concatenation([&[kind as u8], id]) }
     }
 
     /// Returns the key of a document.

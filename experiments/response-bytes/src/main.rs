@@ -298,7 +298,7 @@ impl<'a> Client<'a> {
                     .iter_mut()
                     .zip(salt)
                     .for_each(|(byte, salt)| *byte ^= salt),
-                state::ProofPart::Value { offset }
+                state::ProofPart::Value { offset, .. }
                     if answer.state_proof[offset..].starts_with(&[1, 0]) =>
                 {
                     break;

@@ -29,7 +29,7 @@ pub use page_handle::{
     DirtyBytes, PageAccess, PageError, PageHandle, PageLocation, PageSource, PageSummary,
 };
 pub use persistence::PageDiff;
-pub use prefetch::prefetch_paths;
+pub use prefetch::{prefetch_paths, prefetch_records};
 pub use queued_read::QueuedRead;
 pub use reclaim::drop_trees;
 pub use tree::StateTree;

@@ -59,6 +59,15 @@ impl Node {
         }
     }
 
+    #[inline]
+    pub(super) fn intersects_range(&self, first: &Key, last: &Key) -> bool {
+        match self {
+            Self::Branch(branch) => branch.prefix.intersects_range(first, last),
+            Self::Page(handle) => handle.summary().prefix.intersects_range(first, last),
+            Self::Draft(page) => page.compute_prefix().intersects_range(first, last),
+        }
+    }
+
     pub(super) fn count_records(&self) -> u64 {
         match self {
             Self::Branch(branch) => branch.children.iter().map(Self::count_records).sum(),
@@ -91,7 +100,7 @@ impl<V: FnMut(&Key, &[u8])> RangeScan<'_, V> {
     }
 
     fn scan_node(&mut self, node: &Node) -> Result<(), PageError> {
-        if self.remaining_count == 0 || !node.get_prefix().intersects_range(self.first, self.last) {
+        if self.remaining_count == 0 || !node.intersects_range(self.first, self.last) {
             return Ok(());
         }
         match node {

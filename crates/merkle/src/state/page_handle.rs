@@ -205,11 +205,12 @@ impl PageHandle {
         self.stored.get().is_some_and(|stored| std::ptr::addr_eq(&*stored.source, source))
     }
 
-    /// Prefetches the fields that [`Self::read_page`] reads.
+    /// Prefetches the prefix, and the fields that [`Self::read_page`] reads.
     #[inline]
     pub(super) fn prefetch_fields(&self) {
         prefetch_line(&self.resident);
         prefetch_line(&self.stored);
+        prefetch_line(&self.summary.prefix);
     }
 
     /// Prefetches the lines after the first, which dropping the handle and reusing its block access.

@@ -19,6 +19,17 @@ type Lane<'a> = (&'a Node, Key);
 /// Prefetches the resident nodes that a proof of each key in its tree reads, and the block that
 /// holds the key. It never blocks.
 pub fn prefetch_paths<'a>(paths: impl IntoIterator<Item = (&'a StateTree, Key)>) {
+    prefetch_in_lanes::<true>(paths);
+}
+
+/// Like [`prefetch_paths`], without the hashes, which a read of records does not need.
+pub fn prefetch_records<'a>(paths: impl IntoIterator<Item = (&'a StateTree, Key)>) {
+    prefetch_in_lanes::<false>(paths);
+}
+
+fn prefetch_in_lanes<'a, const HAS_HASHES: bool>(
+    paths: impl IntoIterator<Item = (&'a StateTree, Key)>,
+) {
     let mut lanes = Vec::with_capacity(LANE_COUNT);
     // Unlike a `for` loop, `for_each` compiles nested iterators to nested loops.
     paths.into_iter().for_each(|(tree, key)| {
@@ -26,10 +37,10 @@ pub fn prefetch_paths<'a>(paths: impl IntoIterator<Item = (&'a StateTree, Key)>)
             lanes.push((root, key));
         }
         if lanes.len() == LANE_COUNT {
-            drain_lanes(&mut lanes);
+            drain_lanes::<HAS_HASHES>(&mut lanes);
         }
     });
-    drain_lanes(&mut lanes);
+    drain_lanes::<HAS_HASHES>(&mut lanes);
 }
 
 impl StateTree {
@@ -67,13 +78,13 @@ impl StateTree {
     ) -> Vec<Lane<'_>> {
         let Some(root) = &self.root_node else { return Vec::new() };
         let mut lanes = Vec::from_iter(keys.into_iter().map(|key| (root, key)));
-        descend_to_pages(&mut lanes, visit_sibling);
+        descend_to_pages::<true>(&mut lanes, visit_sibling);
         lanes
     }
 }
 
-fn drain_lanes(lanes: &mut Vec<Lane<'_>>) {
-    descend_to_pages(lanes, |_| {});
+fn drain_lanes<const HAS_HASHES: bool>(lanes: &mut Vec<Lane<'_>>) {
+    descend_to_pages::<HAS_HASHES>(lanes, |_| {});
     // Taking a lock waits for all earlier loads, so every lock is taken before any page is read.
     let mut guards = [const { None }; LANE_COUNT];
     for (guard, (node, _)) in guards.iter_mut().zip(&*lanes) {
@@ -86,13 +97,13 @@ fn drain_lanes(lanes: &mut Vec<Lane<'_>>) {
     pages.clone().for_each(|(page, _)| page.prefetch_entries());
     let mut hashes = [None; LANE_COUNT];
     for (hash, (page, key)) in hashes.iter_mut().zip(pages) {
-        *hash = Some(prefetch_block(page, key));
+        *hash = Some(prefetch_block::<HAS_HASHES>(page, key)).filter(|_| HAS_HASHES);
     }
     hashes.into_iter().flatten().for_each(prefetch_hot_block);
     lanes.clear();
 }
 
-fn descend_to_pages(lanes: &mut [Lane<'_>], visit_sibling: impl Fn(&Node)) {
+fn descend_to_pages<const HAS_HASHES: bool>(lanes: &mut [Lane<'_>], visit_sibling: impl Fn(&Node)) {
     let mut is_descending = true;
     while std::mem::take(&mut is_descending) {
         for (node, key) in &mut *lanes {
@@ -102,7 +113,9 @@ fn descend_to_pages(lanes: &mut [Lane<'_>], visit_sibling: impl Fn(&Node)) {
             *node = &branch.children[side];
             is_descending = true;
             if let Node::Branch(child) = node {
-                prefetch_line(&child.child_hashes);
+                if HAS_HASHES {
+                    prefetch_line(&child.child_hashes);
+                }
                 prefetch_line(&child.children);
                 prefetch_line(&child.prefix);
             } else if let Node::Page(handle) = node {
@@ -113,13 +126,15 @@ fn descend_to_pages(lanes: &mut [Lane<'_>], visit_sibling: impl Fn(&Node)) {
 }
 
 /// Returns the hash of the block, which is also only prefetched.
-fn prefetch_block<'a>(page: &'a ResidentPage, key: &Key) -> &'a Hash {
+fn prefetch_block<'a, const HAS_HASHES: bool>(page: &'a ResidentPage, key: &Key) -> &'a Hash {
     let mut subtree = page.get_root();
     while !subtree.is_item() {
         let side = get_bit(key, page.get_bit_count(subtree));
-        prefetch_slice(page.get_hash(page.get_child(subtree, 1 - side)));
+        if HAS_HASHES {
+            prefetch_slice(page.get_hash(page.get_child(subtree, 1 - side)));
+            prefetch_line(page.get_key(page.get_child(subtree, side).start));
+        }
         subtree = page.get_child(subtree, side);
-        prefetch_line(page.get_key(subtree.start));
     }
     prefetch_slice(page.get_key(subtree.start));
     prefetch_slice(page.get_payload(subtree.start));

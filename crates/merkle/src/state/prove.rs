@@ -198,7 +198,7 @@ impl<'a> BlockNode<'a> {
 impl TrieNode for BlockNode<'_> {
     #[inline]
     fn get_branch_prefix(&self) -> Option<(&Key, u16)> {
-        self.bit_count.map(|bit_count| (self.block.get_record(self.bounds[0]).0, bit_count))
+        self.bit_count.map(|bit_count| (self.block.get_key(self.bounds[0]), bit_count))
     }
 
     #[inline]

@@ -65,6 +65,12 @@ impl StateTree {
         let Some(mut node) = self.root_node.as_ref() else { return Ok(None) };
         loop {
             match node {
+                // A lookup of an absent kind of object ends near the root.
+                Node::Branch(branch)
+                    if branch.prefix.bit_count() >= 8 && branch.prefix.first_key()[0] != key[0] =>
+                {
+                    return Ok(None);
+                }
                 Node::Branch(branch) => {
                     node = &branch.children[get_bit(key, branch.prefix.bit_count())]
                 }

@@ -52,6 +52,8 @@ pub enum ProofPart {
     Value {
         /// The offset of the value's length.
         offset: usize,
+        /// Whether the end of the record's key precedes it, because no query predicts that key.
+        has_literal_key: bool,
     },
 }
 
@@ -112,15 +114,17 @@ impl ProofWriter {
     pub fn write_leaf(&mut self, depth: u16, key: &Key, value: &[u8], predicted: &Key) {
         self.write_flag(true);
         self.write_flag(true);
-        self.write_extension(depth, KEY_BITS, key, predicted);
-        self.parts.push(ProofPart::Value { offset: self.bytes.len() });
+        let has_literal_key = self.write_extension(depth, KEY_BITS, key, predicted);
+        self.parts.push(ProofPart::Value { offset: self.bytes.len(), has_literal_key });
         self.bytes.extend_from_slice(&(value.len() as u16).to_le_bytes());
         self.bytes.extend_from_slice(value);
     }
 
-    fn write_extension(&mut self, depth: u16, bit_count: u16, key: &Key, predicted: &Key) {
+    /// Returns whether it wrote any bits of `key`.
+    fn write_extension(&mut self, depth: u16, bit_count: u16, key: &Key, predicted: &Key) -> bool {
         if count_common_bits(key, predicted) >= bit_count {
-            return self.write_flag(false);
+            self.write_flag(false);
+            return false;
         }
         let extension = select_bits(key, depth, bit_count);
         let is_literal = extension != select_bits(predicted, depth, bit_count);
@@ -130,6 +134,7 @@ impl ProofWriter {
             self.bytes.push(literal.len() as u8);
             self.bytes.extend_from_slice(literal);
         }
+        is_literal
     }
 
     /// Returns the encoded proof and its parts.

@@ -2,6 +2,7 @@
 
 use freshledger_proof::Hash;
 use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 
 use super::primitives::{Reader, Writer};
 use crate::{DecodeError, Entry, Header, Identifier, Parent, Principal, Role, UnixTime, decode};
@@ -99,9 +100,10 @@ fn parse_tagged_uuid(principal: &Principal) -> Option<(u8, uuid::Bytes)> {
 }
 
 fn parse_uuid(id: &Identifier) -> Option<uuid::Bytes> {
-    let uuid = Uuid::try_parse(id.as_str()).ok()?;
-    (uuid.hyphenated().encode_lower(&mut Uuid::encode_buffer()) == id.as_str())
-        .then(|| uuid.into_bytes())
+    // Only the hyphenated form has this length. Without an early exit, the loop is vectorized.
+    let text: &[u8; Hyphenated::LENGTH] = id.as_str().as_bytes().try_into().ok()?;
+    let has_upper_case = text.iter().fold(false, |any, byte| any | byte.is_ascii_uppercase());
+    Uuid::try_parse_ascii(text).ok().filter(|_| !has_upper_case).map(Uuid::into_bytes)
 }
 
 fn read_uuid(reader: &mut Reader) -> Result<Identifier, DecodeError> {

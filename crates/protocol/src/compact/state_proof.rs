@@ -22,6 +22,8 @@ const KIND_DECLARED: u64 = 7;
 
 /// The length of a header with a version and no parent.
 const HEADER_BYTES: usize = 18;
+/// The longest entry whose principal has no id: a link with a role, an index and an expiry.
+const FIXED_ENTRY_BYTES_MAX: usize = 33 + 2 + 9 + 8;
 /// Holds the proof of one check.
 const PROOF_CAPACITY_BYTES: usize = 1_024;
 /// A shorter value is cheaper than a reference to it.
@@ -41,12 +43,16 @@ pub(super) fn write_state_proof(
 ) {
     let mut start = 0;
     for part in parts {
-        let (ProofPart::Hash { offset } | ProofPart::Value { offset }) = *part;
+        let (ProofPart::Hash { offset } | ProofPart::Value { offset, .. }) = *part;
         let Some(literal) = proof.get(start..offset) else { continue };
         let part_bytes = match (part, &mut cache) {
-            (ProofPart::Value { .. }, cache) => {
-                write_value(writer, literal, &proof[offset..], cache.as_deref_mut())
-            }
+            (&ProofPart::Value { has_literal_key, .. }, cache) => write_value(
+                writer,
+                literal,
+                has_literal_key,
+                &proof[offset..],
+                cache.as_deref_mut(),
+            ),
             (_, Some(cache)) => (proof[offset..].first_chunk())
                 .map(|hash| write_cached(writer, literal, hash, hash, cache)),
             (_, None) => None,
@@ -93,6 +99,7 @@ fn write_cached(
 fn write_value(
     writer: &mut Writer,
     literal: &[u8],
+    has_literal_key: bool,
     input: &[u8],
     cache: Option<&mut SentCache>,
 ) -> Option<usize> {
@@ -101,7 +108,7 @@ fn write_value(
     if value.len() < CACHED_VALUE_BYTES_MIN {
         return None;
     }
-    match write_record(writer, literal, value) {
+    match write_record(writer, literal, has_literal_key, value) {
         Some(()) => Some(bytes.len()),
         None => cache.map(|cache| write_cached(writer, literal, bytes, &hash_leaf(bytes), cache)),
     }
@@ -116,7 +123,7 @@ fn parse_value(input: &[u8]) -> Option<&[u8]> {
 /// Returns `false` if no value among the `parts` of `proof` is a header with a parent. It decodes none.
 pub fn may_prove_parent(proof: &[u8], parts: &[ProofPart]) -> bool {
     parts.iter().any(|part| {
-        let ProofPart::Value { offset } = *part else { return false };
+        let ProofPart::Value { offset, .. } = *part else { return false };
         let value = proof.get(offset..).and_then(parse_value);
         value.is_some_and(|value| value.len() > HEADER_BYTES && may_be_header(value))
     })
@@ -132,18 +139,30 @@ fn may_be_header(value: &[u8]) -> bool {
     }
 }
 
+/// Compares the length of `value` with that of any principal's id, which spares the buckets of the
+/// account filter a failed decoding.
+fn may_be_entry(value: &[u8]) -> bool {
+    let id_length = value.get(1..).and_then(<[u8]>::first_chunk).copied().map(u32::from_le_bytes);
+    value.len() <= FIXED_ENTRY_BYTES_MAX || id_length.is_some_and(|it| (it as usize) < value.len())
+}
+
 /// Writes nothing unless `value` is a header or an entry.
-fn write_record(writer: &mut Writer, literal: &[u8], value: &[u8]) -> Option<()> {
+fn write_record(
+    writer: &mut Writer,
+    literal: &[u8],
+    has_literal_key: bool,
+    value: &[u8],
+) -> Option<()> {
     if may_be_header(value)
         && let Ok(header) = decode::<Header>(value)
     {
         write_literal(writer, literal, KIND_HEADER);
         write_header(writer, &header);
     } else {
-        let entry = decode::<Entry>(value).ok()?;
-        // A key that the queries do not predict precedes its value, and ends with this digest.
-        let digest = entry.principal.compute_digest();
-        let pairs = literal.iter().rev().zip(digest.iter().rev());
+        let entry = may_be_entry(value).then(|| decode::<Entry>(value).ok())??;
+        // A literal key ends with this digest.
+        let digest = has_literal_key.then(|| entry.principal.compute_digest());
+        let pairs = literal.iter().rev().zip(digest.iter().flatten().rev());
         let digest_bytes = pairs.take_while(|(left, right)| left == right).count();
         write_literal(writer, &literal[..literal.len() - digest_bytes], KIND_ENTRY);
         write_entry(writer, &entry, digest_bytes);

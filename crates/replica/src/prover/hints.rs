@@ -1,12 +1,19 @@
 //! Predicts the reads of ancestors, memberships and accounts that checks will need. A wrong prediction
 //! costs only time.
 
-use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
-use freshledger_protocol::account_filter::{Bucket, FilterStage, Fingerprint};
-use freshledger_protocol::limits::GROUP_HINTS_MAX;
+use std::borrow::Borrow;
+
+use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree, prefetch_records};
+use freshledger_protocol::account_filter::{Bucket, FilterStage};
+use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, GROUP_HINTS_MAX};
 use freshledger_protocol::{
     Entry, EntryPosition, Header, ObjectKey, ObjectKind, Parent, Principal, Read, Role, decode,
 };
+
+use crate::ShardVersion;
+
+/// The shards whose documents are prefetched together. They stay in the L1 cache until they are read.
+const PREFETCH_SHARD_COUNT: usize = 8;
 
 /// What the checks of a restore will probably read next. Each list has at most [`GROUP_HINTS_MAX`] items.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -17,19 +24,30 @@ pub struct RestoreHints {
     pub chains: Vec<Vec<ObjectKey>>,
 }
 
+/// Yields `shards`, each soon after a prefetch of the records that its hints read.
+pub fn prefetch_for_hints<R: AsRef<[Read]>, V: Borrow<ShardVersion>>(
+    shards: &[(R, V)],
+) -> impl Iterator<Item = &(R, V)> {
+    shards.chunks(PREFETCH_SHARD_COUNT).flat_map(|chunk| {
+        prefetch_records(chunk.iter().flat_map(|(reads, version)| {
+            let documents = reads.as_ref().iter().filter(|it| matches!(it, Read::Access { .. }));
+            documents.map(|read| (&version.borrow().state, read.object().to_header_key()))
+        }));
+        chunk
+    })
+}
+
 /// Appends to `hints` what depends on each [`Read::Access`] and each [`Read::Mark`] among `reads`.
 /// It skips the records whose pages are not cached.
 pub fn append_hints(reads: &[Read], state: &StateTree, hints: &mut RestoreHints) {
     _ = append_mark_hints(reads, state, &mut hints.reads);
-    let (mut queries, first_index) = (Vec::new(), hints.chains.len());
+    let first_index = hints.chains.len();
     for read in reads {
         if hints.reads.len().max(hints.chains.len()) >= GROUP_HINTS_MAX {
             break;
         }
         let Read::Access { object, position } = *read else { continue };
-        let Ok((Some(parent), base_role)) =
-            append_own_groups(read, state, &mut queries, &mut hints.reads)
-        else {
+        let Ok((Some(parent), base_role)) = append_own_groups(read, state, &mut hints.reads) else {
             continue;
         };
         let mut chain = vec![object];
@@ -47,28 +65,25 @@ pub fn append_hints(reads: &[Read], state: &StateTree, hints: &mut RestoreHints)
 
 /// Like [`append_hints`], but only for the groups that the documents of `reads` name themselves.
 pub fn append_group_hints(reads: &[Read], state: &StateTree, hints: &mut Vec<Read>) {
-    let mut queries = Vec::new();
     for read in reads {
         if hints.len() < GROUP_HINTS_MAX {
-            _ = append_own_groups(read, state, &mut queries, hints);
+            _ = append_own_groups(read, state, hints);
         }
     }
     hints.truncate(GROUP_HINTS_MAX);
 }
 
 /// If `read` is a [`Read::Access`], appends a read of each group that would raise its principal's role.
-/// Returns the document's parent, and the role without groups. `queries` is a buffer.
+/// Returns the document's parent and, if it has one, the role without groups.
 fn append_own_groups(
     read: &Read,
     state: &StateTree,
-    queries: &mut Vec<Query>,
     hints: &mut Vec<Read>,
 ) -> Result<(Option<Box<Parent>>, Option<Role>), PageError> {
     let Read::Access { object: document, position } = *read else { return Ok((None, None)) };
-    read.append_queries(queries);
     let (header_key, access) = (document.to_header_key(), PageAccess::CachedOnly);
     let (mut parent, mut base_role, mut groups) = (None, None, Vec::new());
-    let mut visit_record = |key: &Key, value: &[u8]| {
+    let visit_record = |key: &Key, value: &[u8]| {
         if *key == header_key {
             parent = decode::<Header>(value).ok().and_then(|header| header.parent);
             return;
@@ -81,8 +96,22 @@ fn append_own_groups(
             _ => {}
         }
     };
-    for Query { first, last, limit } in queries.drain(..) {
-        state.visit_range(&first, &last, limit as usize, access, &mut visit_record)?;
+    let last_key = document.to_entry_key(&EntryPosition::LAST_INDIRECT);
+    state.visit_range(
+        &header_key,
+        &last_key,
+        ACCESS_RECORD_LIMIT as usize,
+        access,
+        visit_record,
+    )?;
+    if groups.is_empty() && parent.is_none() {
+        return Ok((None, None));
+    }
+    let value = state.get_with_access(&document.to_entry_key(&position), access)?;
+    if let Some(Ok(Entry { principal, role, expires_at: None, .. })) = value.as_deref().map(decode)
+        && !matches!(principal, Principal::Group(_))
+    {
+        base_role = base_role.max(role);
     }
     let raising_groups = groups.iter().filter(|(_, role)| *role > base_role);
     hints.extend(
@@ -128,32 +157,31 @@ fn append_mark_hints(
     state: &StateTree,
     hints: &mut Vec<Read>,
 ) -> Result<(), PageError> {
-    if !reads.iter().any(|read| matches!(read, Read::Mark { .. })) {
+    let mut marks = Vec::from_iter(reads.iter().filter_map(|read| match *read {
+        Read::Mark { fingerprint, .. } => Some((fingerprint, read)),
+        _ => None,
+    }));
+    if marks.is_empty() {
         return Ok(());
     }
     if !has_complete_filter(state, PageAccess::CachedOnly)? {
         hints.push(Read::Header { object: ObjectKey::for_account_filter() });
         return Ok(());
     }
-    for read in reads {
-        let Read::Mark { fingerprint, .. } = *read else { continue };
-        hints.extend(is_marked(fingerprint, state, PageAccess::CachedOnly)?.then_some(read));
+    // In this order, each bucket is decoded once.
+    marks.sort_by_key(|(fingerprint, _)| fingerprint.to_number());
+    let mut bucket = None::<Bucket>;
+    for (fingerprint, read) in marks {
+        if bucket.as_ref().is_none_or(|bucket| !bucket.to_range().contains(&fingerprint)) {
+            let (Query { first, last, .. }, mut result) = (fingerprint.to_bucket_query(), None);
+            state.visit_range(&first, &last, 1, PageAccess::CachedOnly, |_, value| {
+                result = Bucket::from_record(fingerprint, value).ok();
+            })?;
+            bucket = result;
+        }
+        hints.extend(bucket.as_ref().filter(|it| it.contains_mark(fingerprint)).map(|_| *read));
     }
     Ok(())
-}
-
-/// Returns whether the account filter in `state` has a mark for `fingerprint`, or an unreadable bucket.
-fn is_marked(
-    fingerprint: Fingerprint,
-    state: &StateTree,
-    access: PageAccess,
-) -> Result<bool, PageError> {
-    let (Query { first, last, .. }, mut is_marked) = (fingerprint.to_bucket_query(), false);
-    state.visit_range(&first, &last, 1, access, &mut |_: &Key, value: &[u8]| {
-        let bucket = Bucket::from_record(fingerprint, value);
-        is_marked = bucket.ok().is_none_or(|bucket| bucket.contains_mark(fingerprint));
-    })?;
-    Ok(is_marked)
 }
 
 /// Returns whether the account filter in `state` is complete.

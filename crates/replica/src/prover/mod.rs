@@ -7,12 +7,15 @@ mod hints;
 mod leaves;
 
 use freshledger_merkle::log::{self, LeafReader, ReadError};
-use freshledger_merkle::state::{PageAccess, PageError};
+use freshledger_merkle::state::{PageAccess, PageError, Query};
+use freshledger_protocol::Read;
 use freshledger_protocol::compact::{EncodingHints, locate_writes, may_prove_parent};
 use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
 
 pub(crate) use self::hints::has_complete_filter;
-pub use self::hints::{RestoreHints, append_group_hints, append_hints, list_ancestor_chains};
+pub use self::hints::{
+    RestoreHints, append_group_hints, append_hints, list_ancestor_chains, prefetch_for_hints,
+};
 use crate::{CertifiedRound, ShardVersion};
 
 /// Why an answer cannot be built.
@@ -52,8 +55,7 @@ pub fn prove_shard(
     let linked_size = linked_size.min(head.size);
     let consistency_proof = log::prove_prefix(reader, linked_size, head.size)?;
 
-    let mut queries = Vec::with_capacity(2 * request.reads.len());
-    request.reads.iter().for_each(|read| read.append_queries(&mut queries));
+    let queries = list_queries(&request.reads);
     let (state_proof, state_proof_parts) = if queries.is_empty() {
         (Vec::new(), Vec::new())
     } else {
@@ -82,6 +84,21 @@ pub fn prove_shard(
             ancestor_chains,
         },
     })
+}
+
+/// Lists the queries of `reads`, with that of the filter's stage only once. A repeated query does not
+/// change a proof.
+fn list_queries(reads: &[Read]) -> Vec<Query> {
+    let (mut queries, mut has_stage) = (Vec::with_capacity(2 * reads.len()), false);
+    for read in reads {
+        match read {
+            Read::Mark { fingerprint, .. } if std::mem::replace(&mut has_stage, true) => {
+                queries.push(fingerprint.to_bucket_query())
+            }
+            _ => read.append_queries(&mut queries),
+        }
+    }
+    queries
 }
 
 /// Adds the certificate and the proofs of the nonce and the heads to `answers`.

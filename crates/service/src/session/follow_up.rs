@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use freshledger_merkle::state::prefetch_paths;
 use freshledger_protocol::schedule::{Class, HEAD_COST};
 use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
-use freshledger_protocol::{Nonce, Read, ShardId, ShardMask};
+use freshledger_protocol::{Nonce, ShardId, ShardMask};
 use freshledger_replica::prover::{
-    RestoreHints, append_group_hints, append_hints, list_ancestor_chains,
+    RestoreHints, append_group_hints, append_hints, list_ancestor_chains, prefetch_for_hints,
 };
 use freshledger_replica::{RequestHandle, ShardVersion};
 
@@ -50,12 +49,8 @@ impl<Address: Clone> Session<Address> {
         let shards: Vec<_> = shards
             .filter_map(|shard| Some((&shard.reads, backend.find_applied_version(shard.shard)?)))
             .collect();
-        prefetch_paths(shards.iter().flat_map(|(reads, version)| {
-            let documents = reads.iter().filter(|read| matches!(read, Read::Access { .. }));
-            documents.map(|read| (&version.state, read.to_start_key()))
-        }));
         let mut hints = RestoreHints::default();
-        for (reads, version) in &shards {
+        for (reads, version) in prefetch_for_hints(&shards) {
             let Work::FollowUp { nonce, .. } = request.work else {
                 append_hints(reads, &version.state, &mut hints);
                 continue;

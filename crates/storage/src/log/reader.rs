@@ -46,7 +46,9 @@ impl HashReader for LogReader<'_> {
         drop(memory);
         // The group of the lowest subtree holds a whole proof for one size or one leaf.
         let lowest = missing_indexes.iter().map(|index| subtrees[*index]).min_by_key(|it| it.level);
-        let group = match lowest.map(|subtree| self.read_group(subtree.leaf_range().start)) {
+        let has_upper_tile = |index: &usize| TileId::from_subtree(subtrees[*index]).tier > 0;
+        let needs_group = missing_indexes.iter().any(has_upper_tile);
+        let group = match lowest.filter(|_| needs_group).map(|subtree| self.read_group(subtree)) {
             Some(Err(_)) if self.mode == ReadMode::CachedOnly => return Err(ReadError::NotCached),
             // The reads of single tiles handle a damaged or absent file.
             result => result.and_then(Result::ok),
@@ -151,9 +153,10 @@ impl<'a> LogReader<'a> {
         self.mode.read_at(&file, buffer, offset)
     }
 
-    fn read_group(&self, leaf_index: u64) -> io::Result<TileGroup> {
-        TileGroup::read(leaf_index, |buffer, offset| {
-            self.read_file(FileKind::Hashes, leaf_index / SEGMENT_LEAF_COUNT, buffer, offset)
+    fn read_group(&self, subtree: Subtree) -> io::Result<TileGroup> {
+        let segment = subtree.leaf_range().start / SEGMENT_LEAF_COUNT;
+        TileGroup::read(subtree, |buffer, offset| {
+            self.read_file(FileKind::Hashes, segment, buffer, offset)
         })
     }
 

@@ -1,4 +1,4 @@
-//! The adjacent tiles of 256 leaves, which one read of 9,476 bytes fetches.
+//! The adjacent tiles of 256 leaves, which one read of at most 9,476 bytes fetches.
 //!
 //! Once a segment is sealed, its hashes file is *packed*: each tile of tier 1 gives up the levels that
 //! follow from its lowest one, and holds the siblings up to the segment's root instead. One group then
@@ -25,23 +25,26 @@ pub(super) struct TileGroup {
 }
 
 impl TileGroup {
-    /// Reads the group of `leaf_index`. `read_at` fills a buffer from an offset in the hashes file.
+    /// Reads the group that holds `subtree`, from the tile of `subtree` to its end. `read_at` fills a
+    /// buffer from an offset in the hashes file.
     pub(super) fn read(
-        leaf_index: u64,
+        subtree: Subtree,
         read_at: impl FnOnce(&mut [u8], u64) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let id = TileId { tier: 1, index: leaf_index >> GROUP_LEVEL };
-        let start_offset = TileId { tier: 0, index: id.index * TILE_WIDTH }.get_byte_range().start;
+        let id = TileId { tier: 1, index: subtree.leaf_range().start >> GROUP_LEVEL };
+        let first_id = Some(TileId::from_subtree(subtree)).filter(|it| it.tier == 0).unwrap_or(id);
+        let start_offset = first_id.get_byte_range().start;
         let mut bytes = vec![0; id.get_byte_range().end - start_offset];
         read_at(&mut bytes, start_offset as u64)?;
         Ok(Self { top: Tile::decode(id, &bytes, start_offset)?, bytes, start_offset })
     }
 
-    /// Returns the tile `id`, if it is an intact one of this group.
+    /// Returns the tile `id`, if it is an intact one of those that were read.
     pub(super) fn find_tile(&self, id: TileId) -> Option<Tile> {
         let is_member =
             id == self.top.id || (id.tier == 0 && id.index / TILE_WIDTH == self.top.id.index);
-        is_member.then(|| Tile::decode(id, &self.bytes, self.start_offset).ok()).flatten()
+        let is_read = is_member && id.get_byte_range().start >= self.start_offset;
+        is_read.then(|| Tile::decode(id, &self.bytes, self.start_offset).ok()).flatten()
     }
 
     /// Returns the hash of `subtree`, if it is on the group's stored path or beside it.

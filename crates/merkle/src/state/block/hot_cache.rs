@@ -11,9 +11,9 @@ use parking_lot::RwLock;
 
 use super::{Block, BlockHashes, PackedBlock};
 use crate::Hash;
-use crate::state::cache_line::prefetch_line;
+use crate::state::cache_line::{prefetch_line, prefetch_slice};
 
-/// An entry takes about 3 KiB.
+/// An entry takes about 2 KiB.
 const LINE_COUNT: usize = 1 << 15;
 
 static LINES: [Line; LINE_COUNT] = [const { Line::new() }; LINE_COUNT];
@@ -60,9 +60,11 @@ pub(in crate::state) fn read_hot_block<T>(
     if let Some(Some((cached_hash, cached))) = line.entry.try_read().as_deref()
         && cached_hash == hash
     {
+        prefetch_slice(cached.hashes.as_flattened().as_flattened());
+        prefetch_slice(&cached.block.messages);
         return reader(&cached.block, Some(&cached.hashes));
     }
-    let block = packed.unpack();
+    let mut block = packed.unpack();
     if !is_repeated {
         return reader(&block, None);
     }
@@ -72,6 +74,7 @@ pub(in crate::state) fn read_hot_block<T>(
     let result = reader(&block, Some(&hashes));
     // Damaged records must not outlive the repair of their page.
     if let Some(mut entry) = line.entry.try_write().filter(|_| root == *hash) {
+        block.messages.shrink_to_fit();
         *entry = Some((root, Box::new(HotBlock { block, hashes })));
     }
     result

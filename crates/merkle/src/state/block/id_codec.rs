@@ -107,6 +107,7 @@ const FORMS_BY_SIZE: [usize; 5] = [0, 2, 3, 4, 1];
 /// Forms below this one are indexes of `ALPHABETS`. It and the next are UUIDs.
 const UUID_FORM: u8 = 5;
 const BYTES_FORM: u8 = 7;
+const UUID_BYTES: usize = 16;
 
 /// Added to the form of an id that is stored without the start and the end of the previous one.
 const HAS_AFFIXES: u8 = 0x80;
@@ -144,13 +145,35 @@ impl IdCodec {
     }
 
     /// Moves one id of `form` from `input` to `output`. Returns `None` if `input` is malformed.
-    #[inline]
+    #[inline(always)]
     pub(super) fn read_id(
         &mut self,
         form: u8,
         input: &mut &[u8],
         output: &mut Vec<u8>,
     ) -> Option<()> {
+        if !is_uuid(form) {
+            return self.read_text(form, input, output);
+        }
+        unpack_uuid(input.split_off(..UUID_BYTES)?.first_chunk()?, form > UUID_FORM, output);
+        Some(())
+    }
+
+    /// Like [`Self::read_id`], and leaves arbitrary bytes in `buffer`.
+    #[inline(always)]
+    pub(super) fn skip_id(
+        &mut self,
+        form: u8,
+        input: &mut &[u8],
+        buffer: &mut Vec<u8>,
+    ) -> Option<()> {
+        match is_uuid(form) {
+            true => input.split_off(..UUID_BYTES).map(drop),
+            false => self.read_text(form, input, buffer),
+        }
+    }
+
+    fn read_text(&mut self, form: u8, input: &mut &[u8], output: &mut Vec<u8>) -> Option<()> {
         let (start, previous) = (output.len(), &self.bytes[..self.length]);
         if form & HAS_AFFIXES == 0 {
             unpack_id(form, input, output)?;
@@ -198,7 +221,7 @@ fn pack_id(id: &[u8], output: &mut Vec<u8>) -> u8 {
 #[inline]
 fn unpack_id(form: u8, input: &mut &[u8], output: &mut Vec<u8>) -> Option<()> {
     if is_uuid(form) {
-        unpack_uuid(input.split_off(..16)?.first_chunk()?, form > UUID_FORM, output);
+        unpack_uuid(input.split_off(..UUID_BYTES)?.first_chunk()?, form > UUID_FORM, output);
         return Some(());
     }
     let length = usize::try_from(read_varint(input)?).ok()?;

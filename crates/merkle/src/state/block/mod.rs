@@ -11,13 +11,14 @@ mod varint;
 
 use std::ops::Range;
 
+use freshledger_proof::{append_padding, hash_padded};
 pub(super) use hot_cache::{prefetch_hot_block, read_hot_block};
-use record_codec::{DIGEST_OFFSET, derive_digest};
+use record_codec::{DIGEST_OFFSET, append_digest_message, derive_digest};
 pub(super) use record_codec::{RecordCodec, replace_suffix};
 
-use super::hashing::{hash_branch, hash_leaf};
+use super::hashing::{LEAF_TAG, hash_branch_of_key};
 use super::prefix::{compare_keys, count_common_bits};
-use super::{KEY_MIN, Key, Prefix};
+use super::{KEY_BYTES, Key, Prefix};
 use crate::Hash;
 
 /// A block is one record, or a largest subtree of its page with at most this weight. It is part of
@@ -25,8 +26,10 @@ use crate::Hash;
 pub(super) const BLOCK_WEIGHT_MAX: usize = 12;
 /// A record weighs 1, and 1 more for this many bytes of its value. So any block fits in a page.
 const VALUE_BYTES_PER_WEIGHT: usize = 128;
-/// Initial capacity for the values of a block; a grant to a UUID has 52 bytes.
-const VALUES_CAPACITY_BYTES: usize = 64 * BLOCK_WEIGHT_MAX;
+/// Initial capacity for the messages of a block. A grant to a UUID has 128 bytes, and its digest 64.
+const MESSAGES_CAPACITY_BYTES: usize = 200 * BLOCK_WEIGHT_MAX;
+/// The offset of the value in a leaf's message.
+const VALUE_OFFSET: usize = 1 + KEY_BYTES;
 
 const MALFORMED_BLOCK: &str = "a block with a valid checksum is well-formed";
 
@@ -58,12 +61,17 @@ impl PackedBlock<'_> {
         let section_start = Prefix::new(first, 8 * DIGEST_OFFSET as u16);
         while !input.is_empty() && count < limit {
             value.clear();
-            let is_entry = codec.read_record(&mut input, &mut value).expect(MALFORMED_BLOCK);
+            let tag = codec.read_key(&mut input).expect(MALFORMED_BLOCK);
             if compare_keys(&codec.key, section_start.first_key()).is_lt() {
+                codec.skip_value(tag, &mut input, &mut value).expect(MALFORMED_BLOCK);
                 continue;
             }
+            if compare_keys(&codec.key, last).is_gt() {
+                break;
+            }
+            codec.read_value(tag, &mut input, &mut value).expect(MALFORMED_BLOCK);
             let mut key = codec.key;
-            if is_entry && compare_keys(&key, last).is_le() {
+            if tag.is_entry() {
                 derive_digest(&mut key, &value).expect(MALFORMED_BLOCK);
             }
             if compare_keys(&key, last).is_gt() {
@@ -83,32 +91,32 @@ impl PackedBlock<'_> {
     }
 
     /// Returns `None` if the bytes are malformed.
-    #[inline]
     pub(super) fn try_unpack(&self) -> Option<Block> {
         let mut block = Block {
-            keys: [KEY_MIN; BLOCK_WEIGHT_MAX],
-            value_offsets: [0; BLOCK_WEIGHT_MAX + 1],
-            common_bit_counts: [0; BLOCK_WEIGHT_MAX],
-            is_entry: [false; BLOCK_WEIGHT_MAX],
-            values: Vec::with_capacity(VALUES_CAPACITY_BYTES),
+            messages: Vec::with_capacity(MESSAGES_CAPACITY_BYTES),
+            offsets: [0; _],
+            value_ends: [0; _],
+            common_bit_counts: [0; _],
+            is_entry: [false; _],
             record_count: 0,
         };
         let (mut codec, mut input) = (RecordCodec::new(self.prefix.first_key()), self.bytes);
         while !input.is_empty() {
-            let index = block.record_count;
-            *block.is_entry.get_mut(index)? = codec.read_record(&mut input, &mut block.values)?;
-            block.keys[index] = codec.key;
-            block.value_offsets[index + 1] = block.values.len() as u16;
+            let (index, start) = (block.record_count, block.messages.len());
+            let tag = codec.read_key(&mut input)?;
+            *block.is_entry.get_mut(index)? = tag.is_entry();
+            block.messages.push(LEAF_TAG);
+            block.messages.extend_from_slice(&codec.key);
+            codec.read_value(tag, &mut input, &mut block.messages)?;
+            block.value_ends[index] = block.messages.len() as u16;
+            append_padding(&mut block.messages, start);
+            block.offsets[index + 1] = block.messages.len().try_into().ok()?;
             block.record_count += 1;
         }
-        // In a loop of their own, the CPU overlaps the digests.
-        for index in (0..block.record_count).filter(|&index| block.is_entry[index]) {
-            let value = &block.values[usize::from(block.value_offsets[index])..];
-            derive_digest(&mut block.keys[index], value)?;
-        }
+        block.derive_digests()?;
         for index in 1..block.record_count {
             block.common_bit_counts[index] =
-                count_common_bits(&block.keys[index - 1], &block.keys[index]);
+                count_common_bits(block.get_key(index - 1), block.get_key(index));
         }
         (block.record_count > 0).then_some(block)
     }
@@ -119,21 +127,57 @@ pub(super) type BlockHashes = [[Hash; 2]; BLOCK_WEIGHT_MAX];
 
 /// The records of a block, in key order.
 pub(super) struct Block {
-    keys: [Key; BLOCK_WEIGHT_MAX],
-    value_offsets: [u16; BLOCK_WEIGHT_MAX + 1],
+    /// For each record, the padded message of its leaf hash.
+    messages: Vec<u8>,
+    /// The start of each message, and the end of the last.
+    offsets: [u16; BLOCK_WEIGHT_MAX + 1],
+    /// The start of each message's padding.
+    value_ends: [u16; BLOCK_WEIGHT_MAX],
     /// The number of key bits that each record shares with the previous one.
     common_bit_counts: [u16; BLOCK_WEIGHT_MAX],
     /// Whether each key ends with the digest of the principal in its value.
     pub(super) is_entry: [bool; BLOCK_WEIGHT_MAX],
-    values: Vec<u8>,
     pub(super) record_count: usize,
 }
 
 impl Block {
+    /// Completes the keys of the entries.
+    #[inline]
+    fn derive_digests(&mut self) -> Option<()> {
+        let (start, mut ends) = (self.messages.len(), [(0, 0); BLOCK_WEIGHT_MAX]);
+        let mut entry_count = 0;
+        for index in (0..self.record_count).filter(|&index| self.is_entry[index]) {
+            let offset = usize::from(self.offsets[index]);
+            let value = offset + VALUE_OFFSET..self.value_ends[index].into();
+            append_digest_message(&mut self.messages, value)?;
+            ends[entry_count] = (offset + 1 + DIGEST_OFFSET, self.messages.len());
+            entry_count += 1;
+        }
+        let mut message_start = start;
+        for &(digest_offset, message_end) in &ends[..entry_count] {
+            let digest = hash_padded(&self.messages[message_start..message_end]);
+            self.messages[digest_offset..][..digest.len()].copy_from_slice(&digest);
+            message_start = message_end;
+        }
+        self.messages.truncate(start);
+        Some(())
+    }
+
+    #[inline]
+    pub(super) fn get_key(&self, index: usize) -> &Key {
+        let bytes = &self.messages[usize::from(self.offsets[index]) + 1..];
+        bytes.first_chunk().expect("a message holds a key")
+    }
+
     #[inline]
     pub(super) fn get_record(&self, index: usize) -> (&Key, &[u8]) {
-        let (start, end) = (self.value_offsets[index], self.value_offsets[index + 1]);
-        (&self.keys[index], &self.values[start.into()..end.into()])
+        let value = usize::from(self.offsets[index]) + VALUE_OFFSET..self.value_ends[index].into();
+        (self.get_key(index), &self.messages[value])
+    }
+
+    #[inline]
+    pub(super) fn hash_record(&self, index: usize) -> Hash {
+        hash_padded(&self.messages[self.offsets[index].into()..self.offsets[index + 1].into()])
     }
 
     pub(super) fn list_records(&self) -> impl Iterator<Item = (&Key, &[u8])> {
@@ -162,16 +206,26 @@ impl Block {
         indexes: Range<usize>,
         visitor: &mut impl FnMut(usize, [Hash; 2]),
     ) -> Hash {
-        let (key, value) = self.get_record(indexes.start);
+        let mut leaf_hashes = [Hash::default(); BLOCK_WEIGHT_MAX];
+        indexes.clone().for_each(|index| leaf_hashes[index] = self.hash_record(index));
+        self.hash_branches(indexes, &leaf_hashes, visitor)
+    }
+
+    fn hash_branches(
+        &self,
+        indexes: Range<usize>,
+        leaf_hashes: &[Hash],
+        visitor: &mut impl FnMut(usize, [Hash; 2]),
+    ) -> Hash {
         if indexes.len() == 1 {
-            return hash_leaf(key, value);
+            return leaf_hashes[indexes.start];
         }
         let (middle, bit_count) = self.find_branch(indexes.clone());
         let children = [
-            self.compute_hashes(indexes.start..middle, visitor),
-            self.compute_hashes(middle..indexes.end, visitor),
+            self.hash_branches(indexes.start..middle, leaf_hashes, visitor),
+            self.hash_branches(middle..indexes.end, leaf_hashes, visitor),
         ];
         visitor(middle, children);
-        hash_branch(&Prefix::new(key, bit_count), &children)
+        hash_branch_of_key(self.get_key(middle), bit_count, &children)
     }
 }

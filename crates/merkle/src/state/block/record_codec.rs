@@ -3,14 +3,16 @@
 //! It recognizes the ledger's headers and entries by their bytes. Any other key and value is stored
 //! literally, so a change to those types can cost space but never a record.
 
-use freshledger_proof::hash_concatenation;
+use std::ops::Range;
+
+use freshledger_proof::{append_padding, hash_concatenation};
 
 use super::id_codec::{FORM_MASK, IdCodec};
 use super::varint::{read_varint, write_varint};
 use crate::Hash;
 use crate::state::prefix::count_common_bits;
 use crate::state::proof_codec::trim_trailing_zeros;
-use crate::state::{KEY_BYTES, Key};
+use crate::state::{KEY_BYTES, Key, Prefix};
 
 /// The offset in a key of its principal's digest.
 pub(super) const DIGEST_OFFSET: usize = KEY_BYTES - size_of::<Hash>();
@@ -122,6 +124,30 @@ pub(super) fn derive_digest(key: &mut Key, mut value: &[u8]) -> Option<()> {
     Some(())
 }
 
+/// Appends the padded message of the digest of the entry whose value is `buffer[value]`.
+#[inline]
+pub(super) fn append_digest_message(buffer: &mut Vec<u8>, value: Range<usize>) -> Option<()> {
+    let (mut rest, start) = (&buffer[value.clone()], buffer.len());
+    let (tag, id) = split_principal(&mut rest)?;
+    let id = value.end - rest.len() - id.len()..value.end - rest.len();
+    buffer.push(tag);
+    buffer.extend_from_within(id);
+    append_padding(buffer, start);
+    Some(())
+}
+
+/// The first byte of a packed record.
+#[derive(Clone, Copy)]
+pub(super) struct RecordTag(u8);
+
+impl RecordTag {
+    /// Returns whether the record's key needs [`derive_digest`].
+    #[inline]
+    pub(super) fn is_entry(self) -> bool {
+        self.0 >> 4 < HEADER_FORM
+    }
+}
+
 /// The state that one record passes to the next. A sequence is read from the state that wrote it.
 pub(in crate::state) struct RecordCodec {
     /// The previous record's key. An entry's lacks its digest.
@@ -193,54 +219,95 @@ impl RecordCodec {
         Some(())
     }
 
-    /// Reads one record's key into `self.key`, and appends its value to `values`. Returns whether
-    /// the key needs [`derive_digest`], or `None` if `input` is malformed.
-    #[inline]
-    pub(super) fn read_record(&mut self, input: &mut &[u8], values: &mut Vec<u8>) -> Option<bool> {
-        let tag = *input.split_off_first()?;
-        let (form, is_entry) = (tag >> 4, tag >> 4 < HEADER_FORM);
-        if is_entry {
+    /// Reads the next record's key into `self.key`. Returns `None` if `input` is malformed.
+    #[inline(always)]
+    pub(super) fn read_key(&mut self, input: &mut &[u8]) -> Option<RecordTag> {
+        let tag = RecordTag(*input.split_off_first()?);
+        if tag.is_entry() {
             self.key[DIGEST_OFFSET..].fill(0);
         }
-        if tag & HAS_KEY != 0 {
+        if tag.0 & HAS_KEY != 0 {
             let [shared_length, suffix_length] = split_array(input)?;
             replace_suffix(&mut self.key, shared_length, input.split_off(..suffix_length.into())?)?;
         }
-        if is_entry {
+        Some(tag)
+    }
+
+    /// Appends the value of the record with `tag` to `values`. Returns `None` if `input` is malformed.
+    #[inline(always)]
+    pub(super) fn read_value(
+        &mut self,
+        tag: RecordTag,
+        input: &mut &[u8],
+        values: &mut Vec<u8>,
+    ) -> Option<()> {
+        let form = tag.0 >> 4;
+        if tag.is_entry() {
             read_principal(&mut self.ids, input, values)?;
-            values.push(u8::from(form > 0));
-            values.extend(form.checked_sub(1));
+            append_option(form.checked_sub(1).map(|role| [role]), values);
         } else if form < LITERAL_FORM {
             self.read_index_delta(input)?;
             values.push(form - HEADER_FORM);
             values.extend_from_slice(&self.index.to_le_bytes());
         }
-        if tag & HAS_INDEX_DELTA != 0 {
+        let remainder = self.read_trailer(tag, input)?;
+        if form < LITERAL_FORM {
+            append_option((tag.0 & HAS_INDEX != 0).then_some(self.index.to_le_bytes()), values);
+        }
+        if !remainder.is_empty() {
+            values.extend_from_slice(remainder);
+        }
+        Some(())
+    }
+
+    /// Like [`Self::read_value`], and leaves arbitrary bytes in `buffer`.
+    #[inline(always)]
+    pub(super) fn skip_value(
+        &mut self,
+        tag: RecordTag,
+        input: &mut &[u8],
+        buffer: &mut Vec<u8>,
+    ) -> Option<()> {
+        if tag.is_entry() {
+            self.ids.skip_id(input.split_off_first()? & FORM_MASK, input, buffer)?;
+        } else if tag.0 >> 4 < LITERAL_FORM {
             self.read_index_delta(input)?;
         }
-        if tag & HAS_INDEX != 0 {
-            values.push(1);
-            values.extend_from_slice(&self.index.to_le_bytes());
-        } else if form < LITERAL_FORM {
-            values.push(0);
+        self.read_trailer(tag, input).map(drop)
+    }
+
+    /// Reads a value's last index into `self.index`, and returns its remainder.
+    #[inline(always)]
+    fn read_trailer<'a>(&mut self, tag: RecordTag, input: &mut &'a [u8]) -> Option<&'a [u8]> {
+        if tag.0 & HAS_INDEX_DELTA != 0 {
+            self.read_index_delta(input)?;
         }
-        if tag & HAS_REMAINDER != 0 {
-            let length = usize::try_from(read_varint(input)?).ok()?;
-            values.extend_from_slice(input.split_off(..length)?);
+        if tag.0 & HAS_REMAINDER == 0 {
+            return Some(&[]);
         }
-        Some(is_entry)
+        let length = usize::try_from(read_varint(input)?).ok()?;
+        input.split_off(..length)
     }
 }
 
-#[inline]
+/// Appends a Borsh `Option`.
+#[inline(always)]
+fn append_option<const N: usize>(option: Option<[u8; N]>, output: &mut Vec<u8>) {
+    output.push(u8::from(option.is_some()));
+    if let Some(bytes) = option {
+        output.extend_from_slice(&bytes);
+    }
+}
+
+#[inline(always)]
 fn read_principal(ids: &mut IdCodec, input: &mut &[u8], values: &mut Vec<u8>) -> Option<()> {
     let byte = *input.split_off_first()?;
     let (tag, id_form) = ((byte & !FORM_MASK) >> 3, byte & FORM_MASK);
-    values.push(tag);
     if get_fixed_id_length(tag).is_some() {
+        values.push(tag);
         return ids.read_id(id_form, input, values);
     }
-    values.extend_from_slice(&[0; 4]);
+    values.extend_from_slice(&[tag, 0, 0, 0, 0]);
     let start = values.len();
     ids.read_id(id_form, input, values)?;
     let length = (values.len() - start) as u32;
@@ -255,8 +322,13 @@ pub(in crate::state) fn replace_suffix(
     shared_length: u8,
     suffix: &[u8],
 ) -> Option<()> {
-    let unshared = key.get_mut(usize::from(shared_length)..)?;
-    unshared.fill(0);
-    unshared.get_mut(..suffix.len())?.copy_from_slice(suffix);
+    let shared_length = usize::from(shared_length);
+    key.get(shared_length..)?.get(..suffix.len())?;
+    *key = *Prefix::new(key, 8 * shared_length as u16).first_key();
+    match suffix {
+        // A change of section, which is the most common suffix, needs no call.
+        [byte] => key[shared_length] = *byte,
+        _ => key[shared_length..][..suffix.len()].copy_from_slice(suffix),
+    }
     Some(())
 }

@@ -18,7 +18,7 @@ use freshledger_allocator::HeapBytes;
 
 use super::block::PackedBlock;
 use super::cache_line::{prefetch_line, prefetch_slice};
-use super::prefix::{count_common_bits, get_bit};
+use super::prefix::{KEY_BITS, count_common_bits, get_bit};
 use super::{Key, Prefix};
 use crate::Hash;
 
@@ -160,6 +160,9 @@ impl<D: Deref<Target = [u8]>> Page<D> {
 
     /// Returns the index of the item whose prefix `key` has, or else of the first item above it.
     fn search_key(&self, key: &Key) -> Result<usize, usize> {
+        if self.root_middle.is_some() {
+            return self.search_finished(key);
+        }
         self.entries.binary_search_by(|entry| {
             let common_bit_count = count_common_bits(self.get_entry_key(entry), key);
             match common_bit_count < entry.bit_count {
@@ -167,6 +170,27 @@ impl<D: Deref<Target = [u8]>> Page<D> {
                 false => Ordering::Equal,
             }
         })
+    }
+
+    /// Like [`Self::search_key`]. It follows the bits of `key`, and so reads only one item.
+    fn search_finished(&self, key: &Key) -> Result<usize, usize> {
+        let index = self.descend_to_depth(key, KEY_BITS).start;
+        let common_bit_count = count_common_bits(self.get_key(index), key);
+        if common_bit_count >= self.entries[index].bit_count {
+            return Ok(index);
+        }
+        let subtree = self.descend_to_depth(key, common_bit_count);
+        Err([subtree.start, subtree.end][get_bit(key, common_bit_count)])
+    }
+
+    /// Follows the bits of `key` to an item, or to a branch whose prefix has at least `depth` bits.
+    #[inline]
+    fn descend_to_depth(&self, key: &Key, depth: u16) -> Subtree {
+        let mut subtree = self.get_root();
+        while !subtree.is_item() && self.get_bit_count(subtree) < depth {
+            subtree = self.get_child(subtree, get_bit(key, self.get_bit_count(subtree)));
+        }
+        subtree
     }
 
     pub(super) fn read_value<T>(&self, key: &Key, reader: impl FnOnce(&[u8]) -> T) -> Option<T> {
@@ -190,8 +214,12 @@ impl<D: Deref<Target = [u8]>> Page<D> {
         mut visitor: impl FnMut(&Key, &[u8]),
     ) -> usize {
         let (Ok(start) | Err(start)) = self.search_key(first);
-        let mut count = 0;
+        let (mut count, common_bit_count) = (0, count_common_bits(first, last));
         for index in start..self.item_count() {
+            // This avoids reading the key of an item that leaves the common prefix of the range.
+            if index > start && self.entries[index].common_bit_count < common_bit_count {
+                break;
+            }
             let item = self.get_block(index);
             if count == limit || item.prefix.locate_key(last).is_lt() {
                 break;

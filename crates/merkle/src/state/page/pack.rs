@@ -8,7 +8,7 @@ use super::{Entry, HASH_BYTES, ItemKind, Page, Subtree};
 use crate::Hash;
 use crate::state::Prefix;
 use crate::state::block::{BLOCK_WEIGHT_MAX, RecordCodec};
-use crate::state::hashing::{hash_branch, hash_leaf};
+use crate::state::hashing::{hash_branch_of_key, hash_leaf};
 
 impl Page {
     /// Recomputes the stale hashes, packs all records and returns the page's root hash. The result
@@ -60,8 +60,7 @@ impl Page {
     /// Returns the hash of the branch before the item at `middle`.
     #[inline]
     fn hash_children(&self, middle: usize, children: &[Hash; 2]) -> Hash {
-        let prefix = Prefix::new(self.get_key(middle), self.entries[middle].common_bit_count);
-        hash_branch(&prefix, children)
+        hash_branch_of_key(self.get_key(middle), self.entries[middle].common_bit_count, children)
     }
 
     /// Returns the hash of the subtree of the items at `indexes`, from their own hashes.
