@@ -32,6 +32,7 @@ An entry whose decision was replaced says so below its title.
 - [folder-costs](folder-costs.md): the roofline of checks in folders; hints for their groups, and compact follow-ups.
 - [suspension-notices](suspension-notices.md): a released client allowed a suspended account, and how its nodes prevent that.
 - [ancestor-hints](ancestor-hints.md): an ordinary check reads a whole chain in one step; the least work with folders.
+- [final-deletions](final-deletions.md): no move revives a document whose folder is deleted, and the design for the race that remains.
 - [signers-time](signers-time.md): expiries without a second signature, and without a cost for ledgers that have none.
 - [duplicate-window](duplicate-window.md): remembering request ids and written keys in bounded memory.
 - [write-expiry](write-expiry.md): rejecting a late grant after a narrowing of another key.

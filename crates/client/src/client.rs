@@ -17,7 +17,9 @@ use crate::frontier_file::load_frontiers;
 use crate::head_store::HeadStore;
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, report_recorded_forks, resolve_names};
-use crate::{CallTrace, ClientConfig, ClientOptions, Error, Statistics, Unavailable};
+use crate::{
+    CallTrace, ClientConfig, ClientOptions, DeletionPolicy, Error, Statistics, Unavailable,
+};
 
 /// Longer timeouts are equivalent to none, and could overflow an `Instant`.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -46,6 +48,7 @@ pub struct Client {
     caller_check: Option<Arc<CallerCheck>>,
     has_first_attempt_expiry: bool,
     has_exact_ids: bool,
+    deletion_policy: DeletionPolicy,
     actor: Option<Arc<Principal>>,
     trace: Option<CallTrace>,
 }
@@ -142,6 +145,7 @@ impl Client {
             caller_check: None,
             has_first_attempt_expiry: false,
             has_exact_ids: false,
+            deletion_policy: DeletionPolicy::default(),
             actor: None,
             trace: None,
         }
@@ -203,6 +207,15 @@ impl Client {
     /// such an id can be deleted only with this clone, because the ledger has no list of accounts.
     pub fn with_exact_ids(&self) -> Self {
         Self { has_exact_ids: true, ..self.clone() }
+    }
+
+    /// Returns a clone whose moves follow `deletion_policy`.
+    pub fn with_deletion_policy(&self, deletion_policy: DeletionPolicy) -> Self {
+        Self { deletion_policy, ..self.clone() }
+    }
+
+    pub(crate) fn get_deletion_policy(&self) -> DeletionPolicy {
+        self.deletion_policy
     }
 
     /// Returns a clone whose writes record `actor` in their leaves, unless they name their own.

@@ -110,6 +110,11 @@ pub enum Unavailable {
     /// The deadline passed between two attempts of a write, or before the first.
     #[error("the deadline passed, and the write was not applied")]
     DeadlinePassed,
+    /// The batch's move with this index has failed, and may have left a document in the folder.
+    #[error(
+        "the deletion was not sent, because the batch's move at index {0} may be out of that folder and has failed"
+    )]
+    EarlierMoveFailed(usize),
     /// The write states a time by the clock of the shard's former cell, which its new one cannot trust.
     #[error("shard {0} has moved to another cell during the write")]
     MovedShard(ShardId),

@@ -195,11 +195,19 @@ impl<'a> FolderReader<'a> {
         }
         folders.nodes.extend(documents.values.iter().filter(|it| it.change.is_none()));
         let mut node_indexes = vec![None; documents.values.len()];
+        let parents = folders.list_parents();
         for (run, effects) in deferred_rows.iter().zip(&mut effects) {
             let mut effects = effects.iter_mut();
             run.map_records(|row| {
-                let Some(Effect::Change(index)) = effects.next() else { return };
-                let Node { is_kept, change, is_skipped, .. } = documents.values[*index];
+                let Some(effect) = effects.next() else { return };
+                let Effect::Change(index) = effect else { return };
+                let Node { parent, is_kept, change, is_skipped, .. } = documents.values[*index];
+                let is_deleted = |it: NodeIndex| folders.nodes[it].status == ObjectStatus::Deleted;
+                // An inherited deletion is as final as the document's own.
+                if is_kept && list_chain(&parents, parent).any(is_deleted) {
+                    *effect = if is_skipped { Effect::Skipped } else { Effect::DocumentDeleted };
+                    return;
+                }
                 let folder = row.key.find_document().and_then(|it| folders.ids.indexes.get(&it));
                 *index = if let Some(&folder) = folder {
                     folders.nodes[folder] =

@@ -20,7 +20,8 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use freshledger_client::{
-    Client, Error as ClientError, ProvenLeaf, ProvenRead, Receipt, Unavailable, WriteRequest,
+    Client, DeletionPolicy, Error as ClientError, ProvenLeaf, ProvenRead, Receipt, Unavailable,
+    WriteRequest,
 };
 use freshledger_protocol::limits::{
     CANCELED_WRITE_VALIDITY_MAX, LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX,
@@ -75,7 +76,12 @@ impl ShardClient for Client {
     async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, ClientError>> {
         let requests = writes.into_iter().map(WriteRequest::from);
         // The parser has refused damaged ids, unless the caller allowed them.
-        self.with_bulk_priority().with_exact_ids().write_many(requests.collect()).await
+        let client = self.with_bulk_priority().with_exact_ids();
+        // A file may put a document below a folder that it deletes. The plan rejects other such moves.
+        client
+            .with_deletion_policy(DeletionPolicy::RefuseRevival)
+            .write_many(requests.collect())
+            .await
     }
 }
 
@@ -609,6 +615,9 @@ impl<C: ShardClient> ShardImport<C> {
                 Err(ClientError::Rejected(Rejection::TooManyGroups)) => Some(RowOutcome::Rejected),
                 Err(ClientError::InvalidInput(error)) if error.field == "parent" => {
                     Some(RowOutcome::Rejected)
+                }
+                Err(ClientError::InvalidInput(error)) if error.field == "document" => {
+                    Some(RowOutcome::DocumentDeleted)
                 }
                 Err(ClientError::Rejected(Rejection::AccountDeleted)) => {
                     Some(RowOutcome::Superseded)

@@ -75,7 +75,7 @@ pub(crate) enum Command {
     /// Make a document inherit the roles, the trash and the deletion of another, such as its folder
     SetParent(write::SetParentArguments),
     /// Remove a document's parent
-    ClearParent(write::DocumentWriteArguments),
+    ClearParent(write::MoveArguments),
     /// Delete a user's or service's account permanently
     DeleteAccount(write::AccountWriteArguments),
     /// Deny a user or service all access, keeping its grants and memberships
@@ -142,9 +142,7 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
             write::change_account(&arguments, WriteBody::ResumeAccount)
         }
         Command::SetParent(arguments) => write::run_set_parent(&arguments),
-        Command::ClearParent(arguments) => {
-            write::change_document(&arguments, DocumentChange::ClearParent)
-        }
+        Command::ClearParent(arguments) => write::move_document(&arguments, None),
         Command::Group(arguments) => group::run_group_command(arguments, is_json),
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Acl(arguments) => read::run_acl(&arguments, is_json),

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use clap::Args;
-use freshledger_client::{Client, Receipt, WriteRequest};
+use freshledger_client::{Client, DeletionPolicy, Receipt, WriteRequest};
 use freshledger_protocol::{
     DocumentChange, Identifier, ObjectKey, ObjectStatus, ParsedExpiry, Principal, Version,
     WriteBody,
@@ -40,9 +40,18 @@ pub(crate) struct GrantArguments {
 }
 
 #[derive(Debug, Args)]
-pub(crate) struct SetParentArguments {
+pub(crate) struct MoveArguments {
     #[command(flatten)]
     write: DocumentWriteArguments,
+    /// Move although an old or new ancestor is deleted, as after a restore; needs --config admin.toml
+    #[arg(long)]
+    override_deletion: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct SetParentArguments {
+    #[command(flatten)]
+    source: MoveArguments,
     /// The parent's id
     parent: String,
 }
@@ -104,7 +113,18 @@ pub(crate) fn run_grant(arguments: &GrantArguments) -> anyhow::Result<Report> {
 
 pub(crate) fn run_set_parent(arguments: &SetParentArguments) -> anyhow::Result<Report> {
     let parent = Identifier::parse("parent", &arguments.parent)?;
-    change_document(&arguments.write, DocumentChange::for_parent(Some(parent)))
+    move_document(&arguments.source, Some(parent))
+}
+
+pub(crate) fn move_document(
+    MoveArguments { write, override_deletion }: &MoveArguments,
+    parent: Option<Identifier>,
+) -> anyhow::Result<Report> {
+    let document = parse_document(&write.document)?;
+    let body = WriteBody::Document { document, changes: vec![DocumentChange::for_parent(parent)] };
+    let policy =
+        if *override_deletion { DeletionPolicy::Override } else { DeletionPolicy::default() };
+    submit_with_policy(&write.client, &write.condition, body, None, policy)
 }
 
 pub(crate) fn run_revoke(arguments: &RevokeArguments) -> anyhow::Result<Report> {
@@ -136,6 +156,16 @@ pub(crate) fn submit_write(
     body: WriteBody,
     expiry: Option<ParsedExpiry>,
 ) -> anyhow::Result<Report> {
+    submit_with_policy(client, condition, body, expiry, DeletionPolicy::default())
+}
+
+fn submit_with_policy(
+    client: &ClientArguments,
+    condition: &WriteCondition,
+    body: WriteBody,
+    expiry: Option<ParsedExpiry>,
+    deletion_policy: DeletionPolicy,
+) -> anyhow::Result<Report> {
     let relative_expiry = expiry.and_then(|expiry| Some((0, expiry.duration?)));
     let mut request = WriteRequest::from(body.clone()).with_relative_expiries(relative_expiry);
     if let Some(ExpectedVersion(version)) = condition.if_version {
@@ -143,7 +173,8 @@ pub(crate) fn submit_write(
     }
     let (Receipt { shard, leaf_index, size, is_changed, target }, warning) =
         client.run_operation(async |client| {
-            let client = condition.actor.build_client(client)?;
+            let client =
+                condition.actor.build_client(client)?.with_deletion_policy(deletion_policy);
             let client = if condition.exact_ids { client.with_exact_ids() } else { client };
             let receipt = client.write(request).await?;
             Ok((receipt, find_parent_warning(&client, &body).await))

@@ -199,6 +199,11 @@ impl Case {
             listed_documents.extend((self.rows.len() > row_count).then_some(document.clone()));
         }
         listed_documents.retain(|it| file.get_status(it) != ObjectStatus::Deleted);
+        for document in &listed_documents {
+            if self.earlier.get_status(document) == ObjectStatus::Deleted {
+                self.intended.set_parent(document, self.earlier.parents.get(document).cloned());
+            }
+        }
         self.kept_documents = listed_documents;
     }
 
@@ -207,6 +212,8 @@ impl Case {
             if let Some(parent) = self.earlier.parents.get(document) {
                 client.set_parent(&parse_id(document), &parse_id(parent)).await.unwrap();
             }
+        }
+        for document in &self.documents {
             match self.earlier.statuses.get(document) {
                 Some(ObjectStatus::Deleted) => {
                     _ = client.delete(&parse_id(document)).await.unwrap()
@@ -244,10 +251,10 @@ impl Case {
                 let has_root = !state.parents.contains_key(chain[chain.len() - 1]);
                 assert!(has_root && chain.len() <= 1 + ANCESTORS_MAX, "chain: {}", context());
             }
+            let [was_deleted, is_deleted] =
+                [previous.get_status(document), status].map(|it| it == ObjectStatus::Deleted);
+            assert!(!was_deleted || is_deleted, "undeleted: {}", context());
             if statuses[0] != ObjectStatus::Deleted {
-                let [was_deleted, is_deleted] =
-                    [previous.get_status(document), status].map(|it| it == ObjectStatus::Deleted);
-                assert!(!was_deleted || is_deleted, "undeleted: {}", context());
                 assert!(
                     !is_deleted || !self.kept_documents.contains(document),
                     "kept: {}",

@@ -28,6 +28,7 @@ mod durable_changes;
 mod exit_codes;
 mod expiry_units;
 mod fencing;
+mod final_deletions;
 mod fixtures;
 mod full_new_cell;
 mod idle_connections;

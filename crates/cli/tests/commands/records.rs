@@ -49,7 +49,7 @@ async fn document_inherits_roles_and_status_from_its_folders() {
     cluster.run_successfully("delete root");
     let status = cluster.run_successfully("document-status plan");
     assert_eq!(["status", "ancestor", "parent"].map(|it| &status[it]), ["deleted", "root", "team"]);
-    cluster.run_successfully("clear-parent plan");
+    cluster.run_successfully("clear-parent plan --override-deletion --config admin.toml");
     assert_eq!(cluster.check_access("plan user:ann"), "denied");
 
     let history = cluster.run_successfully("history plan");
@@ -178,7 +178,10 @@ fn commands_show_the_actors_of_accounts_and_groups_and_warn_of_an_unusable_paren
     cluster.run_script("trash bin; delete gone; grant team anyone viewer");
     for (command, expected) in [
         ("set-parent plan taem", Some("the parent taem has no record")),
-        ("set-parent plan gone", Some("the parent gone is deleted")),
+        (
+            "set-parent note gone --override-deletion --config admin.toml",
+            Some("the parent gone is deleted"),
+        ),
         ("set-parent plan bin", Some("the parent bin is in the trash")),
         ("untrash plan", Some("the parent bin is in the trash")),
         ("set-parent plan team", None),

@@ -23,7 +23,9 @@ fn find_document(cluster: &TestCluster, cell_index: usize, prefix: &str) -> Stri
 fn repeat_moves(cluster: &TestCluster, moves: &Value) {
     for row in moves.as_array().unwrap() {
         let [document, parent] = ["document", "parent"].map(|it| row[it].as_str().unwrap());
-        cluster.run_successfully(&format!("set-parent {document} {parent}"));
+        cluster.run_successfully(&format!(
+            "set-parent --override-deletion --config admin.toml {document} {parent}"
+        ));
     }
 }
 
@@ -72,7 +74,10 @@ fn partial_restore_deletes_and_trashes_only_documents_that_had_that_status() {
 
     // The manual's steps skip the move through `carried`, which is deleted by now.
     for row in &mut moves {
-        cluster.run_successfully(&format!("clear-parent {}", row["document"].as_str().unwrap()));
+        cluster.run_successfully(&format!(
+            "clear-parent --override-deletion --config admin.toml {}",
+            row["document"].as_str().unwrap()
+        ));
         if row["document"] == left || row["document"] == passenger {
             row["parent"] = json!("root");
         }

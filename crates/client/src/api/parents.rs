@@ -1,6 +1,6 @@
 //! Reads the parents above documents, and refuses a move that would form a cycle or too long a chain.
 //!
-//! No safety rule depends on this module. Concurrent moves can pass it, and checks then deny.
+//! No safety rule depends on that refusal. Concurrent moves can pass it, and checks then deny.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,23 +38,48 @@ pub(super) struct MoveValidation {
 impl MoveValidation {
     /// Lists the documents whose writes can change the validity of the move in `body`, if it has one.
     pub(super) fn list_possible_ancestors(&self, body: &WriteBody) -> Vec<ObjectKey> {
-        let mut unvisited = Vec::from_iter(find_move(body).and_then(|(_, parent)| parent));
-        let mut visited = BTreeSet::from_iter(unvisited.iter().copied());
-        while let Some(id) = unvisited.pop() {
-            let parents = self.possible_parents.get(id).into_iter().flatten();
-            unvisited.extend(parents.filter(|parent| visited.insert(*parent)));
-        }
-        visited.into_iter().map(ObjectKey::for_document).collect()
+        let parent = find_move(body).and_then(|(_, parent)| parent);
+        let ancestors = list_possible_ancestors(&self.possible_parents, parent);
+        ancestors.into_iter().map(ObjectKey::for_document).collect()
     }
 }
 
+/// Returns `first`, and every document that `possible_parents` lead to from it.
+pub(super) fn list_possible_ancestors<'a>(
+    possible_parents: &'a BTreeMap<Identifier, Vec<Identifier>>,
+    first: Option<&'a Identifier>,
+) -> BTreeSet<&'a Identifier> {
+    let (mut unvisited, mut visited) = (Vec::from_iter(first), BTreeSet::from_iter(first));
+    while let Some(id) = unvisited.pop() {
+        let parents = possible_parents.get(id).into_iter().flatten();
+        unvisited.extend(parents.filter(|parent| visited.insert(*parent)));
+    }
+    visited
+}
+
 impl CallContext<'_> {
-    /// Reads `documents` and their ancestors. Each cell's reads lead to the next ones by themselves,
-    /// so a stopped cell delays only the chains that pass through it.
+    pub(super) fn find_cell_index(self, read: &Read) -> usize {
+        self.state.get_cell_index(self.compute_shard(read))
+    }
+
+    /// Reads the headers of `documents` and of all their ancestors, also in an overlong chain. A
+    /// document in a cell of `cell_errors` gets that error without a read.
+    pub(super) async fn read_whole_chains(
+        self,
+        documents: BTreeSet<Identifier>,
+        cell_errors: &BTreeMap<usize, Error>,
+    ) -> AncestorHeaders {
+        self.read_chains(documents, |object| Read::Header { object }, usize::MAX, cell_errors).await
+    }
+
+    /// Reads `documents` and up to `depth_max` levels of ancestors. Each cell's reads lead to the next
+    /// ones by themselves, so a stopped cell delays only the chains that pass through it.
     async fn read_chains(
         self,
         documents: BTreeSet<Identifier>,
         build_read: impl Fn(ObjectKey) -> Read,
+        depth_max: usize,
+        cell_errors: &BTreeMap<usize, Error>,
     ) -> AncestorHeaders {
         let (mut headers, mut depths) = (AncestorHeaders::new(), BTreeMap::new());
         let mut unvisited = Vec::from_iter(documents.into_iter().map(|id| (id, 0)));
@@ -62,13 +87,16 @@ impl CallContext<'_> {
         loop {
             let mut cell_reads = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
             while let Some((id, depth)) = unvisited.pop() {
-                if depth > ANCESTORS_MAX || depths.get(&id).is_some_and(|known| *known <= depth) {
+                if depth > depth_max || depths.get(&id).is_some_and(|known| *known <= depth) {
                     continue;
                 }
                 if depths.insert(id.clone(), depth).is_none() {
                     let read = build_read(ObjectKey::for_document(&id));
-                    let cell_index = self.state.get_cell_index(self.compute_shard(&read));
-                    cell_reads.entry(cell_index).or_default().extend([(id, read)]);
+                    let cell_index = self.find_cell_index(&read);
+                    match cell_errors.get(&cell_index) {
+                        Some(error) => _ = headers.insert(id, Err(error.clone())),
+                        None => cell_reads.entry(cell_index).or_default().extend([(id, read)]),
+                    }
                 } else if let Some(Ok(read)) = headers.get(&id) {
                     // A longer chain has reached it first, and may have ended too early for this one.
                     unvisited.extend(clone_parent(read).map(|parent| (parent, depth + 1)));
@@ -92,7 +120,9 @@ impl CallContext<'_> {
         let new_parents = requests.iter().filter_map(|request| find_move(request.body())?.1);
         let position = EntryPosition::HEADER;
         let build_read = |object| Read::Access { object, position };
-        let folders = self.read_chains(new_parents.cloned().collect(), build_read).await;
+        let new_parents = new_parents.cloned().collect();
+        let folders =
+            self.read_chains(new_parents, build_read, ANCESTORS_MAX, &BTreeMap::new()).await;
         let mut parents =
             Parents::from_iter(folders.iter().map(|(id, read)| {
                 (id.clone(), read.as_ref().map(clone_parent).map_err(Error::clone))
@@ -232,6 +262,7 @@ impl Client {
     /// Together they are not a snapshot. [`Self::get_document_statuses`] proves an inherited status.
     pub async fn read_ancestor_headers(&self, documents: &[Identifier]) -> AncestorHeaders {
         let level = documents.iter().cloned().collect();
-        self.begin_call().read_chains(level, |object| Read::Header { object }).await
+        let build_read = |object| Read::Header { object };
+        self.begin_call().read_chains(level, build_read, ANCESTORS_MAX, &BTreeMap::new()).await
     }
 }

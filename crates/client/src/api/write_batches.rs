@@ -16,8 +16,10 @@ use crate::call::CallContext;
 type CellMask = u64;
 /// The writes that deferred requests wait for, by their cell.
 type AwaitedWrites = BTreeMap<CellMask, Vec<(ShardId, PendingWrite)>>;
-/// Requests with their indexes, by the cells of their objects and of their possible ancestors.
-type DeferredRequests = BTreeMap<CellMask, Vec<(usize, WriteRequest)>>;
+/// Requests with their indexes in the batch.
+pub(super) type IndexedRequests = Vec<(usize, WriteRequest)>;
+/// By the cells of their objects and of their possible ancestors.
+type DeferredRequests = BTreeMap<CellMask, IndexedRequests>;
 
 impl<'a> WritePipeline<'a> {
     pub(super) async fn send_many(
@@ -70,6 +72,11 @@ impl<'a> WritePipeline<'a> {
             results[index] = Some(result);
         }
         unwrap_results(results)
+    }
+
+    pub(super) async fn send_indexed(self, requests: IndexedRequests) -> Vec<IndexedResult> {
+        let (indexes, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+        indexes.into_iter().zip(self.send_many(requests).await).collect()
     }
 
     /// Corrects relative expiries and tests stray ids. Returns the errors by index, and the indexes
@@ -129,11 +136,7 @@ impl<'a> WritePipeline<'a> {
         for (cells, requests) in deferred {
             let subsets = groups.iter().filter(|(other, _)| other & !cells == 0);
             let earlier_groups = join_all(Vec::from_iter(subsets.map(|(_, group)| group.clone())));
-            let group = async move {
-                earlier_groups.await;
-                let (indexes, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
-                indexes.into_iter().zip(self.send_many(requests).await).collect()
-            };
+            let group = earlier_groups.then(move |_| self.send_indexed(requests));
             groups.push((cells, group.boxed().shared()));
         }
         join_all(groups.into_iter().map(|(_, group)| group)).map(|results| results.concat()).boxed()
@@ -146,7 +149,7 @@ impl<'a> WritePipeline<'a> {
 
     /// Returns the context for reads that precede a batch's writes. An unavailable shard must leave
     /// time for the writes that do not need it.
-    fn halve_timeout(self) -> CallContext<'a> {
+    pub(super) fn halve_timeout(self) -> CallContext<'a> {
         let half_timeout = (self.context.deadline - self.context.runtime.get_time()) / 2;
         CallContext { deadline: self.context.deadline - half_timeout, ..self.context }
     }

@@ -8,7 +8,7 @@ use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, SHARD_WRITES_MAX};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{Outcome, RequestId, ShardId, Write, WriteBody};
+use freshledger_protocol::{CredentialRole, Outcome, RequestId, ShardId, Write, WriteBody};
 use freshledger_verifier::{
     HistorySearch, PendingWrite, WriteDecision, WriteProof, WriteReceipt, WriteRequest,
 };
@@ -17,6 +17,7 @@ use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::move_guard::{DeletionPolicy, MoveGuard};
 use super::parents::find_move;
 use super::stray_ids::{StrayId, list_stray_ids};
 use super::write_conditions::ConditionResults;
@@ -73,7 +74,7 @@ impl<'a> WritePipeline<'a> {
     ) -> Vec<Result<Receipt, Error>> {
         let searches = requests.iter().map(|request| self.prepare_retry_search(request));
         let searches = Vec::from_iter(searches.enumerate().filter(|(_, search)| search.is_some()));
-        let mut results = self.send_many(requests).await;
+        let mut results = self.send_in_deletion_order(requests).await;
         let resolutions = searches.into_iter().map(|(index, search)| {
             self.resolve_refusal(search, results[index].clone()).map(move |result| (index, result))
         });
@@ -135,6 +136,9 @@ impl<'a> WritePipeline<'a> {
         body.validate()?;
         FilterChange::validate_absence(body)?;
         self.context.state.check_role(body.required_role())?;
+        if self.client.get_deletion_policy() == DeletionPolicy::Override {
+            self.context.state.check_role(CredentialRole::Admin)?;
+        }
         Ok(self.context.validate_shard(body.compute_shard(self.context.state.shard_count))?)
     }
 
@@ -153,6 +157,7 @@ impl<'a> WritePipeline<'a> {
         let mut base_age_max = self.context.compute_first_base_age_max(shard, queue.len());
         let ledger_deadline_ms = self.find_ledger_deadline(shard);
         let [first_reading, mut received_at] = [self.read_clocks(); 2];
+        let mut move_guard = MoveGuard::new(self.client.get_deletion_policy());
         while !queue.is_empty() {
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
@@ -162,7 +167,7 @@ impl<'a> WritePipeline<'a> {
                 results.extend(Box::pin(sender.remove_repeated_reissues(&mut chunk)).await);
             }
             let ConditionResults { errors, fresh_size } =
-                sender.context.prove_conditions(&mut chunk).await;
+                sender.prove_preconditions(&mut chunk, &mut move_guard, queue.len()).await;
             results.extend(errors.into_iter().map(|(index, error)| (index, Err(error))));
             if chunk.is_empty() {
                 continue;
@@ -214,6 +219,24 @@ impl<'a> WritePipeline<'a> {
         if let Some(expired_at) = expired_at {
             let runtime = self.context.runtime;
             first_reading.sleep_until(runtime, expired_at, CANCELED_WRITE_VALIDITY_MAX).await;
+        }
+        results
+    }
+
+    /// Keeps the writes of `chunk` that may be attempted now. `queued_count` further writes follow it.
+    async fn prove_preconditions(
+        self,
+        chunk: &mut Vec<PendingWrite>,
+        move_guard: &mut MoveGuard,
+        queued_count: usize,
+    ) -> ConditionResults {
+        let mut results = self.context.prove_conditions(chunk).await;
+        if move_guard.is_needed(chunk) {
+            let is_only_write = chunk.len() + queued_count == 1;
+            let build_context = || if is_only_write { self.context } else { self.halve_timeout() };
+            let moves = Box::pin(move_guard.remove_refused_moves(build_context, chunk)).await;
+            results.errors.extend(moves.errors);
+            results.fresh_size = moves.fresh_size.or(results.fresh_size);
         }
         results
     }

@@ -34,7 +34,8 @@ impl Client {
     /// Performs any number of independent writes, and returns a result for each, in order.
     ///
     /// Writes to one grant, membership, parent or status take effect in the given order, unless they are
-    /// given as a [`Write`](freshledger_protocol::Write); others in any order. For a bulk load, use [`Self::with_bulk_priority`]
+    /// given as a [`Write`](freshledger_protocol::Write). So do a folder's deletion and the moves out of it or
+    /// into it; others in any order. For a bulk load, use [`Self::with_bulk_priority`]
     /// and keep two or more calls of tens of thousands of writes in progress.
     pub async fn write_many(&self, requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {
         WritePipeline::new(self).write_many(requests).await
@@ -66,7 +67,8 @@ impl Client {
     }
 
     /// Makes `document` inherit the roles, the trash and the deletion of `parent`, instead of any
-    /// earlier parent's. It first reads the new ancestors, and refuses a cycle or more than 16.
+    /// earlier parent's. It first reads the old and the new ancestors, and fails with
+    /// [`Error::InvalidInput`] for a deleted one, a cycle or more than 16.
     pub async fn set_parent(
         &self,
         document: &Identifier,
@@ -75,7 +77,7 @@ impl Client {
         self.change_document(document, DocumentChange::for_parent(Some(parent.clone()))).await
     }
 
-    /// Removes the parent of `document`.
+    /// Removes the parent of `document`. It fails with [`Error::InvalidInput`] if an ancestor is deleted.
     pub async fn clear_parent(&self, document: &Identifier) -> Result<Receipt, Error> {
         self.change_document(document, DocumentChange::ClearParent).await
     }

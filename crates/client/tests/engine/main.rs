@@ -8,6 +8,7 @@ mod clock_faults;
 mod connections;
 mod credits;
 mod failover;
+mod final_deletions;
 mod harness;
 mod heads;
 #[path = "../mock/ledger.rs"]

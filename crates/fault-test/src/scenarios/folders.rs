@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use freshledger_client::{ClientOptions, ClientParts, DeletionPolicy};
 use freshledger_protocol::{ObjectStatus, Role};
 
 use super::check_races::{
@@ -17,6 +18,7 @@ use super::proxy::{deliver_write, hold_write};
 use crate::history::Call;
 use crate::injection::{Damage, Tampering};
 use crate::model::{Change, Expiry, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId, WriteCall};
+use crate::workload::RecordingClient;
 
 /// The kind and the index of one of a tenant's objects.
 type Target = (Kind, u8);
@@ -95,7 +97,12 @@ pub(super) fn move_through_empty_node(harness: &mut Harness) -> Result<()> {
     harness.pause_nodes(&nodes[1..])?;
     harness.start_nodes(&nodes[..1])?;
     wait_until("the empty node answers", || Ok(harness.fetch_status(nodes[0])))?;
-    let client = harness.create_client(Some(nodes[0])).with_timeout(PROBE_TIMEOUT);
+    let credential = harness.cluster.load_admin_credential()?;
+    let parts = ClientParts { credential, ..harness.parts.clone() };
+    let options = ClientOptions { coordinator: Some(nodes[0]), timeout: PROBE_TIMEOUT };
+    let mut client = RecordingClient::new(&harness.recorder, parts, options);
+    // Any other move begins with a read, which cannot succeed.
+    client.inner = client.inner.with_deletion_policy(DeletionPolicy::Override);
     let call = Call::Write(WriteCall { base_size, ..WriteCall::new(document, EXIT) });
     let reply = harness.runtime.block_on(client.execute_call(call));
     harness.log_action(&format!("move through {:?}: {reply:?}", nodes[0]))

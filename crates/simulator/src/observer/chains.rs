@@ -1,5 +1,7 @@
 //! The chains of parents that a client can have read, and the moves that it may refuse.
 
+use std::collections::BTreeSet;
+
 use freshledger_protocol::{DocumentChange, Identifier, ObjectKey, ObjectStatus, WriteBody};
 
 use super::reference::Object;
@@ -39,17 +41,20 @@ impl<'a> Chain<'a> {
     }
 }
 
-/// Returns the document that `body` moves into another, and that other.
-pub(crate) fn find_new_parent(body: &WriteBody) -> Option<(&Identifier, &Identifier)> {
+/// Returns the document that `body` moves, and its new parent.
+pub(crate) fn find_new_parent(body: &WriteBody) -> Option<(&Identifier, Option<&Identifier>)> {
     let WriteBody::Document { document, changes } = body else { return None };
-    let [DocumentChange::SetParent(parent)] = &changes[..] else { return None };
-    Some((document, &parent.document))
+    match &changes[..] {
+        [DocumentChange::SetParent(parent)] => Some((document, Some(&parent.document))),
+        [DocumentChange::ClearParent] => Some((document, None)),
+        _ => None,
+    }
 }
 
 /// Returns `body` as its caller stated it.
 pub(crate) fn remove_hints(body: &WriteBody) -> WriteBody {
     let Some((document, parent)) = find_new_parent(body) else { return body.clone() };
-    let changes = vec![DocumentChange::for_parent(Some(parent.clone()))];
+    let changes = vec![DocumentChange::for_parent(parent.cloned())];
     WriteBody::Document { document: document.clone(), changes }
 }
 
@@ -72,21 +77,37 @@ impl Observer {
         })
     }
 
+    /// Returns whether `document` can have had a deleted ancestor, at any distance, since `started_at`.
+    fn may_inherit_deletion(&self, document: &Identifier, started_at: Timestamp) -> bool {
+        let (mut unvisited, mut visited) = (vec![document], BTreeSet::new());
+        while let Some(id) = unvisited.pop() {
+            let key = ObjectKey::for_document(id);
+            for (state, ..) in self.iter_states(key, started_at, Timestamp::NEVER) {
+                if state.status == ObjectStatus::Deleted && id != document {
+                    return true;
+                }
+                unvisited.extend(state.parent.as_ref().filter(|it| visited.insert(*it)));
+            }
+        }
+        false
+    }
+
     /// Checks that a move of `document` into `parent`, which a call that began at `started_at`
-    /// refused, can have formed a cycle or too long a chain.
+    /// refused, can have formed a cycle or too long a chain, or have had a deleted ancestor.
     pub(crate) fn check_refused_move(
         &mut self,
         started_at: Timestamp,
         document: &Identifier,
-        parent: &Identifier,
+        parent: Option<&Identifier>,
     ) -> Result<(), Violation> {
         self.statistics.add_count(Counter::RefusedMove, 1);
-        let moved = Object { parent: Some(parent.clone()), ..Object::default() };
+        let moved = Object { parent: parent.cloned(), ..Object::default() };
+        let is_refused =
+            |chain: &Chain| chain.find_status().is_none_or(|it| it == ObjectStatus::Deleted);
         check_property!(
             Linearizability,
-            self.is_chain_possible(Chain(vec![(document, &moved)]), started_at, &|chain| chain
-                .find_status()
-                .is_none()),
+            self.is_chain_possible(Chain(vec![(document, &moved)]), started_at, &is_refused)
+                || self.may_inherit_deletion(document, started_at),
             "the valid move of {document:?} into {parent:?} was refused"
         );
         Ok(())

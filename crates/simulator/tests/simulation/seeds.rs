@@ -48,12 +48,10 @@ fn a_seed_determines_its_run() {
     assert_ne!(run_seed(0, false), run_seed(1, false));
 }
 
-/// All five clocks are set back to 1970, and a signer states the cell's time from before that.
+/// All five clocks are set back to 1970.
 #[test]
-#[should_panic(expected = "known issue")]
 fn no_grant_expires_by_a_time_that_no_clock_reads_during_the_check() {
     if let Err(violation) = run_seed(3_232_725_707, false) {
-        assert!(!violation.detail.starts_with("no state during the check"), "known issue");
         panic!("{violation}");
     }
 }

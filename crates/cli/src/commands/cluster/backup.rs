@@ -27,9 +27,9 @@ const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are fro
 const ROLLBACK_ADVICE: &str = "were rolled back, so the backup may lack their writes since the disk snapshot that they returned to. \
     Repeat those, also if the backup has later ones";
 const CONCURRENT_MOVE_ADVICE: &str =
-    "moved or left the trash during the backup, and is denied until you run";
+    "moved or left the trash during the backup, and is denied until you run, with admin.toml";
 const UNCERTAIN_PARENT_ADVICE: &str = "is denied, because it may never have been in a deleted or trashed folder. If no lost write \
-    moved it, its last step in docs/guide/backup.md is";
+    moved it, its last step in docs/guide/backup.md is, with admin.toml";
 const CHOICE_REQUEST: &str = "the newest backup is partial, so its shards are from different times. Pass --keep-newer-shards to \
     restore it: until you repeat the lost narrowings of the older shards, it may allow what the ledger never allowed. Or pass \
     --last-complete to restore the last complete backup, and lose the newer shards' writes since then";
@@ -282,8 +282,11 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
         for (document, parent) in moves.iter().map(|it| (&it.document, &it.parent)) {
             let quoted_document = quote_id(document);
             let command = match parent {
-                Some(parent) => format!("set-parent -- {quoted_document} {}", quote_id(parent)),
-                None => format!("clear-parent -- {quoted_document}"),
+                Some(parent) => format!(
+                    "set-parent --override-deletion -- {quoted_document} {}",
+                    quote_id(parent)
+                ),
+                None => format!("clear-parent --override-deletion -- {quoted_document}"),
             };
             lines.push(format!("{quoted_document} {advice}: {command}"));
             rows.push(json!({ "document": document, "parent": parent }));

@@ -1,0 +1,207 @@
+//! No move takes a document out of a deleted folder, or into one.
+
+use freshledger_client::{Decision, DeletionPolicy, Error, Receipt, Unavailable};
+use freshledger_protocol::{DocumentChange, Identifier, Principal, Role, ShardId, WriteBody};
+
+use crate::ancestor_hints::list_documents;
+use crate::harness::{Harness, Received, TIMEOUT_MS};
+use crate::ledger::build_id;
+use crate::runtime::CallResult;
+
+const ALLOWED: Decision = Decision::Allowed(Role::Viewer);
+
+type WriteResults = CallResult<Vec<Result<Receipt, Error>>>;
+
+fn build_body(document: &Identifier, change: DocumentChange) -> WriteBody {
+    WriteBody::Document { document: document.clone(), changes: vec![change] }
+}
+
+fn build_move(document: &Identifier, parent: Option<&Identifier>) -> WriteBody {
+    build_body(document, DocumentChange::for_parent(parent.cloned()))
+}
+
+fn build_deletion(document: &Identifier) -> WriteBody {
+    build_body(document, DocumentChange::Delete)
+}
+
+/// Writes a public document, its folder and the root, each in the shard with its index.
+fn write_chain(harness: &mut Harness) -> [Identifier; 3] {
+    let chain = [0, 1, 2].map(|shard| list_documents(shard).next().unwrap());
+    chain.windows(2).for_each(|it| harness.ledger.write(build_move(&it[0], Some(&it[1]))));
+    let grant = DocumentChange::Grant(Principal::Anyone, Role::Viewer);
+    harness.ledger.write(build_body(&chain[0], grant));
+    chain
+}
+
+fn start_writes(harness: &mut Harness, bodies: Vec<WriteBody>) -> WriteResults {
+    harness.start_call(async move |client| match &bodies[..] {
+        [body] => vec![client.write(body.clone()).await],
+        _ => client.write_many(bodies.into_iter().map(Into::into).collect()).await,
+    })
+}
+
+fn run_writes(harness: &mut Harness, bodies: Vec<WriteBody>) -> Vec<Result<Receipt, Error>> {
+    let results = start_writes(harness, bodies);
+    harness.answer_requests();
+    results.take().unwrap()
+}
+
+fn get_decision(harness: &mut Harness, document: &Identifier) -> Decision {
+    let document = document.clone();
+    let result =
+        harness.start_call(async move |client| client.check(&document, &Principal::Anyone).await);
+    harness.answer_requests();
+    result.take().unwrap().unwrap().decision
+}
+
+fn find_refused_field(result: &Result<Receipt, Error>) -> Option<&str> {
+    if let Err(Error::InvalidInput(error)) = result { Some(error.field) } else { None }
+}
+
+/// Answers requests up to the first with a write, and returns that one.
+fn wait_for_write(harness: &mut Harness) -> Received {
+    loop {
+        let request = harness.requests.pop_front().expect("the call sends a write");
+        if request.list_shard_requests().iter().any(|it| !it.writes.is_empty()) {
+            return request;
+        }
+        harness.send_answer(&request);
+    }
+}
+
+#[test]
+fn move_out_of_or_into_a_deleted_folder_is_refused() {
+    let mut harness = Harness::new(0);
+    let [document, folder, root] = write_chain(&mut harness);
+    harness.ledger.write(build_deletion(&root));
+    let other = build_id(1_000);
+    let cases = [
+        (build_move(&document, None), "document"),
+        (build_move(&document, Some(&other)), "document"),
+        (build_move(&folder, None), "document"),
+        (build_move(&other, Some(&root)), "parent"),
+        (build_move(&other, Some(&document)), "parent"),
+    ];
+    let batch = run_writes(&mut harness, cases.iter().map(|(body, _)| body.clone()).collect());
+    for ((body, expected_field), batch_result) in cases.into_iter().zip(batch) {
+        for result in [batch_result, run_writes(&mut harness, vec![body]).remove(0)] {
+            assert_eq!(find_refused_field(&result), Some(expected_field), "{result:?}");
+        }
+    }
+    assert_eq!(get_decision(&mut harness, &document), Decision::Deleted);
+    assert_eq!(get_decision(&mut harness, &other), Decision::Denied);
+}
+
+#[test]
+fn deletion_above_an_overlong_chain_is_final() {
+    let mut harness = Harness::new(0);
+    let chain = Vec::from_iter((0..20).map(build_id));
+    chain.windows(2).for_each(|it| harness.ledger.write(build_move(&it[0], Some(&it[1]))));
+    harness.ledger.write(build_deletion(&chain[19]));
+    let results = run_writes(&mut harness, vec![build_move(&chain[0], None)]);
+    assert_eq!(find_refused_field(&results[0]), Some("document"));
+}
+
+#[test]
+fn only_an_admin_overrides_a_deletion() {
+    for (mut harness, is_admin) in
+        [(Harness::new(0), false), (Harness::with_admin_credential(0), true)]
+    {
+        let [document, folder, _] = write_chain(&mut harness);
+        harness.ledger.write(build_deletion(&folder));
+        harness.client = harness.client.with_deletion_policy(DeletionPolicy::Override);
+        let result = run_writes(&mut harness, vec![build_move(&document, None)]).remove(0);
+        assert_eq!(matches!(result, Err(Error::Unauthorized(_))), !is_admin, "{result:?}");
+        let expected = if is_admin { ALLOWED } else { Decision::Deleted };
+        assert_eq!(get_decision(&mut harness, &document), expected);
+    }
+}
+
+#[test]
+fn move_that_another_has_overtaken_reads_its_new_chain() {
+    let mut harness = Harness::new(0);
+    let [document, ..] = write_chain(&mut harness);
+    let results = start_writes(&mut harness, vec![build_move(&document, None)]);
+    let request = wait_for_write(&mut harness);
+    let other_folder = build_id(1_000);
+    harness.ledger.write(build_move(&document, Some(&other_folder)));
+    harness.ledger.write(build_deletion(&other_folder));
+    harness.send_answer(&request);
+    harness.answer_requests();
+    assert_eq!(find_refused_field(&results.take().unwrap()[0]), Some("document"));
+    assert_eq!(get_decision(&mut harness, &document), Decision::Deleted);
+}
+
+#[test]
+fn document_that_left_its_folder_before_the_deletion_can_move() {
+    let mut harness = Harness::new(0);
+    let [document, folder, _] = write_chain(&mut harness);
+    let results = start_writes(&mut harness, vec![build_move(&document, None)]);
+    let request = harness.take_request();
+    harness.send_answer(&request);
+    harness.ledger.write(build_move(&document, Some(&build_id(1_000))));
+    harness.ledger.write(build_deletion(&folder));
+    harness.answer_requests();
+    assert!(results.take().unwrap()[0].as_ref().unwrap().is_changed);
+}
+
+#[test]
+fn batch_keeps_the_order_of_a_move_and_a_deletion() {
+    for (depth, is_move_first) in [(1, true), (2, true), (1, false), (2, false)] {
+        let mut harness = Harness::new(0);
+        let chain = write_chain(&mut harness);
+        let mut bodies = vec![build_move(&chain[0], None), build_deletion(&chain[depth])];
+        bodies.rotate_left(usize::from(!is_move_first));
+        let results = run_writes(&mut harness, bodies);
+        assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, is_move_first]);
+        let expected = if is_move_first { ALLOWED } else { Decision::Deleted };
+        assert_eq!(get_decision(&mut harness, &chain[0]), expected);
+    }
+}
+
+/// Lets a whole timeout pass, in which the second cell answers nothing.
+fn answer_first_cell(harness: &mut Harness) {
+    for _ in 0..=TIMEOUT_MS / 10 {
+        while let Some(request) = harness.requests.pop_front() {
+            if request.list_shard_requests().iter().all(|it| it.shard != ShardId(2)) {
+                harness.send_answer(&request);
+            }
+        }
+        harness.advance_ms(10);
+    }
+}
+
+#[test]
+fn unreadable_chain_fails_its_move_and_later_deletions_but_no_other_write() {
+    for has_deletion in [false, true] {
+        let mut harness = Harness::new(0);
+        let [document, folder, _] = write_chain(&mut harness);
+        let other = list_documents(0).nth(1).unwrap();
+        let mut bodies = vec![
+            build_move(&document, None),
+            build_move(&other, None),
+            build_body(&document, DocumentChange::Revoke(Principal::Anyone)),
+        ];
+        bodies.extend(has_deletion.then(|| build_deletion(&folder)));
+        let results = start_writes(&mut harness, bodies);
+        answer_first_cell(&mut harness);
+        let results = results.take().unwrap();
+        assert!(matches!(results[..3], [Err(Error::Unavailable(_)), Ok(_), Ok(_)]), "{results:?}");
+        let expected = has_deletion.then_some(Err(Unavailable::EarlierMoveFailed(0).into()));
+        assert_eq!(results.get(3), expected.as_ref());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the move has revived the document")]
+fn move_in_flight_does_not_follow_the_deletion_of_its_folder() {
+    let mut harness = Harness::new(0);
+    let [document, folder, _] = write_chain(&mut harness);
+    let _results = start_writes(&mut harness, vec![build_move(&document, None)]);
+    let request = wait_for_write(&mut harness);
+    harness.ledger.write(build_deletion(&folder));
+    assert_eq!(get_decision(&mut harness, &document), Decision::Deleted);
+    harness.send_answer(&request);
+    let decision = get_decision(&mut harness, &document);
+    assert_eq!(decision, Decision::Deleted, "the move has revived the document");
+}
