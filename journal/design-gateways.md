@@ -1,6 +1,6 @@
 # Design: gateways
 
-Not built yet. Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md).
+Not built yet. It includes the corrections of [a review](design-reviews.md). Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md).
 **R9** is new: a gateway, learner or spare that lies, lags or replays cannot forge a read or an acknowledgement. It is trusted with data, and can write with a credential that it sees, but with no other.
 
 ## Problem
@@ -25,7 +25,7 @@ So with 12 cells a call costs about 816 us, plus 133 us for each request.
 | A proxy that forwards each client's reads | over 234 us | It merges nothing. |
 | Learners of every cell | one request | Each holds the whole ledger. |
 | Merging on all 60 voters | 17 calls in flight on each, so 2.8 or more upstream requests for a call: over 119 us | Too few callers meet. |
-| **Merging on a bounded set of nodes** | 816 + 133 + 210 to split 70 paths + 266 for each upstream request: 92 us on 12 gateways, 102 us on 18. With 3 cells, 55 us. | Chosen. The margin is small. |
+| **Merging on a bounded set of nodes** | 816 + 133 + 210 to split 70 paths + 266 for each upstream request: 92 us on 12 gateways, 102 us on 18. With 3 cells, 55 us. | Chosen. At 0.3.0's cost of a path it is 109 and 119 us, so it needs the other CPU savings. |
 
 R4 needs proof that a record took effect before the other reads' instants:
 
@@ -33,7 +33,7 @@ R4 needs proof that a record took effect before the other reads' instants:
 | --- | --- |
 | Signed sizes in the greeting, as today | A lying gateway and one lying member void R4. |
 | Certified heads in the greeting | 24 KB in each handshake with 64 cells. A newer record costs the client a second trip. |
-| **Anchors: the round's nonce commits to earlier certificates** | Three more signatures for a cell, only if needed. The gateway repeats reads itself, so the client never takes a second trip. |
+| **Anchors: the round's nonce commits to earlier certificates** | Three more signatures and 590 bytes for a cell, only if needed, as in every restore. The gateway repeats reads itself, so the client never takes a second trip. |
 
 etcd's [gRPC proxy](https://etcd.io/docs/current/op-guide/grpc_proxy) also coalesces requests, but caches ranges, which P2 forbids here.
 
@@ -42,18 +42,18 @@ etcd's [gRPC proxy](https://etcd.io/docs/current/op-guide/grpc_proxy) also coale
 To a cell, a gateway is a client that restores continuously. It reuses the client's engine and the existing `Certified`, `FollowUp` and `AncestorHints`. The cell's certification does not change.
 
 1. **Close** the batch. Build an RFC 6962 tree of the calls' nonces, and of one *anchor leaf* for each cell: `H(00 || "freshledger/v4/anchor" || Certificate)` of its newest certificate for reads, signatures included. The root is the **round nonce**, an ordinary nonce upstream. Later calls wait for the next round.
-2. **Open** each cell when a read first needs it: one `Certified` request for *all* its shards, with the union of the reads. A round with at least as many reads as cells opens them all at once.
-3. **Follow.** Parse each proof into the shard's `PartialTree`, and run `evaluate_check` over its `ReadResult<()>`s for the waiting items. Send the union of the missing and hinted reads as one `FollowUp` for each cell, at the retained heads. Repeat.
+2. **Open** each cell when a read first needs it: one timed `Certified` request for *all* its shards, with the union of the reads. A round with at least as many reads as cells opens them all at once.
+3. **Follow.** Parse each proof into the shard's `PartialTree`, and run `evaluate_check` over its `ReadResult<()>`s for the waiting items, at the later of the call's `client_time` and the signers' time. Send the union of the missing and hinted reads as one `FollowUp` for each cell, at the retained heads. Repeat.
 4. **Validate.** Apply the client's `list_early_reads`, made generic over the proof type. An item with an early read, or a `NotRetained`, joins the next round with its call's nonce. After eight rounds it is refused.
 5. **Answer.** Prove only the reads that each final evaluation looked up, from the partial trees, in one proof for each shard and round.
 
 An item is `Queued`, `Reading`, `Decided` or `Refused`. A call's decided items leave together, or 50 ms after the first.
 
-At most two rounds await their certificates, and a round starts at least 0.25 ms for each opened cell after the previous one. A round holds 512 reads of a shard, and a larger call spans rounds. Writes have their own rounds, which open only their shards; listings and log reads too. The gateway never reissues or alters a write.
+At most two rounds await the certificate of **each cell**. A further round skips that cell, and the items that need it wait for one that opens it. A round starts at least 0.25 ms for each opened cell after the previous one. A round holds 512 reads of a shard, and a larger call spans rounds. Writes have their own rounds, which open only their shards; listings and log reads too. The gateway never reissues or alters a write.
 
 The gateway checks state proofs against heads, but verifies only one certificate in 64, since all would take 4 ms a round with 64 cells. A failure drops that upstream node.
 
-**Links.** `LogNodes` keeps each shard's log hashes by level and index, from the extensions that consecutive heads carry, up to 1 MiB. It proves consistency from any size that this gateway has served. Other sizes, such as a restored client's, go upstream as `links`, and enter the same cache. It also splits proofs of leaves and of heads.
+**Links.** `LogNodes` keeps each shard's log hashes by level and index, from the extensions that consecutive heads carry, up to 1 MiB. It proves consistency from any size that this gateway has served. Other sizes, such as a restored client's, go upstream as `links`, and enter the same cache. A cell's new generation empties it. It also splits proofs of leaves and of heads.
 
 **Order.** P3 forbids a lower head after a higher one, and calls finish out of order. So before a connection gets a head, it gets each lower head of that shard which one of its open calls has retained, without reads. The client keeps their `CertifiedState`, as for follow-ups today. An item whose head is below one already sent joins the next round.
 
@@ -62,8 +62,8 @@ The gateway checks state proofs against heads, but verifies only one certificate
 They extend wire version 4.
 
 ```
-Request  += Call { nonce, kind, known_sizes: Vec<(shard, u64)>, epochs: Vec<(cell, u64)> }
-          | Forwarded { credentials: Vec<Signed<Credential>>, write_credentials: Vec<u16>,
+Request  += Call { nonce, kind, client_time, known_sizes: Vec<(shard, u64)>, epochs: Vec<(cell, u64)> }
+          | Forwarded { credentials: Vec<Signed<Credential> | Known(u32)>, write_credentials: Vec<u16>,
                         links: Vec<(shard, from: u64)>, request: Certified | FollowUp }
 kind      = Checks(Vec<{ object, principal, goal }>) | Shards(Vec<ShardRequest>)
 Response += CallPart { rounds: Vec<Round>, heads: Vec<(round: u8, CertifiedResponse)>,
@@ -72,26 +72,26 @@ Response += CallPart { rounds: Vec<Round>, heads: Vec<(round: u8, CertifiedRespo
           | Links(Vec<(shard, from: u64, Vec<Hash>)>) | RefusedCredentials(Vec<u16>)
 Round     = { leaf_count: u32, nonce_index: u32, anchors: Vec<Anchor>, proof: Vec<Hash> }
 Anchor    = { leaf_index: u32, certificate: Certificate, heads: Vec<Head>, heads_proof: Vec<Hash> }
-Greeting  = { gateways: Vec<Endpoint>, shares }
+Greeting  = { gateways: Vec<Endpoint>, shares, anchor: Option<Anchor> }
 ```
 
 `known_sizes` and `epochs` hold only changes since the connection's last call. `proof` is the multi-leaf proof of the nonce and the anchors. In `reads`, the compact encoding names the call's objects and principals by index, so only a dependent read costs its 35 bytes, about 5% of a path.
 
-The client computes the round nonce from its own nonce, verifies each `CertifiedResponse` for it as today, and gives the proven reads to each item's `CheckDriver`. It verifies an anchor when the interval rule first needs it. `decided` is only a prompt: if the reads do not suffice, the client leaves that gateway and repeats the item elsewhere under a new nonce.
+The client computes the round nonce from its own nonce, verifies each `CertifiedResponse` for it as today, and gives the proven reads to each item's `CheckDriver`. It verifies an anchor when the interval rule first needs it. `decided` is only a hint. If the reads do not suffice, as when an entry has expired meanwhile, the client asks for the missing ones as `Shards` under a new nonce. It leaves a gateway that then omits one.
 
-A node accepts `Forwarded` only with the TLS client certificate of a listed node. It verifies every credential, and looks up its revocation in the certified state of the first answered shard. It serves the reads if one valid credential has the role, and records each write under its own credential. The gateway holds no credential, checks each call's role, and drops the calls of refused credentials. A learner likewise forwards the signed credential with each write, instead of its id.
+A node accepts `Forwarded` only with the TLS client certificate of a listed node. It verifies each credential's signature once for a connection, after which `Known` names it. In every round it looks up each revocation, in the certified state of the first answered shard. It serves the reads if one valid credential has the role, and records each write under its own credential. The gateway holds no credential, validates each call and its role before merging it, and answers it only after a cell has accepted its credential in that round. A learner likewise forwards the signed credential with each write, instead of its id.
 
 ## Choosing a gateway
 
-The *serving set* is all gateways and spares, filled up to 18 with voters, six from each zone by rendezvous hash. A client orders it by its zone, then by a rendezvous hash with a random seed, and appends the other voters. It leaves a node that refuses, fails verification or is silent for 100 ms after a ping. A restore opens a second connection only then. The existing hedges cover a slow one.
+The *serving set* is all gateways and spares, filled up to 18 with voters, six from each zone by rendezvous hash. A client orders it by its zone, then by a rendezvous hash with a random seed, and appends the other voters. Its head file stores the last list of gateways and spares. It sends its first call to the node that this list and its manifest select, and follows a newer list only afterward. It leaves a node that refuses, fails verification or is silent for 100 ms after a ping. A restore opens a second connection only then. The existing hedges cover a slow one.
 
-Run `gateways = peak response bytes per second / (0.5 * link rate)` in the zones that survive.
+Run `gateways = peak response bytes per second / (0.5 * link rate)` in the zones that survive. Only twelve serving voters survive a zone's loss, so a cluster of more than 18 voters needs dedicated gateways to gain load.
 
-**The direct path** is the same gateway inside the client, with one caller, which verifies every certificate. It sends plain requests under its own credential. Without an anchor it first runs a round of heads alone. Through a voter, 1.67 times the bytes leave the nodes with three cells, so restores go direct with up to three cells and no dedicated gateway. Step 6 measures that rule. Saved proofs stay direct and keep their format: without anchors, a single nonce is its own round nonce.
+**The direct path** is the same gateway inside the client, with one caller, which verifies every certificate. It sends plain requests under its own credential. Each greeting carries the node's newest certificate as its first anchor. A restore's items that its first requests leave open go to a connected node as one `Call`, so it takes two trips at any depth. Through a voter, 1.67 times the bytes leave the nodes with three cells, so restores go direct with up to three cells and no dedicated gateway. Step 6 measures that rule. Saved proofs stay direct and keep their format: without anchors, a single nonce is its own round nonce.
 
 ## Bounds
 
-A restore's `CallHeader` goes to the gateway alone, which admits it whole with the service's `call_admission.rs`. A cell admits a round as one call, and queues its follow-ups no further. A client has at most 4 MiB of unsent responses; beyond that, its items wait. Reads in progress reserve 1 KiB each, out of 64 MiB for a cell and 1 GiB in all, and an excess is refused as `Overloaded`. Items that wait 250 ms for a cell leave their round, which frees its partial trees, and keep only their input. While a cell refuses or is silent, one round at a time opens it.
+A restore's `CallHeader` goes to the gateway alone, which admits it whole with the service's `call_admission.rs`. A cell admits a round as one call, and queues its follow-ups no further. A client has at most 4 MiB of unsent responses; beyond that, its items leave their round and wait. All clients together have 256 MiB, and an excess closes the connection whose response is oldest. Reads in progress reserve 1 KiB each, out of 64 MiB for a cell and 1 GiB in all, and an excess is refused as `Overloaded`. A proof is charged at its real size on arrival, and a cell over its limit is not read from until it is below. Items that wait 250 ms for a cell leave their round, which frees its partial trees, and keep only their input. While a cell refuses or is silent, one round at a time opens it.
 
 ## Safety
 
@@ -106,13 +106,13 @@ Of the known wrong designs, a gateway touches four. It serves no *cached certifi
 
 ## Upgrade and deletions
 
-Nothing stored changes, except the gateway's entry in the [list of nodes](design-membership.md). Clients use gateways once a greeting lists them, which begins with the activation of format 5. Until then they go direct, and clients of 0.3.0 get empty hints and no sizes, so they take a second nonce.
+Nothing stored changes, except the gateway's entry in the [list of nodes](design-membership.md). Clients use gateways once a greeting has listed them, which begins with the activation of format 5. Until then they go direct, and clients of 0.3.0 get empty hints and no sizes, so they take a second nonce.
 
 Delete `attested_sizes.rs`, both `quorum_sizes.rs`, `SizeStatement`, `greeting_model.rs`, `GroupHints` with the lease for hints, the client's `follow_ups.rs`, `hinted_reads.rs` and `engine/restore.rs`, and its spare connection for each cell. Only the gateway then uses the `planner` crate. Learners stay as warm spares: they add provers, and serving keeps their caches warm.
 
 ## Model check and simulator
 
-`anchor_model.rs` replaces the greeting model: two shards, a grant, a deletion, and a gateway that builds any tree from any existing certificates. The simulator's gateway lies, lags, replays, mixes rounds, omits reads and delays writes. Invariants: the observer's P1 to R7; no leaf under a credential that the gateway never saw; every byte bound; calls on healthy cells finish while one stalls.
+`anchor_model.rs` replaces the greeting model: two shards, a grant, a deletion, and a gateway that builds any tree from any existing certificates. The simulator's gateway lies, lags, replays, mixes rounds, omits reads and delays writes. Invariants: the observer's P1 to R7; no leaf under a credential that the gateway never saw; every byte bound; calls on healthy cells keep their rate while one stalls or is slow; a client with a fast clock gets its decision.
 
 Each broken variant must fail: `UnboundRoundNonce`, `UncommittedAnchor`, `AnchorWithoutSignatures`, `AnchorOfOtherRound`, `AnchorOfOldEpoch`, `AnchorAsAnswer`, `TrustedDecidedList`, `UnverifiedForwardedCredential`. `UnorderedHeads` must fail the progress check of a pipelining client.
 

@@ -1,6 +1,6 @@
 # Design: nested groups, blocks and final deletion
 
-Not built yet. Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
+Not built yet. It includes the corrections of [a review](design-reviews.md). Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
 **R4** now covers each edge between groups, and the absence of a block. **R8** is new: once an ancestor's deletion is acknowledged, or any call has reported a document as deleted, no move revives it, except by an admin's explicit override.
 
 ## Problem
@@ -25,51 +25,53 @@ A path in a state tree takes about 580 bytes at 50 million records, and 820 at 1
 | A denial with nested groups | Going down: 10,000 paths. Flattening: a removal is acknowledged before its effect. Moving the edge to the member: `remove-all`, `if_version` and R7 lose their object. | Go up through a **superset** on the member's shard: one path for each group above the user. |
 | Where an account's superset is | Beside its status. Most accounts then have a record, which adds 7 hashes to every check. | In its own subtree, which only such denials read. |
 | The start of "not blocked" | The document's version or last unblock: two busy folders starve a check. | An unblock leaves a record for that account. |
-| R8 | Reading the chain before the move: a deletion can be reported in between. Marking all descendants: unbounded. | A move in two writes. |
+| R8 | Reading the chain before the move: a deletion can be reported in between. Marking all descendants: unbounded. A pending move in the document's header: it can commit after the deletion was acknowledged. | The mover first writes a record to each old ancestor. |
 | The account filter | Keeping it. It [saves](account-filter.md) a restore 1.11 times the bytes, and must gain 1.3 times in p99 to stay. | Remove it, after one comparison through a gateway. |
 
 We found no design that avoids the flat miss. Proving absence among 62,500 deleted accounts of a shard takes about 450 uncached bytes, beside 1,250. A record for every account would meet the ratio only by enlarging the control.
 
 ## Records
 
-These extend format 5 while it is unreleased. Its leaf rewrites its object's header in this form, and removes the untrash record. Older headers stay valid.
+These extend format 5 while it is unreleased; afterward they need a new format, with the same activation. Its leaf rewrites its object's header in this form, and removes the untrash record. Older headers stay valid.
 
 ```
 Header  = { status + 128: u8, last_leaf_index, version, link_index: Option<u64>,
             flags: has_blocks | has_subgroups | is_restricted,
-            parent: Option<Id>, pending_move: Option<u64> }
+            parent: Option<Id> }
 Block   = { principal, is_blocked: bool, changed_index: u64 }    document, section 3, by principal
 Reverse = { target: Id, written_index: u64 }                     section 4, by the group's digest
-IndexState = 0 Building(id: [16], begin_index: u64) | 1 Complete(begin_index)    kind 7, one for each shard
+Departure = Reverse                                              ancestor, section 6, by the moving document's digest
+IndexState = { begin_index: u64, generations: Hash, Building(id: [16]) | Complete }    kind 7, one for each shard
 ```
 
-- `link_index` is the last leaf that changed the parent or `is_restricted`, untrashed the document, or ended a pending move. On conversion it is the old version. An unconverted header, read alone, starts at its version.
+- `link_index` is the last leaf that changed the parent or `is_restricted`, or untrashed the document. On conversion it is the old version. An unconverted header, read alone, starts at its version.
 - `has_blocks` and `has_subgroups` are never cleared. While one is unset, the fact needs no read and has no start.
 - A subgroup is an `Entry` in section 1 of its parent group, with `added_index` and expiry like any member.
 - A group's `Reverse` records are in its own object, and share the path of its edges. An account's are in kind 6, under the account's digest.
 - An account's header alone holds its status. Only a suspension, resumption or deletion changes its version, which is its start.
 
 ```
-DocumentChange += Block(Principal) | Unblock(Principal) | BeginMove | AbortMove(u64)
-                | Move { parent: Option<NewParent>, is_restricted: bool, begun: Option<u64> | Override }
+DocumentChange += Block(Principal) | Unblock(Principal) | ConfirmParent
+                | Move { parent: Option<NewParent>, is_restricted: bool, is_override: bool }
 GroupChange    += Join(Principal, Option<Time>) | ConfirmAbsent(Principal)
-WriteBody      += Reverse { owner, add: Vec<Id>, prune: Vec<(Id, written_index)> }
-                | BeginIndex(shard, id) | CompleteIndex(shard, id)
-Rejection      += MoveNotBegun | Present
-Read           += Block(Object, Position) | Reverse(Object, section, start, limit) | IndexState(Object)
+WriteBody      += Reverse { owner, section, add: Vec<Id>, prune: Vec<(Id, written_index)> }
+                | Depart { ancestor: Id, parent: Option<Id>, documents: Vec<Id> }
+                | BeginIndex(shard, id, generations) | CompleteIndex(shard, id)
+Rejection      += HasDepartures | ParentChanged | Contended | Present
+Read           += Block(Object, Position) | Reverse(Object, section, start, limit)
 ```
 
-`Join` replaces `Add` and `AddUntil`, and `Move` replaces `SetParent` and `ClearParent`. The old changes add no leaf in format 5. A `Reverse` write touches no header. `Override` and the index's two writes need an admin. For R7, a block is a removal and its own key; an unblock widens; a `Move` does both. A deletion drops blocks too.
+`Join` replaces `Add` and `AddUntil`, and `Move` replaces `SetParent` and `ClearParent`. The old changes add no new leaf after their shard's first `BeginIndex`; a retry still gets its first outcome. A `Reverse` or `Depart` write touches no header. An override and the index's two writes need an admin. For R7, a block is a removal and its own key; an unblock widens; a `Move` does both. A deletion drops blocks too, so a `Block` read includes the header, and **proves an absence only if that header is not deleted**. A `Reverse` read includes its shard's `IndexState`, so both are from one head.
 
 ## Evaluation
 
 `evaluate_check` stays one pure function. `Goals` gains a sufficient role, for `--decision-only` and AuthZEN. A chain then accepts a `Header` read in place of `Access`, and `AccessPath` holds a list of edges. `list_early_reads` becomes linear, by the latest start of each shard.
 
 1. Follow the chain to its root. A cycle or more than 100 ancestors denies.
-2. A deleted ancestor gives `deleted`, unless a document below it has a pending move. That denies with `move_pending`. Then come the trash, the account, and a block on any document of the chain.
+2. A deleted ancestor gives `deleted`. Then come the trash, the account, and a block on any document of the chain.
 3. Grants count up to and including the first restricted document.
 4. **An allow** needs each document's header and any block record, the account, one grant, and at most 16 edges from the account to the grantee. Each is an `Entry` or `Header` read, so other grants cost nothing. All enter the interval rule.
-5. **A denial, or "no higher role"**, needs `Access` on the granting documents, and excludes each sufficient group. A group without subgroups is excluded by the user's absent entry, as today. Otherwise the evaluator needs the user's *closure*: `IndexState` and the `Reverse` records of the account and of each group above it, breadth first, to 16 levels. A sufficient group in the closure is excluded only if every path to it has a proven absent or expired edge.
+5. **A denial, or "no higher role"**, needs `Access` on the granting documents, and excludes each sufficient group. A group without subgroups is excluded by the user's absent entry, as today. Otherwise the evaluator needs the user's *closure*: the `Reverse` records of the account and of each group above it, breadth first, to 16 levels. A sufficient group in the closure is excluded only if every path to it has a proven absent or expired edge.
 
 The evaluator accepts whichever proof it is given. The untrusted planner tries the closure if a group has subgroups or there are more than four groups. A batch reads each closure once. Visiting each group once ends a cycle.
 
@@ -87,31 +89,33 @@ The invariant: **while an edge exists, so does its `Reverse` record.**
 
 If the adder's record preceded the pruner's read, then its base precedes `ConfirmAbsent`. Its `Join` is either earlier, and stops the pruner, or later, and R7 rejects it. Otherwise the record has a new index and stays. No clock is involved. A writer that skips the record can cause a denial, never an allow, and `audit` reports it.
 
-**Backfill.** `cluster upgrade` writes `BeginIndex` with a random id to every shard. From then on a `Join` with an older base is `StaleBase`. It lists all groups, writes their members' records, and sends `CompleteIndex`, which counts only for the current id. A file holds its position, so it resumes. A new cluster starts complete. A [recovery](design-recovery.md) resets the state and repeats this.
+**Backfill.** Once every shard has certified format 5, `cluster upgrade` writes `BeginIndex` with a random id to every shard. From then on a `Join` with an older base is `StaleBase`. It lists all groups, writes their members' records, and sends `CompleteIndex`, which counts only for the current id. A file holds its position, so it resumes. A new cluster starts complete. A [recovery](design-recovery.md) can bring back an edge whose record another cell has pruned. So `generations` hashes every shard's generation, an index counts as complete only if that equals the reader's, and a recovery repeats the backfill.
 
 ## Moves
 
-A document without a parent, or one that keeps its parent, takes one `Move`. Otherwise:
+A document without a parent, or one that keeps its parent, takes one `Move`, whose base is the head of that read. Otherwise:
 
-1. Check the status of the document and of the new parent. `deleted` refuses the move. On `move_pending`, abort that chain's pending moves, and repeat.
-2. Write `BeginMove`, which sets `pending_move` to its leaf's index, replacing any other. It changes neither the version nor any access.
-3. After its certificate, read the old chain again under a new nonce, up to its root, whatever its length.
-4. Without a deletion, write `Move` with that index, and the caller's other changes and conditions. It is rejected unless that move is still pending.
-5. With one, write `AbortMove`, and return to step 1. Refuse if the deletion lies beyond 100 ancestors.
+1. Read the old and the new chain, as [today's guard](final-deletions.md) does. A deleted document on either refuses the move. The base is the head of the document's read.
+2. Write `Depart` to every old ancestor, in parallel, whatever the chain's length. It always renews `written_index`. It is rejected if that ancestor is deleted, or its parent is not the one that step 1 read.
+3. After all their certificates, write `Move` on **that** base. A reissue repeats all three steps.
+4. Afterward, and optionally, prune the records at their indexes.
 
-Only the mover commits, so R7's deadline covers the move. Any writer may abort. An agent with a writer's credential does so when a check meets `move_pending`. An abort changes the version, so `reconcile` then reports the deletion. A dead mover's pending move affects nothing while the chain is alive.
+**A document with a `Departure` record rejects its deletion and any change of its parent**, as `HasDepartures`. The write pipeline then prunes each record as in the superset: it reads `written_index`, writes `ConfirmParent` to the moving document, prunes at that index, and repeats its write. `ConfirmParent` changes nothing, but counts as a write to the parent's key, so R7 rejects every earlier attempt to move. In step 4 the applied `Move` has that effect.
+For 1 s of leaf time after `HasDepartures`, the document rejects `Depart` as `Contended`, so moves cannot starve a deletion. No promise depends on that second.
 
-Step 1 is today's guard; the rest costs one more write and read. `--override-deletion` sends `Override`.
+**Only the mover commits, and any writer may abort.** No record holds the destination. So the mover's deadline, `if_version` and required role cover the move.
+
+Below three ancestors, a move takes seven leaves instead of one, and one more round trip; a batch shares each ancestor's two. A deletion that meets a record needs the moving document's cell. A trash never does. `--override-deletion` omits the refusal and step 2.
 
 ## Safety
 
-**R8.** Call a document *dead* if its chain reaches a deleted one, with no pending move on the way. Every later move on that chain begins afterward, so by induction its step 3 finds the chain unchanged, and it aborts. A check reports `deleted` only if the interval rule shows such an instant. If a move was pending when the deletion took effect, it commits only if step 3 preceded the deletion, or passed a move that did. It is then ordered before the deletion, and no call has said otherwise. Nodes cannot verify step 3; a writer is trusted with it, as with a grant.
+**R8.** A `Move` applies only if none of its records was pruned, by the superset's argument. Each record proved its ancestor's status and parent, and has kept both since. So at the instant of a `Move`, the old chain has no deleted document. A document whose chain reaches a deleted one therefore keeps that chain forever, whether or not the deletion was acknowledged. A check reports `deleted` only if the interval rule shows such an instant. Nodes cannot verify step 2; a writer is trusted with it, as with a grant.
 
-**R4, P2, P4.** Every fact of an allow has a start: `link_index`, `added_index`, `changed_index`, the account's version, or none. Unrelated writes move none of them, so a busy folder or group starves no check. An allow never rests on a `Reverse` record, so a removal takes effect with its own leaf. A path that held throughout a call is in the closure, so a denial is as fresh as today.
+**R4, P2, P4.** Every fact of an allow has a start: `link_index`, `added_index`, `changed_index`, the account's version, or none. Unrelated writes move none of them, so a busy folder or group starves no check; only an entry of format 1 still starts at its object's version. An allow never rests on a `Reverse` record, so a removal takes effect with its own leaf. A path that held throughout a call is in the closure, so a denial is as fresh as today.
 
 **R7** covers the new widenings by the existing rules. **P1, P3, P5, R1 to R3, R5, R6 and R9** are untouched: these are ordinary records under ordinary certificates.
 
-Of the known wrong designs, this touches three. *Parallel reads* pass the interval rule. A *reissued write* repeats its reverse record and keeps its pending index. Nothing is *flattened in the background*. The other six concern certification and membership, which do not change.
+Of the known wrong designs, this touches three. *Parallel reads* pass the interval rule. A *reissued write* repeats its reverse and departure records. Nothing is *flattened in the background*. The other six concern certification and membership, which do not change.
 
 ## Bytes
 
@@ -121,15 +125,15 @@ An inherited allow takes about 6.5 paths: the document, three ancestors, the acc
 
 ## Upgrade and deletions
 
-New checks always read the account's header, which is right in every format. New writes, unmarked deletions and the limit of 100 wait until every shard has certified format 5. **A chain of 17 to 100 ancestors stops denying then**, which the changelog must say. Before that, deletions still mark, and moves do only step 1.
+New checks always read the account's header, which is right in every format. The activation's first step makes each shard's filter incomplete, so no node can prove an absent mark to an old client. New writes, unmarked deletions and the limit of 100 wait for its second step, which follows the first on every shard. R8 holds from the last shard's `BeginIndex`. **A chain of 17 to 100 ancestors stops denying then**, which the changelog must say. Before that, deletions still mark, and moves do only step 1.
 
 Delete the filter's activation and command, `filter_cache.rs`, the `Mark` and `Accounts` reads of current clients, the filter's hints and declared values, `filter_races.rs`, and `import`'s `account_throttle.rs`. Keep what replays old leaves and verifies old saved proofs, and the marks of an unactivated cluster.
 
 ## Model check and simulator
 
-Compare the evaluator with a naive model on random graphs and interleavings, including a path whose edges never coexist. Add exhaustive models of two adders, a remover and a pruner, and of two movers, an aborter and a deletion in a chain of three. Invariants: R4, R8, the superset, and no denial of a path that held throughout.
+Compare the evaluator with a naive model on random graphs and interleavings, including a path whose edges never coexist. Add exhaustive models of two adders, a remover and a pruner, and of three movers, a pruner and a deletion in a chain of three. Invariants: R4, R8, the superset, and no denial of a path that held throughout.
 
-Each broken variant must fail: `IgnoredEdgeStart`, `IgnoredUnblockStart`, `IgnoredRestrictionStart`, `AllowFromReverse`, `DenyFromIncompleteIndex`, `PruneWithoutConfirmation`, `BaseAfterReverse`, `ChainReadBeforeBegin`, `DeletedDespitePendingMove`, `CommitAfterAbort`.
+Each broken variant must fail: `IgnoredEdgeStart`, `IgnoredUnblockStart`, `IgnoredRestrictionStart`, `AllowFromReverse`, `DenyFromIncompleteIndex`, `PruneWithoutConfirmation`, `BaseAfterReverse`, `AbsentBlockOfDeletedDocument`, `DeleteDespiteDeparture`, `MoveDespiteDeparture`, `UncheckedParent`, `UnrenewedIndex`.
 
 ## Build order
 
@@ -138,7 +142,7 @@ Step 1 comes first. Steps 2 to 6 then run in parallel. Each of 2 to 5 lands whol
 | Step | Files |
 | --- | --- |
 | 1. Records and rules, unreachable | `protocol/src/{record,change,write,read,limits}.rs`, `compact/record.rs`; `replica/src/state_machine/{plan,write}.rs`; `merkle/src/state/block/record_codec.rs` |
-| 2. Moves and R8 | `client/src/api/{parents,move_guard}.rs`; `verifier/src/evaluator/chain.rs`; `audit/src/ancestors.rs`; `cluster/src/backup/{narrowings,hierarchy}.rs` |
+| 2. Moves and R8 | `client/src/api/{parents,move_guard,write_pipeline}.rs`; step 4's `reverse_index.rs`; `audit/src/ancestors.rs`; `cluster/src/backup/{narrowings,hierarchy}.rs` |
 | 3. Blocks, restrictions, 100 ancestors, decisions | `verifier/src/evaluator/{query,witness}.rs`, `interval.rs`; `planner/`; `agent/src/endpoints/{checks,authzen}.rs` |
 | 4. Nested groups, the superset, the backfill | new `client/src/api/reverse_index.rs`; `write_pipeline.rs`; `verifier/src/evaluator/paths.rs` |
 | 5. Removing the filter | both `account_filter.rs`; `verifier/src/evaluator/account.rs` |

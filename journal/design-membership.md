@@ -1,6 +1,6 @@
 # Design: membership in the log, and spares
 
-Not built yet. Figures marked *counted* are computed, not measured. The promises, R1 to R7 and the fault model are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
+Not built yet. It includes the corrections of [a review](design-reviews.md). Figures marked *counted* are computed, not measured. The promises, R1 to R7 and the fault model are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
 
 ## Problem
 
@@ -64,11 +64,11 @@ Commands enroll gateways and empty spares in every cell, and name the cells that
 4. Each shard commits `LinkEpoch`, and then its activation with three old members' statements. Requests wait for about two commits and a round trip, instead of being refused.
 5. The spare adopts the link and becomes a voter with a damaged disk. It compares its heads with a voter's, as `promotion.rs` does, and runs log recovery and ReadIndex catch-up. It keeps its process, shard stores and page cache.
 
-Every step resumes after a crash. A decision is final. If two remaining members fail within steps 2 to 5, the cell waits for one of them. `cluster replace` becomes `add-spare` and an admin's request for step 1.
+Every step resumes after a crash. A decision is final. If fewer than three recovered members remain within steps 2 to 5, the cell waits. `cluster replace` becomes `add-spare`, a `Remove` of the old host, and an admin's request for step 1, so that host's unused identities cannot return.
 
-`Chain` folds into today's `Manifest` structure, so its readers do not change. A frame's stamp and a request carry the manifest's version and the cell's epoch. A node sends the missing links, in `Response::ChainLinks`, *before* its answer instead of refusing. Clients store them in the head file, and saved proofs and backups embed them. Two different links for one epoch are evidence of a fork, and the holder fails closed. A folded cell may have three members in a zone; a root-signed one still may not.
+`Chain` folds into today's `Manifest` structure. **Each cell folds alone**: `Manifest::validate` and `validate_replacements` require unique ids, keys and addresses only within a cell, and `find_node_cell` gives way to lookups by cell and id. A frame's stamp and a request carry the manifest's version and the cell's epoch. A node sends the missing links, in `Response::ChainLinks`, *before* its answer instead of refusing. Clients store them in the head file, and saved proofs and backups embed them. Links are compared and hashed by their `Transition`, since nodes collect different signatures. Two different transitions for one epoch are evidence of a fork, and the holder fails closed. A folded cell may have three members in a zone; a root-signed one still may not.
 
-**Root-signed changes.** `add-cell` reads the chains from the cluster, and before it publishes a version, commits a `Hold` in each cell in ascending order. It succeeds only at the named epoch, with no pending transition, and for a version above the last held one, or with the same digest. So two directories cannot both publish one version. The new manifest includes the folded history, and starts empty chains. `Release` ends the move, its cancellation or a failed attempt. No member is replaced during a move, as today, and status says so.
+**Root-signed changes.** `add-cell` reads the chains from the cluster, and before it publishes a version, commits a `Hold` in each cell in ascending order. It succeeds only at the named epoch, with no pending transition, and for a version above the last held one, or with the same digest. So two directories cannot both publish one version. The new manifest includes the folded history, and starts empty chains. The command signs it only once every cell holds. `Release` ends the move or its cancellation. After a failed attempt that every cell held, a manifest may exist, so the command first publishes a cancellation with a higher version. No member is replaced during a hold, as today during a move, and an alert says so.
 
 ## A host's states
 
@@ -93,9 +93,9 @@ No promise depends on it. Members report suspicions in their pings, and the lead
 | `Slow` | the existing detection of slow members, for 60 s |
 | `Spread` | a zone has three voters, and a spare in a zone with fewer than two has been ready for 60 s. That time doubles with each retirement of its host within a day. |
 
-The next decision waits until the last successor signs. A cell has eight tokens and regains one every 10 minutes, by the transitions' timestamps. `Slow` and `Spread` need five active voters and leave four tokens. The successor comes from the zone with the fewest voters. A zone's loss thus takes 8 s and two promotions, each of which must stay below 10 s.
+The next decision waits until the last successor signs, or has been silent, or not recovered, for 30 s; it then retires that successor first. A cell has eight tokens and regains one every 10 minutes, by the transitions' timestamps. `Slow` and `Spread` need five active voters and leave four tokens. The successor comes from the zone with the fewest voters. A zone's loss thus takes 8 s and two promotions, each of which must stay below 10 s.
 
-Status, metrics and the log show each transition with its reason, the spares, identities and tokens left, and which node and zone losses the cell survives.
+Status, metrics and the log show each transition with its reason, the spares, identities and tokens left, the retired keys whose deletion is unconfirmed, and which node and zone losses the cell survives.
 
 ## Safety
 
@@ -103,23 +103,23 @@ Status, metrics and the log show each transition with its reason, the spares, id
 
 **P1 to P5, R1 to R3.** The existing argument then holds. A shard signs for a new epoch only after three old members have applied its epoch leaf, and they never sign for the old one again. R4 to R8 do not depend on who the members are.
 
-**Old keys meet an old client.** Let D and E be retired without knowing it, and let C return with a disk of their epoch. C needs three recovered peers, and has two. With all five answering and at most two bad disks, one of the three that applied the epoch leaf reports it. So C never signs, and two signatures certify nothing. The bound of two bad disks therefore applies to **each configuration, while three of its keys exist**, disk images included. A voucher would bypass this, so `vouch` first asks every enrolled host and refuses if any has a later link.
+**Old keys meet an old client.** Let D and E be retired without knowing it, and let C return with a disk of their epoch. C needs three recovered peers, and has two. With all five answering and at most two bad disks, one of the three that applied the epoch leaf reports it. So C never signs, and two signatures certify nothing. The bound of two bad disks therefore applies to **each configuration, while three of its keys exist**, disk images included. A voucher would bypass this, so `vouch` first asks every enrolled host and refuses if any has a later link. It lists the silent hosts for the operator to confirm, because a replacement may have happened without anyone's knowledge.
 
-**Two cells claim one spare.** Only a rollback of its disk permits that. Each process serves one cell, and a signature covers only that cell's shards. The other cell has a silent member, and replaces it. So identities are checked for reuse within a cell, and no promise rests on the claim.
+**Two cells claim one spare.** Only a rollback of its disk permits that. Each process serves one cell, and a signature covers only that cell's shards. The other cell has a silent member, and replaces it. So identities are checked for reuse within a cell, the fold accepts both links, and no promise rests on the claim.
 
-**R9.** A spare's key counts only after a link. It gets a vote through log recovery, so a false `Ready` costs availability alone. A member's stolen key can sign no `Identity`.
+**R9.** A spare's key counts only after a link. It gets a vote through log recovery, so a false `Ready` costs availability alone. **R9 ends at its promotion**, which no operator approves, so a host with identities needs a voter's protection. A member's stolen key can sign no `Identity`.
 
 Of the known wrong designs, this touches one: *counting silence as death, and giving a spare a member's key or vote*. Here silence only prompts a decision. The successor has its own key, and a quorum of the old members hands over. The other eight concern reads, acknowledgements and writes, which do not change.
 
 ## Upgrade and deletions
 
-Before the activation of format 5, nodes adopt root-signed manifests as before, and the new commands are refused. `cluster upgrade` refuses during a replacement or a move. Afterward each leader appends `Members`, and the command enrolls the voters and learners. Old manifests are chains without links, so heads, cursors and proofs stay valid. Upgraded voters have no further identity until `renew-certificates`.
+Before the activation of format 5, nodes adopt root-signed manifests as before, and the new commands are refused. `cluster upgrade` refuses during a replacement or a move. Afterward it publishes a manifest in the new domain, which no manifest in the old domain succeeds, whatever its version. Each leader appends `Members` from that one, and the command enrolls the voters and learners. Old manifests are chains without links, so heads, cursors and proofs stay valid. Upgraded voters have no further identity until `renew-certificates`.
 
-Delete `cluster/src/{abandonment,copied_manifest}.rs`, most of `quorum.rs` and `replace.rs`, `manifest.next` for replacements, the tracker's abandonment, `InstallLearners`, and `LearnerList` apart from its decoder.
+Delete `cluster/src/{abandonment,copied_manifest}.rs`, most of `quorum.rs` and `replace.rs`, `manifest.next` for replacements, `InstallLearners`, and `LearnerList` apart from its decoder. The tracker's abandonment stays for manifests in the old domain, which stored head files may hold.
 
 ## Model check and simulator
 
-Extend `membership_model.rs` to three successive decisions, with a crash or an old disk at each step, competing leaders, and a client at each epoch. Invariants: one link for an epoch; no stale certificate in any epoch; every member is root-signed. The simulator adds a doubly claimed spare, a hold that races a decision, the case of D, E and C, and progress: five voters return, and replacements stay within the tokens.
+Extend `membership_model.rs` to three successive decisions, with a crash or an old disk at each step, competing leaders, and a client at each epoch. Invariants: one link for an epoch; no stale certificate in any epoch; every member is root-signed. The simulator adds a doubly claimed spare, a successor that dies before it signs, a hold that races a decision, the case of D, E and C, and progress: five voters return, and replacements stay within the tokens.
 
 Each broken variant must fail: `SignUnappliedTransition`, `SecondDecision`, `TwoSignatureLink`, `LinkSignedByNewMembers`, `UnsignedIdentity`, `ReusedIdentity`, `PromotionSkipsLogRecovery`, `TwoRecoveredPeers`, `DecideDuringHold`.
 

@@ -41,9 +41,9 @@ These were rejected by reasoning, because today's format has no condition on ano
 | Park the document in a cycle while the chain is read | Every move would deny all access for some round trips, and for good if its writer dies. |
 | The state machine tests a parent on its own shard | It changes the outcome of leaves, so it needs a format, and covers one move in 64. |
 
-## The design that closes it
+## A design that did not close it
 
-It needs a new header field and three changes. It was not built or model-checked.
+This first sketch was not built. [A review](design-reviews.md#hierarchies) found that it breaks R7 and does not close the race, and [the design](design-hierarchies.md#moves) replaces it.
 
 1. `begin_move` stores the new parent as *pending* beside the old one. It is a narrowing, and replaces an earlier pending move.
 2. After its acknowledgement, a writer reads the old chain under a new nonce. A pending ancestor is resolved first, or aborted if the two wait for each other.

@@ -1,0 +1,116 @@
+# Review of five designs
+
+An independent model, which wrote none of them, reviewed [gateways](design-gateways.md), [membership](design-membership.md), [hierarchies](design-hierarchies.md), [recovery](design-recovery.md) and [listings](design-listings.md) before they were built.
+
+**Verdict.** The central arguments hold: anchors, one successor for each epoch, and the superset's pruning. The protocol for moves did not keep R8, and is replaced.
+Every correction below is now in its design. **No second model has seen any of them.** H1 and C1 are new mechanisms, and need a review before they are built.
+
+*High* is a wrong answer, a loss or an outage within the fault model. *Medium* misses a required figure or needs a rare sequence. *Model* marks an execution that an exhaustive search produced; the others come from reading.
+
+## Gateways
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| G1 | high | A user has an editor's grant that expires in 30 s, and is a viewer through a group. The client's clock is a minute fast. The gateway proves only the grant, which the client's `Clocks` judge as expired. The client leaves that gateway, and every honest one does the same until the call times out. | A call carries the client's time, rounds are timed, and the client asks for missing reads itself. |
+| G2 | high | "At most two rounds await their certificates." One cell answers in 200 ms, so it is neither silent nor refusing. It occupies both rounds, and all cells get 10 rounds a second. | The limit is for each cell. |
+| G3 | medium | 12,000 clients that stop reading hold 4 MiB each, or 47 GiB. A read reserves 1 KiB, but an `Access` result holds up to 258 records. | A total for responses, and proofs are charged at their real size. |
+| G4 | medium | A restored client learns the gateways from a greeting. So it connects to a voter and then to a gateway: two connections, and the herd's handshakes still reach voters. | The first node serves the first call. The head file stores the list. |
+| G5 | medium | A restore on three cells goes direct, and has no anchor. It takes a round of heads, its reads, and a follow-up for each unhinted level. That is a round more than 0.3.0 in the main benchmark, and over two trips. | The greeting carries an anchor, and the second trip is a `Call`. That costs flat group checks a round in place of a follow-up; measure it. |
+| G6 | medium | With a credential for each app server, 12 cells verify it for each call: 258 us, against a margin of at most 210. Nothing made an answer wait for its credential's result. | One verification for each connection, and a revocation lookup in each round before the answer. |
+| G7 | medium, **open** | The count assumes 3 us to verify, evaluate and encode a path. The client of 0.3.0 takes about 7, which gives 109 and 119 us against the required 105. Anchors add 38 KB and 192 signatures to a restore on 64 cells, more than the rejected 24 KB. Twelve serving voters have 1.2 times the links of today's ten, not 2.5 times. | The design states these. The figures need cheaper proofs and dedicated gateways. |
+
+Sound:
+
+- **Anchors.** The leaf holds the signatures, so they precede the round nonce, which precedes each floor. The design rightly binds an anchor to its round. A lying gateway can mix rounds, which a delaying network can do today.
+- A cell that is opened late only moves its reads' instants later. A nonce has 32 bytes, so a root needs no truncation.
+- A gateway's invalid consistency proof is no evidence of a fork (`HeadPair::verify_link`), and its refusal is no proof for a reissue.
+- Certified heads in the greeting would be simpler, but a newer record then costs the client a trip. Anchors are worth their one file.
+
+## Membership
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| M1 | high | An empty spare accepts cell 1's claim and is promoted. Its disk rolls back, and cell 2 promotes the same identity. Both decisions are final. `Manifest::validate` refuses a repeated id, key or address, and `validate_replacements` does so even after a retirement. Nobody can fold both chains again, after one old disk. | Each cell folds alone. The 19 lines that name `find_node_cell` change. |
+| M2 | high | A successor dies before it signs. "The next decision waits until the last successor signs", so the cell never heals again. The argument for two claims relied on its replacement. | It is retired after 30 s. |
+| M3 | high, as worded | A collects the signatures of A, B and C, and D those of B, C and D. "Two different links for one epoch" then fail closed, without any fault. | Transitions are compared, not signatures. |
+| M4 | medium | An operator replaces a compromised host. It still has seven root-signed identities, becomes a spare, and is promoted at the next fault. | `replace` also removes the host. |
+| M5 | medium | A command holds every cell, signs its manifest and stalls. Another directory releases the holds, and a source replaces a member. The manifest then arrives: `begin_move` gave the new cell that same next epoch. | A release follows a published cancellation. |
+| M6 | medium | A replacement of 0.3.0 was signed and abandoned. After the upgrade its manifest is a second successor for that epoch, and a client that stored it has lost the code to leave it. | The upgrade publishes a manifest that old ones cannot succeed. The abandonment stays for those. |
+| M7 | limit, model | A member returns with an image of epoch 0, is silent and is replaced. Two more do so in turn. The current members never had three bad disks, but epoch 0 has, and its five keys certify stale data to an old client. A false voucher needs only one old disk. | The design had the assumption. Status now lists keys whose deletion is unconfirmed, and `vouch` lists silent hosts. |
+| M8 | limit | Three lying spares wait until faults have promoted them, and then forge. | R9 ends at a promotion, and the design says so. |
+| M9 | medium, **open** | No cell heals during a move's copy, or after a command has died with its holds. Ending that needs the root key. | An alert. |
+
+Sound:
+
+- **No further Raft group is needed.** Members sign only an applied leaf, and `begin_move` takes a cell's highest shards. Other shards may lag by several epochs, as they can today.
+- **Two retired voters beside an old disk** certify nothing under `has_quorum`'s cases b and c. The runtime mark names the node's id, so it cannot vouch for a host's earlier identity.
+- A promoted spare has never voted, so its empty WAL loses nothing. Three survivors satisfy its log recovery in both halves of the joint configuration.
+
+## Hierarchies
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| H1 | high, model | A mover writes `BeginMove`, reads a live chain and sends `Move`, which is delayed. Its call times out. The folder's deletion is **acknowledged**. The `Move` arrives, and the document is live. R7 rejects nothing, since the folder is another object. The design kept only R8's second clause, by withholding `deleted`. | The mover writes a `Departure` record to each old ancestor, which then rejects its own deletion or move until the record is pruned. |
+| H2 | high | A user is blocked on a folder throughout. A check reads its header: active, with blocks. The folder is deleted, which drops them. The `Block` read proves an absence "without a start", and the check allows. A lying gateway can arrange those two heads. | The read includes the header. |
+| H3 | medium, model | An edge is removed, and its reverse record is pruned in another cell. The group's cell is recovered without the removal. The edge is back, and the member's index is still complete, so a listing omits what a check allows. | An index is complete only for the generations that it names. |
+| H4 | medium | A check reads a user's `Reverse` records during the backfill, and `IndexState` after it. It denies a path that held throughout. | One read returns both. |
+| H5 | medium | One shard has format 5, and another cell is down. The first refuses `Add` and `SetParent`, while `Join` and `Move` wait for every shard. | The old changes end at `BeginIndex`. |
+| H6 | medium | After the activation, a lying learner serves a client of 0.3.0. The filter is still complete, and a deleted account has no mark, so the client allows. This breaks R9. | The activation's first step makes the filter incomplete. |
+| H7 | **open** | On flat data, 10% deleted accounts cost 1.4 times the bytes, against 1.1. | The design admits it, and the review found nothing better. |
+
+**Who commits a move: only the mover.** [The first sketch](final-deletions.md) let any writer commit a pending move. A mover dies, its deadline passes, an owner narrows the document, and a helping writer then commits the move with a fresh base. That widening breaks R7, and bypasses `if_version`. Any writer may abort.
+
+Both sketches had H1. Its correction reuses the superset's protocol, and removes `pending_move`, `move_pending` and the agent's aborts, so the evaluator needs no rule for moves.
+It costs seven leaves below three ancestors, against two, and a deletion that meets a record needs a second cell. A time limit on `Move`, which each deletion waits for, would be cheaper, but R8 may not use a clock.
+
+Sound:
+
+- **Pruning**, against the real rule 3 in `is_late_widening`: it has no exemption for an expiry or a send time, and a write without effect counts.
+- The backfill's order, the closure's depth, and the starts of links, edges and accounts.
+
+## Recovery
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| C1 | high | A document leaves a folder, which is then deleted in another cell. The document's cell is recovered without the move. `reconcile` reports it as deleted, and the application purges it. [Partial restores](partial-restore-parents.md) had this bug, and their fix needs every log. | Until an admin confirms the recovery, such a chain denies with `parent_uncertain`. Not modeled. |
+| C2 | medium | One disk has an uncommitted epoch leaf of term 3, and another has acknowledged writes of term 4. The order by epoch selects the first. Any uncommitted suffix also counted as a conflict. | Raft's order, and only committed prefixes conflict. |
+| C3 | medium | The two surveyed disks are retired voters that never learned it. The cell lives on in promoted empty spares, which step 1 does not know. Two generations then accept writes. | Step 1 covers every enrolled host. |
+| C4 | medium | The generation was in the request, but a gateway sends its own, and a caller can retry a stored `Write`. A base of the lost history then passes rule 3. | The write names its base's generation. |
+| C5 | medium | An epoch of Unix seconds times 2^32 is about 8e18. The agent prints epochs as JSON integers, which JavaScript rounds. A move's destination also inherits the highest source's generation. | 20 bits for replacements, and a generation for each shard. |
+| C6 | low | Revocations "before the first signature" would need the state that resets have today. The new program also had no rule for a pending reset of 0.3.0. | Further leaves of one entry; it refuses to start. |
+
+Sound: new keys make a fence final, and a client with a lost head still fails. Safety rests on the operator's `--destroyed`, as the design says.
+
+## Listings
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| L1 | high | A grant of format 1 starts at its document's version (`witness.rs`). Another user's grant during the listing makes it "new", and offboarding omits it. | Such an entry is always old. |
+| L2 | medium | An actor passes the check, and a share is appended to a descendant's shard, whose disks stall for 5 s. `block` on the folder waits 650 ms and returns. The share commits afterward. | The 650 ms bound the append, not the commit. `block` and `revoke-all` then write a leaf to each affected shard. |
+| L3 | low, model | The scan reaches a folder through its only child, which then moves. The folder has no children, is not remembered, and is listed twice. | It is remembered. |
+| L4 | low, model | Page 1's agent has a fast clock and ignores a folder's grant. Page 2's agent lists that folder's documents again. | The token holds the time. |
+| L5 | medium, **open** | A user with under about 110 documents gets fewer than 50 in 300 KB. A new document in a folder takes two writes, against 1.3 times the CPU. Paging ends at 8,192 folders. | The design states these. |
+
+Sound: with those corrections, no item repeats, and none with an unchanged chain is omitted.
+
+## Models
+
+Each was a throwaway breadth-first search over an abstraction of the rules, not the product's code. Every broken variant produced a violation.
+
+| Model | States without a violation | Broken variants |
+| --- | --- | --- |
+| Anchors: five replicas, two rounds | 106,022 | no signatures, uncommitted, of another round |
+| One epoch's five keys, with old disks, reboots and retirements | 2,022 | two recovered peers, a false voucher, M7 |
+| Superset: three adders, two pruners, two removals | 136,304 | no confirmation, base after the record, H3 |
+| Pending moves, R8's second clause alone: two movers | 11,700 | the first clause, H1 |
+| Departures, all of R8: three movers, a pruner, a deletion, four documents | 556,166 | deletion or move despite a record, no confirmation, unchecked parent, index not renewed |
+| Listing: every forest and set of grants on four documents, two writes | 792,927 | L3, L4 |
+
+## Not checked
+
+- No figure was measured. The models check no liveness, and none covers successive decisions, holds or recoveries.
+- The change of role inside one process, TLS identities, the healing times, and a recovery during a shard move.
+- The order of heads on a pipelined connection, `LogNodes`, and the encodings.
+- A mover's pruning of its own records, and `Contended`, were only reasoned.
+- `list-principals`, restrictions and groups in listings, AuthZEN, `import`, `audit` and backups.
+- Format 5's activation in two steps was read before it was finished.
