@@ -1,7 +1,8 @@
 //! Measures a node's work for a restore and for a batched write, on one thread; see
 //! `journal/server-cpu.md`. Every proof is verified, and two builds must print the same digests.
 //!
-//! Run with `cargo run --release -p freshledger-replica --example request_cost -- RECORDS`.
+//! Run with `cargo run --release -p freshledger-replica --example request_cost -- RECORDS`, and
+//! optionally `restores`, `batches` or `writes`.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -48,12 +49,14 @@ fn main() {
     let start = Instant::now();
     let mut node = Node::load_records(record_count);
     println!("load: {:.2?}/record", start.elapsed() / record_count as u32);
-    let phase = std::env::args().nth(2);
-    if phase.as_deref() != Some("writes") {
+    let is_selected = |phase| std::env::args().nth(2).is_none_or(|selected| selected == phase);
+    if is_selected("restores") {
         node.measure_restores();
     }
-    if phase.as_deref() != Some("restores") {
-        [75, 1].into_iter().for_each(|entry_size| node.measure_writes(entry_size));
+    for (phase, entry_size) in [("batches", 75), ("writes", 1)] {
+        if is_selected(phase) {
+            node.measure_writes(entry_size);
+        }
     }
 }
 

@@ -71,6 +71,20 @@ pub struct EntryData {
     pub commands: Vec<Vec<u8>>,
 }
 
+impl EntryData {
+    /// Decodes the fields of an `EntryData` without copying its commands. Returns `None` if `bytes`
+    /// is malformed.
+    pub(crate) fn split_commands(mut bytes: &[u8]) -> Option<(u64, Vec<&[u8]>)> {
+        let (timestamp_ms, command_count) = <(u64, u32)>::deserialize(&mut bytes).ok()?;
+        let split_command = |_| {
+            let length = u32::deserialize(&mut bytes).ok()?;
+            bytes.split_off(..length as usize)
+        };
+        let commands = (0..command_count).map(split_command).collect::<Option<_>>()?;
+        bytes.is_empty().then_some((timestamp_ms, commands))
+    }
+}
+
 /// A committed Raft entry.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CommittedEntry {

@@ -281,6 +281,7 @@ fn take_only_child(
     merged_bytes_max: usize,
 ) -> Result<Option<Node>, PageError> {
     if children.iter().all(|child| child.as_branch().is_none() && !is_empty(child))
+        && children.iter().map(compute_encoded_bytes_min).sum::<usize>() <= merged_bytes_max
         && children.iter().map(estimate_encoded_bytes).sum::<usize>() <= merged_bytes_max
     {
         let [left, right] = children;
@@ -288,6 +289,14 @@ fn take_only_child(
     }
     let empty_side = children.iter().position(is_empty);
     Ok(empty_side.map(|side| mem::replace(&mut children[1 - side], create_empty_node())))
+}
+
+/// Returns a lower bound of [`estimate_encoded_bytes`] that reads no item.
+fn compute_encoded_bytes_min(node: &Node) -> usize {
+    match node {
+        Node::Draft(page) => page.compute_encoded_bytes_min(),
+        _ => estimate_encoded_bytes(node),
+    }
 }
 
 fn estimate_encoded_bytes(node: &Node) -> usize {

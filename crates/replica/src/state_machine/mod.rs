@@ -9,6 +9,7 @@ mod narrowing;
 mod plan;
 mod prefetch;
 mod principal_index;
+mod recent_keys;
 mod replay;
 mod restore;
 mod timeline;
@@ -23,7 +24,7 @@ use freshledger_merkle::log::{self, Frontier};
 use freshledger_merkle::state::{Editor, Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    AppliedResets, Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId, decode,
+    AppliedResets, Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId,
 };
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
 pub use replay::ReplayError;
@@ -145,7 +146,7 @@ impl StateMachine {
         mut append_leaf: impl FnMut(&[u8], Hash),
     ) -> Result<AppliedEntry, PageError> {
         let mut batch = self.begin_batch();
-        if let Ok(EntryData { timestamp_ms, commands }) = decode(&entry.data) {
+        if let Some((timestamp_ms, commands)) = EntryData::split_commands(&entry.data) {
             batch.results.reserve_exact(commands.len());
             let mut decoded = Vec::with_capacity(commands.len().min(PREFETCH_COUNT));
             for chunk in commands.chunks(PREFETCH_COUNT) {

@@ -25,7 +25,7 @@ impl From<Command> for KeyedCommand {
 }
 
 /// Decodes `commands`, and skips malformed ones.
-pub(super) fn decode_commands(commands: &[Vec<u8>]) -> impl Iterator<Item = KeyedCommand> {
+pub(super) fn decode_commands(commands: &[&[u8]]) -> impl Iterator<Item = KeyedCommand> {
     commands.iter().filter_map(|bytes| decode::<Command>(bytes).ok()).map(KeyedCommand::from)
 }
 
@@ -37,8 +37,8 @@ impl StateMachine {
         if !std::mem::take(&mut self.has_missed_page) {
             return;
         }
-        for data in entries.iter().filter_map(|entry| decode::<EntryData>(&entry.data).ok()) {
-            let keys = decode_commands(&data.commands).map(|keyed| keyed.object.to_header_key());
+        for (_, commands) in entries.iter().filter_map(|it| EntryData::split_commands(&it.data)) {
+            let keys = decode_commands(&commands).map(|keyed| keyed.object.to_header_key());
             self.version.state.read_ahead_pages(keys);
         }
     }

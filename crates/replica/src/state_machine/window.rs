@@ -2,14 +2,11 @@
 //!
 //! Every answer is a function of those leaves alone, so a stored window is only a shortcut.
 
-use std::collections::VecDeque;
-use std::hash::{BuildHasher, Hash};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{EntryPosition, FormatVersion, Leaf, ObjectKey, Outcome, RequestId};
-use hashbrown::{DefaultHashBuilder, HashTable};
 
 use super::plan::NARROWING_POSITION;
+use super::recent_keys::RecentKeys;
 use super::timeline::Timeline;
 
 /// Keys remembered for each leaf of the window. Without a bound, writes of 1,000 changes would need
@@ -121,7 +118,7 @@ impl Window {
 
     /// Returns the index of the leaf in the window that holds `request_id`.
     pub(super) fn find_request(&self, request_id: &RequestId) -> Option<u64> {
-        self.requests.find_leaf_index(request_id, self.size)
+        self.requests.find_leaf_index(request_id, 0, self.size)
     }
 
     /// Returns `false` only if no leaf at or after `base_size`, which is in the window, wrote the key.
@@ -131,9 +128,9 @@ impl Window {
         position: &EntryPosition,
         base_size: u64,
     ) -> bool {
-        let leaf_index =
-            self.keys.find_leaf_index(&compute_fingerprint(object, position), self.size);
-        base_size < self.keys_start_index || leaf_index >= Some(base_size)
+        let fingerprint = compute_fingerprint(object, position);
+        base_size < self.keys_start_index
+            || self.keys.find_leaf_index(&fingerprint, base_size, self.size).is_some()
     }
 
     /// Forgets the leaves that are outside the window of a log of `size` leaves.
@@ -165,7 +162,7 @@ impl Window {
         }
         let key_capacity = self.window.saturating_mul(KEYS_PER_LEAF_MAX).max(KEY_CAPACITY_MIN);
         for position in positions {
-            if self.keys.queue.len() as u64 == key_capacity {
+            if self.keys.len() as u64 == key_capacity {
                 self.keys_start_index = self.keys.pop_oldest(self.size) + 1;
             }
             self.keys.push_key(compute_fingerprint(object, position), leaf_index);
@@ -181,98 +178,14 @@ fn compute_fingerprint(object: &ObjectKey, position: &EntryPosition) -> Fingerpr
     std::array::from_fn(|index| object.digest[index] ^ position.digest[index + 8])
 }
 
-/// A FIFO queue of keys with a hash index. Both hold only the low 32 bits of their counters.
-struct RecentKeys<K> {
-    /// Each key with its truncated leaf index, oldest first.
-    queue: VecDeque<(K, u32)>,
-    /// The wrapping sequence number of `queue[0]`.
-    first_sequence: u32,
-    /// The sequence number of each distinct key's newest occurrence.
-    table: HashTable<u32>,
-    /// Its seed affects only the layout of `table`, which is never iterated.
-    hasher: DefaultHashBuilder,
-}
-
-impl<K: Copy + Eq + Hash> RecentKeys<K> {
-    fn new() -> Self {
-        let hasher = DefaultHashBuilder::default();
-        Self { queue: VecDeque::new(), first_sequence: 0, table: HashTable::new(), hasher }
-    }
-
-    fn find_leaf_index(&self, key: &K, size: u64) -> Option<u64> {
-        let get_item =
-            |sequence: &u32| &self.queue[sequence.wrapping_sub(self.first_sequence) as usize];
-        let sequence =
-            self.table.find(self.hasher.hash_one(key), |other| get_item(other).0 == *key)?;
-        Some(expand_leaf_index(get_item(sequence).1, size))
-    }
-
-    fn push_key(&mut self, key: K, leaf_index: u64) {
-        let Self { queue, first_sequence, table, hasher } = self;
-        let get_key = |sequence: &u32| queue[sequence.wrapping_sub(*first_sequence) as usize].0;
-        table
-            .entry(
-                hasher.hash_one(key),
-                |other| get_key(other) == key,
-                |other| hasher.hash_one(get_key(other)),
-            )
-            .insert(first_sequence.wrapping_add(queue.len() as u32));
-        queue.push_back((key, leaf_index as u32));
-    }
-
-    /// Removes the oldest key and returns its leaf index.
-    fn pop_oldest(&mut self, size: u64) -> u64 {
-        let (key, truncated_index) = self.queue.pop_front().expect("the queue is not empty");
-        let is_oldest = |sequence: &u32| *sequence == self.first_sequence;
-        if let Ok(entry) = self.table.find_entry(self.hasher.hash_one(key), is_oldest) {
-            entry.remove();
-        }
-        self.first_sequence = self.first_sequence.wrapping_add(1);
-        expand_leaf_index(truncated_index, size)
-    }
-
-    fn remove_below(&mut self, start_index: u64, size: u64) {
-        while self
-            .queue
-            .front()
-            .is_some_and(|(_, index)| expand_leaf_index(*index, size) < start_index)
-        {
-            self.pop_oldest(size);
-        }
-    }
-}
-
-impl<K: BorshSerialize> BorshSerialize for RecentKeys<K> {
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        self.queue.serialize(writer)
-    }
-}
-
-impl<K: BorshDeserialize + Copy + Eq + Hash> BorshDeserialize for RecentKeys<K> {
-    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let mut keys = Self::new();
-        for (key, truncated_index) in Vec::<(K, u32)>::deserialize_reader(reader)? {
-            keys.push_key(key, truncated_index.into());
-        }
-        Ok(keys)
-    }
-}
-
-/// Returns the largest index up to `size` whose low 32 bits are `truncated_index`.
-fn expand_leaf_index(truncated_index: u32, size: u64) -> u64 {
-    size - u64::from((size as u32).wrapping_sub(truncated_index))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn indexes_and_sequence_numbers_wrap_at_32_bits() {
+    fn indexes_wrap_at_32_bits() {
         let start_index = (1 << 32) - 10;
         let mut window = Window::new(4, start_index);
-        window.requests.first_sequence = u32::MAX - 5;
-        window.keys.first_sequence = u32::MAX - 7;
         let (object, position) = (ObjectKey::for_membership(), EntryPosition::HEADER);
         let build_id = |index: u64| RequestId(u128::from(index).to_le_bytes());
         for index in start_index..start_index + 20 {
@@ -284,7 +197,7 @@ mod tests {
             }
             assert!(window.may_be_written(&object, &position, index));
             assert!(!window.may_be_written(&object, &position, index + 1));
-            assert!(window.requests.table.len() <= 4 && window.keys.queue.len() <= 4);
+            assert!(window.requests.len() <= 4 && window.keys.len() <= 4);
         }
     }
 }

@@ -52,20 +52,30 @@ impl Page {
     pub(in crate::state) fn insert(&mut self, key: &Key, value: &[u8]) -> bool {
         let position = self.unpack_block_of(key);
         let (Ok(index) | Err(index)) = position;
+        if position.is_ok() && self.get_payload(index).len() == value.len() {
+            let entry = &mut self.entries[index];
+            (entry.kind, entry.is_stale, self.root_middle) = (ItemKind::Record, true, None);
+            let offset = entry.get_hash_offset() + 2 * HASH_BYTES;
+            self.data[offset..][..value.len()].copy_from_slice(value);
+            return false;
+        }
         self.replace_items(index..index + usize::from(position.is_ok()), || [(key, value)]);
         position.is_err()
     }
 
     /// Removes the records of the non-empty range `first..=last`, and returns their count.
     pub(in crate::state) fn remove_range(&mut self, first: &Key, last: &Key) -> usize {
-        let old_count = self.count_records();
-        let (Ok(start) | Err(start)) = self.unpack_block_of(first);
-        let end = self.unpack_block_of(last).map_or_else(|end| end, |index| index + 1);
+        let position = self.unpack_block_of(first);
+        let (Ok(start) | Err(start)) = position;
+        let last_position = if first == last { position } else { self.unpack_block_of(last) };
+        let end = last_position.map_or_else(|end| end, |index| index + 1);
+        let removed_count =
+            self.entries[start..end].iter().map(|it| usize::from(it.record_count)).sum();
         self.replace_items(start..end, || []);
         // Every remaining ancestor of a removed item is an ancestor of one of its neighbors.
         let neighbors = start.saturating_sub(1)..self.item_count().min(start + 1);
         self.entries[neighbors].iter_mut().for_each(|entry| entry.is_stale = true);
-        old_count - self.count_records()
+        removed_count
     }
 
     /// Replaces any block whose prefix `key` has by its records, and then searches `key`.
@@ -76,8 +86,11 @@ impl Page {
         }
         let block = self.get_block(index).unpack();
         self.replace_items(index..index + 1, || block.list_records());
-        for (entry, _) in self.entries[index..].iter_mut().zip(block.is_entry).filter(|it| it.1) {
+        for offset in (0..block.record_count).filter(|&offset| block.is_entry[offset]) {
+            let entry = &mut self.entries[index + offset];
             entry.kind = ItemKind::UnpackedEntry;
+            self.data[entry.get_hash_offset()..][..HASH_BYTES]
+                .copy_from_slice(&block.hash_record(offset));
         }
         self.search_key(key)
     }

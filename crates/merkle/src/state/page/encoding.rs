@@ -60,6 +60,12 @@ impl<D: Deref<Target = [u8]>> Page<D> {
         PAGE_HEADER_BYTES + self.entries.iter().enumerate().map(count_item_bytes).sum::<usize>()
     }
 
+    /// Returns the part of [`Self::count_encoded_bytes`] that the items' payloads take.
+    pub(in crate::state) fn compute_encoded_bytes_min(&self) -> usize {
+        let count_bytes = |entry: &Entry| usize::from(entry.bit_count.div_ceil(8)) + 2 * HASH_BYTES;
+        self.data.len() - self.entries.iter().map(count_bytes).sum::<usize>()
+    }
+
     /// Returns whether this finished page fits in a slot.
     pub(in crate::state) fn fits_in_slot(&self) -> bool {
         // An encoded block has a header instead of its branch's hash, and at most its whole prefix.

@@ -10,7 +10,7 @@ mod edit;
 mod encoding;
 mod pack;
 
-use std::cmp::Ordering;
+use std::hint::select_unpredictable;
 use std::ops::{Deref, Range};
 
 pub use encoding::{PAGE_BYTES, PageFormat};
@@ -29,7 +29,7 @@ const HASH_BYTES: usize = size_of::<Hash>();
 enum ItemKind {
     #[default]
     Record,
-    /// An unchanged record whose key's digest was derived from its value.
+    /// An unchanged record whose key's digest was derived from its value. Its hash is current.
     UnpackedEntry,
     Block,
 }
@@ -136,12 +136,8 @@ impl<D: Deref<Target = [u8]>> Page<D> {
     /// Returns a key that has the prefix of the item at `index`. Its later bits are arbitrary.
     #[inline]
     pub(super) fn get_key(&self, index: usize) -> &Key {
-        self.get_entry_key(&self.entries[index])
-    }
-
-    #[inline]
-    fn get_entry_key(&self, entry: &Entry) -> &Key {
-        self.data[usize::from(entry.offset)..].first_chunk().expect("an item is as long as a key")
+        let offset = usize::from(self.entries[index].offset);
+        self.data[offset..].first_chunk().expect("an item is as long as a key")
     }
 
     /// Returns the packed records of a block, or the value of a record.
@@ -160,37 +156,46 @@ impl<D: Deref<Target = [u8]>> Page<D> {
 
     /// Returns the index of the item whose prefix `key` has, or else of the first item above it.
     fn search_key(&self, key: &Key) -> Result<usize, usize> {
-        if self.root_middle.is_some() {
-            return self.search_finished(key);
+        if self.entries.is_empty() {
+            return Err(0);
         }
-        self.entries.binary_search_by(|entry| {
-            let common_bit_count = count_common_bits(self.get_entry_key(entry), key);
-            match common_bit_count < entry.bit_count {
-                true => [Ordering::Greater, Ordering::Less][get_bit(key, common_bit_count)],
-                false => Ordering::Equal,
-            }
-        })
-    }
-
-    /// Like [`Self::search_key`]. It follows the bits of `key`, and so reads only one item.
-    fn search_finished(&self, key: &Key) -> Result<usize, usize> {
-        let index = self.descend_to_depth(key, KEY_BITS).start;
+        let index = self.find_nearest_item(key);
         let common_bit_count = count_common_bits(self.get_key(index), key);
         if common_bit_count >= self.entries[index].bit_count {
             return Ok(index);
         }
-        let subtree = self.descend_to_depth(key, common_bit_count);
-        Err([subtree.start, subtree.end][get_bit(key, common_bit_count)])
+        // `key` is below or above all the items that share as many bits with it.
+        let is_boundary = |entry: &Entry| entry.common_bit_count <= common_bit_count;
+        Err(match get_bit(key, common_bit_count) {
+            0 => self.entries[..=index].iter().rposition(is_boundary).unwrap_or(0),
+            _ => {
+                index
+                    + 1
+                    + self.entries[index + 1..].iter().take_while(|it| !is_boundary(it)).count()
+            }
+        })
     }
 
-    /// Follows the bits of `key` to an item, or to a branch whose prefix has at least `depth` bits.
+    /// Returns the item to which the bits of `key` lead. It reads no item's key.
     #[inline]
-    fn descend_to_depth(&self, key: &Key, depth: u16) -> Subtree {
-        let mut subtree = self.get_root();
-        while !subtree.is_item() && self.get_bit_count(subtree) < depth {
-            subtree = self.get_child(subtree, get_bit(key, self.get_bit_count(subtree)));
+    fn find_nearest_item(&self, key: &Key) -> usize {
+        if self.root_middle.is_some() {
+            let mut subtree = self.get_root();
+            while !subtree.is_item() {
+                subtree = self.get_child(subtree, get_bit(key, self.get_bit_count(subtree)));
+            }
+            return subtree.start;
         }
-        subtree
+        // Without links, one pass skips the right subtree of each branch at which `key` goes left.
+        let (mut nearest, mut skipped_depth) = (0, KEY_BITS);
+        for (index, entry) in self.entries.iter().enumerate().skip(1) {
+            let depth = entry.common_bit_count;
+            let (is_reached, is_right) = (depth < skipped_depth, get_bit(key, depth) == 1);
+            nearest = select_unpredictable(is_reached & is_right, index, nearest);
+            skipped_depth =
+                select_unpredictable(is_reached & is_right, KEY_BITS, skipped_depth.min(depth));
+        }
+        nearest
     }
 
     pub(super) fn read_value<T>(&self, key: &Key, reader: impl FnOnce(&[u8]) -> T) -> Option<T> {
@@ -250,7 +255,7 @@ impl<D: Deref<Target = [u8]>> Page<D> {
     pub(super) fn get_child(&self, branch: Subtree, side: usize) -> Subtree {
         let Subtree { start, middle, end } = branch;
         let distance = usize::from(self.entries[middle].child_distances[side]);
-        let select = |left, right| std::hint::select_unpredictable(side == 0, left, right);
+        let select = |left, right| select_unpredictable(side == 0, left, right);
         Subtree {
             start: select(start, middle),
             middle: select(middle.wrapping_sub(distance), middle + distance),
@@ -270,8 +275,7 @@ impl<D: Deref<Target = [u8]>> Page<D> {
 
     #[inline]
     fn get_hash_offset(&self, subtree: Subtree) -> usize {
-        let index =
-            std::hint::select_unpredictable(subtree.is_item(), subtree.start, subtree.middle);
+        let index = select_unpredictable(subtree.is_item(), subtree.start, subtree.middle);
         self.entries[index].get_hash_offset() + usize::from(!subtree.is_item()) * HASH_BYTES
     }
 

@@ -33,7 +33,7 @@ impl Page {
     fn hash_stale_records(&mut self) {
         for index in 0..self.item_count() {
             let entry = self.entries[index];
-            if entry.is_stale && !entry.is_block() {
+            if entry.is_stale && entry.kind == ItemKind::Record {
                 let hash = hash_leaf(self.get_key(index), self.get_payload(index));
                 self.data[entry.get_hash_offset()..][..HASH_BYTES].copy_from_slice(&hash);
             }

@@ -61,6 +61,8 @@ struct NarrowedObject {
     /// A size of the shard that includes that entry, once it is applied.
     applied_size: Option<u64>,
     appended: VecDeque<AppendedWrite>,
+    /// None of them expires before this time. Reading them on each tick would miss the CPU cache.
+    next_expiry: Duration,
     /// Each with its command.
     deferred: Vec<(Write, Vec<u8>)>,
     /// When the first of them was deferred.
@@ -91,6 +93,15 @@ impl NarrowedObject {
                     && !has_trash_or_deletion(&write.body)
             }
         }
+    }
+
+    fn remove_expired_writes(&mut self, now: Duration) {
+        let appended = &mut self.appended;
+        while appended.pop_front_if(|it| now >= it.appended_at + RETENTION_DURATION).is_some() {}
+        if appended.capacity() > 4 * appended.len() {
+            appended.shrink_to_fit();
+        }
+        self.next_expiry = appended.front().map_or(now, |it| it.appended_at) + RETENTION_DURATION;
     }
 
     fn record_append(&mut self, write: &Write, entry: NextEntry) {
@@ -189,11 +200,8 @@ impl Contention {
     pub(super) fn record_progress(&mut self, applied_index: u64, size: u64, now: Duration) {
         self.may_have_due_commands = self.has_deferred_commands();
         self.objects.retain(|_, object| {
-            let appended = &mut object.appended;
-            while appended.pop_front_if(|it| now >= it.appended_at + RETENTION_DURATION).is_some() {
-            }
-            if appended.capacity() > 4 * appended.len() {
-                appended.shrink_to_fit();
+            if now >= object.next_expiry {
+                object.remove_expired_writes(now);
             }
             if object.entry_index <= applied_index {
                 object.applied_size.get_or_insert(size);
