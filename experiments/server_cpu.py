@@ -47,10 +47,13 @@ def read_thread_ticks() -> Counter[str]:
 
 def run_scenario(program: str, name: str) -> None:
     options = f"{SCENARIOS[name]} --json --server-cpus {SERVER_CPUS} --client-cpus 8-30".split()
+    # Release 0.3.0 has no such option.
+    if b"--no-floor" in subprocess.check_output([program, options[0], "--help"]):
+        options.append("--no-floor")
     pipe = subprocess.PIPE
     with subprocess.Popen([program, *options], stdout=pipe, stderr=pipe, text=True) as process:
         assert process.stderr is not None
-        next(line for line in process.stderr if "measuring" in line)
+        next(line for line in process.stderr if "measuring for" in line)
         start_ticks = read_thread_ticks()
         time.sleep(DURATION_SECONDS - 0.5)
         ticks = read_thread_ticks() - start_ticks
