@@ -22,7 +22,7 @@ const GROUP_ENTRIES_MAX: usize = 3_584;
 
 /// A value for the digests of some documents. An entry that is not set for a whole generation of
 /// `ENTRIES_MAX` is dropped.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct HintTable<Value, const ENTRIES_MAX: usize> {
     current: HashMap<Hash, Value>,
     previous: HashMap<Hash, Value>,

@@ -265,6 +265,12 @@ impl PlannedCheck {
         self.finished_step_count += 1;
     }
 
+    /// Returns whether `shared_results` answer a read that [`Self::plan_step`] has selected.
+    pub fn is_plan_outdated(&self, shared_results: &ResultSet) -> bool {
+        self.finished_step_count > 0
+            && self.reads.iter().any(|read| shared_results.find_result(read).is_some())
+    }
+
     /// Returns the check's result, or else selects the reads of its next step. Until those are sent, it
     /// may be called again with further `shared_results`, which are those of other checks of the call.
     ///

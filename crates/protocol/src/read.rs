@@ -48,7 +48,9 @@ impl EntryPosition {
 }
 
 /// A read of current records. A read of one object proves the object's header too.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum Read {
     /// The header alone. One query.
     Header {

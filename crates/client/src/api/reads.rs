@@ -28,10 +28,12 @@ pub struct LeafPage {
     pub leaves: Vec<ProvenLeaf>,
 }
 
-/// The job of a single check has one tag, which this holds without an allocation.
-pub(super) type JobTags<Tag> = smallvec::SmallVec<[Tag; 1]>;
+/// Each tag of a job, with the index of its result. Tags of equal reads are adjacent. The job of a single
+/// check has one tag, which this holds without an allocation.
+pub(super) type JobTags<Tag> = smallvec::SmallVec<[(usize, Tag); 1]>;
 
-/// Reads in progress. Each has a `Tag` that comes back with its result.
+/// Reads in progress. Each has a `Tag` that comes back with its result. Equal reads that are submitted
+/// together are sent once.
 pub(super) struct ReadCall<'a, Tag> {
     pub(super) call: Call<'a, JobTags<Tag>, ShardResults>,
     unsent: Vec<(ShardId, Read, Tag)>,
@@ -43,11 +45,13 @@ pub(super) struct ReadCall<'a, Tag> {
 }
 
 impl<'a, Tag: Copy> ReadCall<'a, Tag> {
-    pub(super) fn new(context: CallContext<'a>, read_count: usize) -> Self {
-        let call = Call::new(context);
-        let (unsent, awaited_jobs, stalled_jobs) =
-            (Vec::with_capacity(read_count), Vec::new(), Vec::new());
-        Self { call, unsent, submit_at: None, awaited_jobs, stalled_jobs }
+    pub(super) fn new(context: CallContext<'a>) -> Self {
+        let (unsent, submit_at, awaited_jobs, stalled_jobs) = Default::default();
+        Self { call: Call::new(context), unsent, submit_at, awaited_jobs, stalled_jobs }
+    }
+
+    pub(super) fn reserve_reads(&mut self, read_count: usize) {
+        self.unsent.reserve(read_count);
     }
 
     pub(super) fn add_read(&mut self, shard: ShardId, read: Read, tag: Tag) {
@@ -97,19 +101,25 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
     /// Turns the unsent reads into jobs of `call`.
     pub(super) fn submit_reads(&mut self) {
         self.submit_at = None;
-        self.unsent.sort_unstable_by_key(|(shard, ..)| *shard);
-        let (mut remaining, first_index) = (&self.unsent[..], self.call.get_job_count());
-        while let Some(&(shard, ..)) = remaining.first() {
-            let mut entry_count = 0;
-            let fitting = remaining.iter().take(SHARD_READS_MAX).take_while(|(other, read, _)| {
-                entry_count += read.get_limit().unwrap_or(0) as usize;
-                *other == shard && entry_count <= SHARD_LIST_ENTRIES_MAX
-            });
-            let (chunk, rest) = remaining.split_at(fitting.count());
-            let (reads, tags) = chunk.iter().map(|&(_, read, tag)| (read, tag)).unzip();
-            let request = ShardRequest { reads, ..ShardRequest::new(shard, 0) };
-            self.call.add_job(shard, tags, |reply| Work::Certify(request, reply));
-            remaining = rest;
+        self.unsent.sort_unstable_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1)));
+        let first_index = self.call.get_job_count();
+        for mut remaining in self.unsent.chunk_by(|left, right| left.0 == right.0) {
+            while let Some(&(shard, ..)) = remaining.first() {
+                let mut reads = Vec::with_capacity(remaining.len().min(SHARD_READS_MAX));
+                let (mut tags, mut entry_count) = (JobTags::with_capacity(reads.capacity()), 0);
+                for equal_reads in remaining.chunk_by(|left, right| left.1 == right.1) {
+                    let (_, read, _) = equal_reads[0];
+                    entry_count += read.get_limit().unwrap_or(0) as usize;
+                    if reads.len() == SHARD_READS_MAX || entry_count > SHARD_LIST_ENTRIES_MAX {
+                        break;
+                    }
+                    tags.extend(equal_reads.iter().map(|&(.., tag)| (reads.len(), tag)));
+                    reads.push(read);
+                }
+                remaining = &remaining[tags.len()..];
+                let request = ShardRequest { reads, ..ShardRequest::new(shard, 0) };
+                self.call.add_job(shard, tags, |reply| Work::Certify(request, reply));
+            }
         }
         self.unsent.clear();
         self.await_jobs(first_index);
@@ -148,7 +158,8 @@ impl CallContext<'_> {
 
     async fn read_on_shards(self, reads: Vec<(ShardId, Read)>) -> Vec<Result<ProvenRead, Error>> {
         let mut results = vec![None; reads.len()];
-        let mut call = ReadCall::new(self, reads.len());
+        let mut call = ReadCall::new(self);
+        call.reserve_reads(reads.len());
         for (index, (shard, read)) in reads.into_iter().enumerate() {
             match self.validate_read(&read) {
                 Ok(()) => call.add_read(shard, read, index),
@@ -157,10 +168,9 @@ impl CallContext<'_> {
         }
         call.submit_reads();
         while let Some((indexes, reads)) = call.receive_reads().await {
-            let mut reads = reads.map(Vec::into_iter);
-            for index in indexes {
-                let read = reads.as_mut().map(Iterator::next).map_err(|error| error.clone());
-                results[index] = read.transpose();
+            for (result_index, index) in indexes {
+                let read = reads.as_ref().map(|reads| reads[result_index].clone());
+                results[index] = Some(read.map_err(Error::clone));
             }
         }
         unwrap_results(results)

@@ -1,8 +1,9 @@
 //! The rounds of a batch of checks: how many there are, and how many reads each has.
 
-use freshledger_client::{CheckResult, Decision, Error};
+use freshledger_client::{CheckBudget, CheckResult, Decision, Error};
 use freshledger_protocol::wire::Response;
 use freshledger_protocol::*;
+use itertools::Itertools;
 
 use crate::ancestor_hints::{find_user, list_documents};
 use crate::harness::{Harness, NodeState, Received, TIMEOUT_MS};
@@ -12,11 +13,15 @@ use crate::runtime::CallResult;
 const ALLOWED: Decision = Decision::Allowed(Role::Viewer);
 const ROUND_READS_MAX: usize = 257 * 258;
 
-/// Returns a client whose document 0 is granted to `group_count` groups. User 0 is in the first.
+/// Returns a client whose document 0 is granted to `group_count` groups. The users with an even
+/// number below 10,000 are in the first.
 fn build_harness(group_count: usize) -> Harness {
     let mut harness = Harness::new(0);
-    let changes = vec![GroupChange::Add(build_user(0))];
-    harness.ledger.write(WriteBody::Group { group: build_id(0), changes });
+    for start in (0..10_000).step_by(1_000) {
+        let users = (start..start + 1_000).step_by(2).map(build_user);
+        let changes = users.map(GroupChange::Add).collect();
+        harness.ledger.write(WriteBody::Group { group: build_id(0), changes });
+    }
     let groups = (0..group_count).map(build_id).map(Principal::Group);
     let changes = groups.map(|group| DocumentChange::Grant(group, Role::Viewer)).collect();
     harness.ledger.write(WriteBody::Document { document: build_id(0), changes });
@@ -28,9 +33,9 @@ fn build_harness(group_count: usize) -> Harness {
     harness
 }
 
-/// Starts checks of document 0, which alternate between users 0 and 1.
+/// Starts checks of document 0, each for another user, so that no two reads are equal.
 fn start_batch(harness: &mut Harness, count: usize) -> CallResult<Vec<Result<CheckResult, Error>>> {
-    let checks = Vec::from_iter((0..count).map(|index| (build_id(0), build_user(index % 2))));
+    let checks = Vec::from_iter((0..count).map(|index| (build_id(0), build_user(index))));
     harness.start_call(async move |client| client.check_many(&checks).await)
 }
 
@@ -84,10 +89,73 @@ fn large_batch_with_few_group_grants_takes_one_more_round() {
     assert_eq!(run_batch(2, 10_000), [(32, 0), (9_968, 64), (0, 19_936)]);
 }
 
+/// Returns `count` documents whose parent is document 0.
+fn create_children(harness: &mut Harness, count: usize) -> Vec<Identifier> {
+    let documents = Vec::from_iter((1..=count).map(build_id));
+    for document in documents.iter().cloned() {
+        let changes = vec![DocumentChange::for_parent(Some(build_id(0)))];
+        harness.ledger.write(WriteBody::Document { document, changes });
+    }
+    documents
+}
+
+#[test]
+fn batch_reads_a_shared_folder_and_its_memberships_once() {
+    for (document_count, budget) in [(200, None), (3_000, Some(CheckBudget::default()))] {
+        let mut harness = build_harness(256);
+        let documents = create_children(&mut harness, document_count);
+        let checks = Vec::from_iter(documents.into_iter().map(|id| (id, build_user(0))));
+        // With these heads, no read precedes a move.
+        let _results = [0, 1, 2].map(|shard| harness.start_head_call(shard));
+        answer_round(&mut harness);
+        let result = harness.start_call(async move |client| {
+            client.with_check_budget(budget.as_ref()).check_many(&checks).await
+        });
+        let rounds = Vec::from_iter((0..20).map(|_| answer_round(&mut harness)));
+        assert!(result.take().unwrap().into_iter().all(|it| it.unwrap().decision == ALLOWED));
+        assert!(rounds.iter().all(|reads| reads.iter().all_unique()));
+        let count_reads =
+            |is_counted: fn(&&Read) -> bool| rounds.iter().flatten().filter(is_counted).count();
+        assert_eq!(count_reads(|read| matches!(read, Read::Access { .. })), document_count + 1);
+        assert_eq!(count_reads(|read| matches!(read, Read::Entry { .. })), 256);
+    }
+}
+
+#[test]
+fn shared_membership_does_not_allow_a_document_that_was_moved_after_its_removal() {
+    let mut harness = build_harness(1);
+    let documents = create_children(&mut harness, 2_000);
+    let mut checks = Vec::from_iter(documents.into_iter().map(|id| (id, build_user(0))));
+    // More checks than fit into three rounds, so that the last starts after the membership has arrived.
+    checks.extend(vec![(build_id(2_001), Principal::Anyone); 100_000]);
+    checks.push((build_id(2_002), build_user(0)));
+    let result = harness.start_call(async move |client| client.check_many(&checks).await);
+    while !answer_round(&mut harness).iter().any(|read| matches!(read, Read::Entry { .. })) {}
+    let changes = vec![GroupChange::Remove(build_user(0))];
+    harness.ledger.write(WriteBody::Group { group: build_id(0), changes });
+    let changes = vec![DocumentChange::for_parent(Some(build_id(0)))];
+    harness.ledger.write(WriteBody::Document { document: build_id(2_002), changes });
+    let reads = Vec::from_iter((0..20).flat_map(|_| answer_round(&mut harness)));
+    assert!(reads.iter().any(|it| *it.object() == ObjectKey::for_document(&build_id(2_002))));
+    let results = result.take().unwrap();
+    let decisions =
+        [results.first(), results.last()].map(|it| it.unwrap().clone().unwrap().decision);
+    assert_eq!(decisions, [ALLOWED, Decision::Denied]);
+}
+
+#[test]
+fn equal_reads_of_one_call_are_sent_once() {
+    let mut harness = build_harness(0);
+    let reads = [0, 1, 0].map(|id| Read::Header { object: ObjectKey::for_document(&build_id(id)) });
+    let result = harness.start_call(async move |client| client.read_many(&reads).await);
+    assert_eq!(answer_round(&mut harness).len(), 2);
+    assert!(result.take().unwrap().into_iter().map(|it| *it.unwrap().read()).eq(reads));
+}
+
 #[test]
 fn prefix_without_group_grants_does_not_start_all_checks() {
     let mut harness = build_harness(256);
-    let build_check = |index| (build_id(usize::from(index < 2_000)), build_user(0));
+    let build_check = |index| (build_id(usize::from(index < 2_000)), build_user(index));
     let checks = Vec::from_iter((0..10_000).map(build_check));
     let _result = harness.start_call(async move |client| client.check_many(&checks).await);
     let reads = [answer_round(&mut harness), answer_round(&mut harness)].concat();

@@ -13,9 +13,9 @@ use crate::ledger::{build_id, build_user};
 use crate::runtime::CallResult;
 
 fn build_reads(shard: u8, read_count: usize) -> Vec<Read> {
-    let mut objects = (0..).map(|index| ObjectKey::for_document(&build_id(index)));
-    let object = objects.find(|object| object.compute_shard(3) == ShardId(shard)).unwrap();
-    vec![Read::Header { object }; read_count]
+    let objects = (0..).map(|index| ObjectKey::for_document(&build_id(index)));
+    let objects = objects.filter(|object| object.compute_shard(3) == ShardId(shard));
+    objects.take(read_count).map(|object| Read::Header { object }).collect()
 }
 
 /// Starts a call with `read_count` reads on each of `shards`. It returns the number of answered reads.

@@ -38,10 +38,11 @@ impl HintedReads {
         &mut self,
         check: &mut PlannedCheck,
         own_results: Vec<ProvenRead>,
+        shared_results: &ResultSet,
     ) -> Option<Result<Vec<ProvenRead>, Error>> {
         self.step_results.extend(own_results);
         for (read, result) in &mut self.reads[self.next_index..] {
-            if check.confirms_prediction(&self.step_results, &ResultSet::default(), read) {
+            if check.confirms_prediction(&self.step_results, shared_results, read) {
                 match result.take()? {
                     Ok(result) => self.step_results.push(result),
                     Err(error) => return Some(Err(error)),
