@@ -67,10 +67,8 @@ class Agent:
         unknown = {"responses": {"default": OPENAPI["components"]["responses"]["Error"]}}
         operation = OPENAPI["paths"].get(path, {}).get(method.lower(), unknown)
         with contextlib.closing(self.open_connection(use_tcp)) as connection:
-            # A refusal can arrive, and close the connection, before the body is sent.
-            with contextlib.suppress(BrokenPipeError):
-                encoded = json.dumps(body) if isinstance(body, dict) else body
-                connection.request(method, path, encoded, headers)
+            encoded = json.dumps(body) if isinstance(body, dict) else body
+            connection.request(method, path, encoded, headers)
             reply = parse_reply(operation, connection.getresponse())
         if reply.status == 200 and isinstance(body, dict):
             validate_value(body, operation["requestBody"]["content"]["application/json"])

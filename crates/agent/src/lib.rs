@@ -27,6 +27,7 @@ mod router;
 mod send_timeout;
 mod server;
 mod spool;
+mod unread_input;
 
 pub use listener::StartError;
 pub use readiness::ForkHandler;

@@ -45,13 +45,17 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const SEND_TIMEOUT: Duration = IDLE_TIMEOUT;
 /// Time to receive a request body.
 pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Time for which a closing connection waits for more of a refused request.
+pub(crate) const LINGER_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Connections of each listener that exceed its limit, and wait for the rest of their request.
+pub(crate) const REFUSED_CONNECTIONS_MAX: usize = 8;
 
 /// Checks of one process in the restore class: any one batch.
 pub(crate) const RESTORE_CHECKS_MAX: usize = BATCH_ITEMS_MAX;
 /// Time from a process's first check until its checks leave the restore class.
 pub(crate) const RESTORE_DURATION: Duration = Duration::from_secs(10);
 
-/// Descriptors for the runtime, the listeners, the client's files, and a connection that is refused.
+/// Descriptors for the runtime, the listeners, the client's files, and the refused connections.
 const RESERVED_DESCRIPTOR_COUNT: usize = 64;
 
 /// Returns the open connections of each listener that leave the client a descriptor for its files,

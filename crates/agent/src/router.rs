@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::header::{ALLOW, HeaderName, HeaderValue};
 use hyper::{Method, Request, StatusCode, Version};
 
@@ -19,6 +19,7 @@ use crate::response::{
     ApiResult, JSON_MEDIA_TYPE, Response, add_content_length, attach_permit, build_full_response,
     build_json_response,
 };
+use crate::unread_input::discard_body;
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
@@ -27,7 +28,7 @@ pub(crate) async fn handle_request(
     state: &Arc<State>,
     caller: &Caller,
     pause_count: PauseCount,
-    request: Request<Incoming>,
+    mut request: Request<Incoming>,
 ) -> Response {
     let (start, uri) = (Instant::now(), request.uri().clone());
     let request_id = request.headers().get(REQUEST_ID).cloned();
@@ -35,8 +36,9 @@ pub(crate) async fn handle_request(
     let has_text_errors = request.uri().path().starts_with("/access/");
     // A stream of changes may never end, and its last line tells whether it is complete.
     let needs_length = request.version() == Version::HTTP_10 && uri.path() != "/v1/changes";
+    let mut is_body_read = false;
     let result = if state.access.is_authenticated(caller.peer_uid, request.headers()) {
-        match route_request(state, caller, pause_count, request).await {
+        match route_request(state, caller, pause_count, &mut request, &mut is_body_read).await {
             Ok(response) if needs_length => add_content_length(response).await,
             result => result,
         }
@@ -55,6 +57,10 @@ pub(crate) async fn handle_request(
         }
     });
     response.headers_mut().extend(request_id.map(|id| (REQUEST_ID, id)));
+    // A chunked body does not tell that it has ended.
+    if !is_body_read && !request.body().is_end_stream() {
+        discard_body(request, &mut response);
+    }
     response
 }
 
@@ -62,13 +68,14 @@ async fn route_request(
     state: &Arc<State>,
     caller: &Caller,
     pause_count: PauseCount,
-    request: Request<Incoming>,
+    request: &mut Request<Incoming>,
+    is_body_read: &mut bool,
 ) -> ApiResult {
     macro_rules! get {
         ($response:expr) => {
             match *request.method() {
                 Method::GET | Method::HEAD => {
-                    validate_get(&request)?;
+                    validate_get(request)?;
                     Ok($response)
                 }
                 _ => Ok(refuse_method("GET, HEAD")),
@@ -84,8 +91,9 @@ async fn route_request(
             if request.method() != Method::POST {
                 return Ok(refuse_method("POST"));
             }
-            validate_post(&request)?;
-            let (input, permit) = receive_json(request.into_body(), &state.body_budget).await?;
+            validate_post(request)?;
+            let (input, permit) = receive_json(request.body_mut(), &state.body_budget).await?;
+            *is_body_read = true;
             Ok(attach_permit($handler($context, input).await?, permit))
         }};
     }

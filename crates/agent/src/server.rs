@@ -1,5 +1,6 @@
 //! The agent's lifecycle: listening, serving connections and stopping gracefully.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -16,13 +17,16 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::AccessControl;
 use crate::caller::Caller;
 use crate::check_limiter::CheckLimiter;
 use crate::endpoints::State;
 use crate::error::{ApiError, ErrorKind};
-use crate::limits::{CONNECTION_BUFFER_BYTES_MAX, IDLE_TIMEOUT, compute_connection_limit};
+use crate::limits::{
+    CONNECTION_BUFFER_BYTES_MAX, IDLE_TIMEOUT, REFUSED_CONNECTIONS_MAX, compute_connection_limit,
+};
 use crate::listener::{Listener, StartError, Stream};
 use crate::metrics::Metrics;
 use crate::pause_monitor::{PauseCount, PauseMonitor};
@@ -32,6 +36,7 @@ use crate::request_body::BodyBudget;
 use crate::restore::Restore;
 use crate::router::handle_request;
 use crate::send_timeout::SendTimeout;
+use crate::unread_input::close_after_input;
 
 /// Without it, a process that is out of file descriptors would retry `accept` in a busy loop.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -125,6 +130,7 @@ async fn serve_listener(
 ) {
     let (graceful, mut connections) = (GracefulShutdown::new(), JoinSet::new());
     let (mut pauses, mut pause_count) = (state.pause_monitor.subscribe(), PauseCount::default());
+    let mut refusals = VecDeque::new();
     loop {
         state.pause_monitor.update_count(&mut pause_count, &listener);
         let accepted = tokio::select! {
@@ -135,13 +141,24 @@ async fn serve_listener(
         };
         while connections.try_join_next().is_some() {}
         match accepted {
-            Ok((stream, _)) if connections.len() >= connection_limit => {
+            Ok((mut stream, _)) if connections.len() >= connection_limit => {
                 state.metrics.record_error(ErrorKind::Overloaded);
-                refuse_connection(stream, connection_limit).await
+                refuse_connection(&mut stream, connection_limit).await;
+                refusals.push_back(AbortOnDropHandle::new(tokio::spawn(close_after_input(stream))));
+                if refusals.len() > REFUSED_CONNECTIONS_MAX
+                    && let Some(oldest) = refusals.pop_front()
+                {
+                    oldest.abort();
+                    let _ = oldest.await;
+                }
             }
             Ok(accepted) => {
                 let caller = Caller::new(accepted, Arc::clone(&state.pause_monitor), pause_count);
-                connections.spawn(serve_connection(Arc::clone(&state), caller, graceful.watcher()));
+                let (state, watcher) = (Arc::clone(&state), graceful.watcher());
+                connections.spawn(async move {
+                    serve_connection(&state, &caller, watcher).await;
+                    close_after_input(caller).await;
+                });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -156,8 +173,7 @@ async fn serve_listener(
     connections.shutdown().await;
 }
 
-async fn serve_connection(state: Arc<State>, caller: Caller, watcher: Watcher) {
-    let (state, caller) = (&state, &caller);
+async fn serve_connection(state: &Arc<State>, caller: &Caller, watcher: Watcher) {
     let service = service_fn(|request| {
         let pause_count = caller.get_pause_count();
         async move { Ok::<_, Infallible>(handle_request(state, caller, pause_count, request).await) }
@@ -182,7 +198,7 @@ async fn serve_connection(state: Arc<State>, caller: Caller, watcher: Watcher) {
 
 /// Answers without reading a request, so it never waits for the peer: the response fits in the
 /// empty send buffer.
-async fn refuse_connection(mut stream: Stream, connection_limit: usize) {
+async fn refuse_connection(stream: &mut Stream, connection_limit: usize) {
     let message = format!("open connections exceed the limit of {connection_limit}");
     let body = serde_json::json!(ApiError::new(ErrorKind::Overloaded, message)).to_string();
     let response = format!(
