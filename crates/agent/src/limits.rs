@@ -27,10 +27,12 @@ pub(crate) const SMALL_BATCHES_BYTES_MAX: usize = 64 << 20;
 pub(crate) const LARGE_BATCHES_BYTES_MAX: usize = 256 << 20;
 /// The same for batches that bypass those limits during a stall. Any one batch fits.
 pub(crate) const BYPASS_BATCHES_BYTES_MAX: usize = 32 << 20;
-/// Bytes for all listings, histories and proofs in progress, beyond each one's [`UNMETERED_READ_BYTES`].
+/// Bytes for all listings, histories, proofs and change streams, beyond each one's [`UNMETERED_READ_BYTES`].
 pub(crate) const READ_BYTES_MAX: usize = 1 << 30;
 /// A short listing or history fits in this, so long ones cannot cause its refusal.
 pub(crate) const UNMETERED_READ_BYTES: usize = 128 << 10;
+/// Pages of change streams that are read at one time beside that memory, and then wait in files.
+pub(crate) const UNMETERED_PAGES_MAX: usize = 8;
 /// Bytes in a connection's read buffer, which must hold a request's line and headers.
 pub(crate) const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
 /// Checks, evaluations or writes in one request. They share one timeout.

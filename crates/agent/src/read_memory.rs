@@ -1,4 +1,4 @@
-//! Bounds the memory of all listings, histories and proofs, until their responses have been sent.
+//! Bounds the memory of all listings, histories, proofs and change streams, until their responses have been sent.
 //!
 //! Their size is unknown in advance, so each page counts when it has arrived. A request that does not
 //! fit is refused. Waiting with its earlier pages could deadlock. A read ahead is optional, so it
@@ -10,25 +10,32 @@ use futures_util::StreamExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, ErrorKind};
-use crate::limits::{READ_BYTES_MAX, UNMETERED_READ_BYTES};
+use crate::limits::{READ_BYTES_MAX, UNMETERED_PAGES_MAX, UNMETERED_READ_BYTES};
 use crate::response::FrameStream;
 
 /// The memory for each byte of a node's response in a proof: its copies, decoded and as JSON.
 const PROOF_EXPANSION_FACTOR: usize = 12;
 
-/// One permit for each byte.
-pub(crate) struct ReadMemory(Arc<Semaphore>);
+pub(crate) struct ReadMemory {
+    /// One permit for each byte.
+    bytes: Arc<Semaphore>,
+    /// One permit for each page of a change stream that is being read without a reservation.
+    pub(crate) unmetered_pages: Arc<Semaphore>,
+}
 
 impl Default for ReadMemory {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(READ_BYTES_MAX)))
+        Self {
+            bytes: Arc::new(Semaphore::new(READ_BYTES_MAX)),
+            unmetered_pages: Arc::new(Semaphore::new(UNMETERED_PAGES_MAX)),
+        }
     }
 }
 
 impl ReadMemory {
     /// Returns an empty reservation.
     pub(crate) fn begin_read(&self) -> ReadReservation {
-        let permit = Arc::clone(&self.0).try_acquire_many_owned(0);
+        let permit = Arc::clone(&self.bytes).try_acquire_many_owned(0);
         ReadReservation { permit: permit.expect("the semaphore is never closed"), byte_count: 0 }
     }
 
@@ -39,11 +46,11 @@ impl ReadMemory {
         byte_count: usize,
         read_count: usize,
     ) -> Option<OwnedSemaphorePermit> {
-        let free_bytes = self.0.available_permits().saturating_sub(READ_BYTES_MAX / 2);
+        let free_bytes = self.bytes.available_permits().saturating_sub(READ_BYTES_MAX / 2);
         if free_bytes < read_count * byte_count {
             return None;
         }
-        Arc::clone(&self.0).try_acquire_many_owned(byte_count as u32).ok()
+        Arc::clone(&self.bytes).try_acquire_many_owned(byte_count as u32).ok()
     }
 }
 

@@ -14,6 +14,7 @@ use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::error::ApiError;
+use crate::read_memory::ReadMemory;
 use crate::spool::Spool;
 
 pub(crate) const JSON_MEDIA_TYPE: &str = "application/json";
@@ -50,11 +51,11 @@ pub(crate) async fn start_stream_response(mut frames: FrameStream) -> ApiResult 
 
 /// Completes a streamed `response` before it is sent, and states its length. HTTP/1.0 has no chunks,
 /// so its caller could not otherwise tell an aborted stream from a complete one.
-pub(crate) async fn add_content_length(mut response: Response) -> ApiResult {
+pub(crate) async fn add_content_length(mut response: Response, memory: &ReadMemory) -> ApiResult {
     let Either::Right(frames) = response.body_mut() else { return Ok(response) };
-    let mut spool = Spool::default();
+    let mut spool = Spool::new_metered(memory);
     while let Some(frame) = frames.try_next().await? {
-        spool.append_part(frame.data_ref().expect("no response has trailers"))?;
+        spool.append_chunks(frame.data_ref().expect("no response has trailers"))?;
     }
     let length = spool.get_byte_count();
     *frames = StreamBody::new(stream::iter(spool.into_frames()).boxed());
@@ -74,14 +75,17 @@ impl AsRef<[u8]> for MeteredBytes {
     }
 }
 
+pub(crate) fn meter_bytes(bytes: Bytes, permit: OwnedSemaphorePermit) -> Bytes {
+    Bytes::from_owner(MeteredBytes { bytes, _permit: permit })
+}
+
 /// Makes `response` hold its request's `permit`, so that responses that nobody reads are bounded too.
-/// A stream does not: it is produced only as it is read, and may never end.
+/// A stream does not: it may never end, so it reserves its own memory.
 pub(crate) fn attach_permit(response: Response, permit: OwnedSemaphorePermit) -> Response {
     response.map(|body| match body {
         Either::Left(full) if permit.num_permits() > 0 => {
             let Ok(collected) = full.collect().now_or_never().expect("a full body is ready");
-            let metered = MeteredBytes { bytes: collected.to_bytes(), _permit: permit };
-            Either::Left(Full::new(Bytes::from_owner(metered)))
+            Either::Left(Full::new(meter_bytes(collected.to_bytes(), permit)))
         }
         body => body,
     })

@@ -39,7 +39,7 @@ pub(crate) async fn handle_request(
     let mut is_body_read = false;
     let result = if state.access.is_authenticated(caller.peer_uid, request.headers()) {
         match route_request(state, caller, pause_count, &mut request, &mut is_body_read).await {
-            Ok(response) if needs_length => add_content_length(response).await,
+            Ok(response) if needs_length => add_content_length(response, &state.read_memory).await,
             result => result,
         }
     } else {

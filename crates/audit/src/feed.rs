@@ -5,7 +5,7 @@
 
 use freshledger_client::{Client, Error, SavedHeads};
 
-use crate::range_reader::RangeReader;
+use crate::range_reader::{RangeReader, Reservation};
 use crate::{Change, list_leaf_ranges};
 
 /// The leaves that a [`ChangeFeed`] returns. It verifies all of them in either case.
@@ -44,6 +44,15 @@ impl ChangeFeed {
         let mut feed = Self { client, filter, reader, cursor, target, is_caught_up: false };
         feed.begin_pass();
         Ok(feed)
+    }
+
+    /// Makes the feed read a page ahead only if `reserve` returns a reservation, which it drops with
+    /// that page. `reserve` gets the page's most bytes, and the number of pages that are pending.
+    pub fn meter_read_ahead(
+        &mut self,
+        reserve: impl Fn(usize, usize) -> Option<Reservation> + Send + 'static,
+    ) {
+        self.reader.reserve_read_ahead = Box::new(reserve);
     }
 
     fn begin_pass(&mut self) {

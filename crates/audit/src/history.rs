@@ -10,6 +10,8 @@ use serde::Serialize;
 
 use crate::Change;
 
+const SAVED_PAGE_LEAF_COUNT: usize = 256;
+
 /// The result of [`read_history`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
@@ -31,6 +33,15 @@ impl History {
     pub fn from_saved(saved: &SavedHistory) -> Result<Self, Error> {
         let entries = Change::decode_all(saved.header_read.shard(), &saved.leaves)?;
         Ok(Self::new(&saved.header_read, entries))
+    }
+
+    /// Like [`Self::from_saved`], but returns the entries apart, as [`HistoryReader::read_page`] does.
+    pub fn decode_pages(
+        saved: &SavedHistory,
+    ) -> (Self, impl ExactSizeIterator<Item = Result<Vec<Change>, Error>>) {
+        let pages = saved.leaves.chunks(SAVED_PAGE_LEAF_COUNT);
+        let pages = pages.map(|leaves| Change::decode_all(saved.header_read.shard(), leaves));
+        (Self::new(&saved.header_read, Vec::new()), pages)
     }
 
     /// `entries` are newest first.
@@ -69,6 +80,11 @@ impl HistoryReader {
         let changes = Change::decode_all(shard, &page.leaves)?;
         self.next_index = changes.last().and_then(|oldest| oldest.leaf.previous_leaf_index());
         Ok(Some(changes))
+    }
+
+    /// Returns whether the oldest write has been read.
+    pub fn is_complete(&self) -> bool {
+        self.next_index.is_none()
     }
 
     /// Returns the history without its entries.

@@ -21,7 +21,7 @@ pub use feed::{ChangeFeed, ChangeFilter};
 pub use history::{History, HistoryReader, read_history};
 pub use list_evidence::IncompleteReconciliation;
 pub use principals::PrincipalChanges;
-pub use range_reader::RangeReader;
+pub use range_reader::{RangeReader, Reservation};
 pub use reconcile::{DocumentChanges, Reconciliation};
 
 use std::ops::Range;

@@ -7,6 +7,7 @@ mod commands;
 mod exit;
 mod huge_pages;
 mod output;
+mod output_spool;
 mod quoting;
 mod unknown_target;
 mod usage;

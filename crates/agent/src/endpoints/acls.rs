@@ -29,6 +29,8 @@ const SHORT_LISTINGS_MAX: usize = 256;
 const ENTRY_BYTES: usize = size_of::<ListedEntry>() + IDENTIFIER_BYTES_MAX;
 /// A listing of one page in progress: 256 entries, each in a response and decoded.
 const SHORT_LISTING_BYTES: usize = 2 * 256 * ENTRY_BYTES;
+/// The result of a document whose shard is unavailable, with its message.
+const ERROR_BYTES: usize = 512;
 /// Longer listings in progress for one request. Each takes as much memory as one `/v1/acl`.
 const LONG_LISTINGS_MAX: usize = 4;
 
@@ -140,6 +142,11 @@ fn spawn_listing<T: Send + 'static>(
 pub(crate) async fn handle_acls(state: &Arc<State>, input: AclsInput) -> ApiResult {
     let document_count = input.documents.len();
     InputError::check_limit("documents", document_count, "items", BATCH_ITEMS_MAX)?;
+    // A stream does not hold the permit of its request's body.
+    let mut reservation = state.read_memory.begin_read();
+    let id_bytes = input.documents.iter().map(|document| document.0.as_str().len()).sum::<usize>();
+    let document_bytes = id_bytes + document_count * size_of::<Document>();
+    reservation.reserve_total(document_bytes)?;
     let lister = Arc::new(Lister { state: Arc::clone(state), unavailable_shards: Arc::default() });
     let mut listings = Arc::clone(&lister)
         .list_all_short(input.documents)
@@ -164,8 +171,9 @@ pub(crate) async fn handle_acls(state: &Arc<State>, input: AclsInput) -> ApiResu
             }
         }
     }
-    start_stream_response(stream::iter(first_results).chain(listings).flat_map(encode_line).boxed())
-        .await
+    reservation.reserve_total(document_bytes + first_results.len() * ERROR_BYTES)?;
+    let frames = stream::iter(first_results).chain(listings).flat_map(encode_line).boxed();
+    start_stream_response(reservation.attach_to_stream(frames)).await
 }
 
 /// An outage fails only its line. Any other error aborts the response.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use freshledger_audit::{History, read_history};
+use freshledger_audit::{Change, History, HistoryReader};
 use freshledger_client::SavedHistory;
 use freshledger_protocol::{ObjectKey, ObjectKind};
 use freshledger_transport::{FileAccess, write_file_atomically};
@@ -12,9 +12,13 @@ use serde::Serialize;
 use crate::change_row::format_change_row;
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, format_table, print_line};
+use crate::output_spool::OutputSpool;
 use crate::quoting::quote_id;
 use crate::unknown_target::ReadTarget;
 use crate::values::parse_document;
+
+/// No JSON string holds this text, because its quotes would be escaped.
+const ENTRIES_PREFIX: &str = r#""entries":["#;
 
 #[derive(Debug, Args)]
 pub(crate) struct HistoryArguments {
@@ -48,42 +52,84 @@ pub(crate) fn print_history(
     empty_text: String,
     is_json: bool,
 ) -> anyhow::Result<Report> {
-    let history = client.run_operation(async |client| Ok(read_history(client, object).await?))?;
-    // A report holds both formats, which would multiply the memory of a long history.
-    let text = if is_json {
-        serde_json::to_string(&history)?
-    } else if history.entries.is_empty() {
-        empty_text
-    } else {
-        format_history(&history, object.kind)
-    };
-    print_line(&text).map(|_| Report::empty())
+    let mut output = HistoryOutput::new(object.kind, is_json);
+    let summary = client.run_operation(async |client| {
+        let mut reader = HistoryReader::open(client, object).await?;
+        while let Some(page) = reader.read_page().await? {
+            output.prepend_page(page, reader.is_complete())?;
+        }
+        Ok(reader.to_summary())
+    })?;
+    if !is_json && output.spool.is_empty() {
+        return print_line(&empty_text).map(|_| Report::empty());
+    }
+    output.print_history("", &summary)
 }
 
 /// Prints what `saved` proves, with the nonce for which it is valid.
 pub(crate) fn print_saved_history(saved: &SavedHistory, is_json: bool) -> anyhow::Result<Report> {
     #[derive(Serialize)]
-    struct Output<'a> {
+    struct Summary<'a> {
         valid: bool,
         document: &'a str,
         nonce: &'a str,
         #[serde(flatten)]
-        history: &'a History,
+        history: History,
     }
-    let history = &History::from_saved(saved)?;
+    let mut output = HistoryOutput::new(ObjectKind::Document, is_json);
+    let (history, mut pages) = History::decode_pages(saved);
+    while let Some(page) = pages.next() {
+        output.prepend_page(page?, pages.len() == 0)?;
+    }
     let (document, nonce) = (saved.document.as_str(), &hex::encode(saved.header_read.nonce().0));
-    let text = if is_json {
-        serde_json::to_string(&Output { valid: true, document, nonce, history })?
-    } else {
-        let (shard, size, table) =
-            (history.shard, history.size, format_history(history, ObjectKind::Document));
-        let document = quote_id(document);
-        format!("valid: history of {document} (shard {shard}, size {size}, nonce {nonce})\n{table}")
-    };
-    print_line(&text).map(|_| Report::empty())
+    let (shard, size, quoted_id) = (history.shard, history.size, quote_id(document));
+    let mut title =
+        format!("valid: history of {quoted_id} (shard {shard}, size {size}, nonce {nonce})\n");
+    if output.spool.is_empty() {
+        title += &output.format_rows(&[], true);
+    }
+    output.print_history(&title, &Summary { valid: true, document, nonce, history })
 }
 
-fn format_history(history: &History, kind: ObjectKind) -> String {
-    let header = format!("INDEX\tTIME\tCREDENTIAL\tOUTCOME\t{kind:?}\tCHANGES").to_uppercase();
-    format_table(&header, history.entries.iter().map(format_change_row))
+/// The log yields the newest page first, and the output begins with the oldest.
+struct HistoryOutput {
+    spool: OutputSpool,
+    kind: ObjectKind,
+    is_json: bool,
+}
+
+impl HistoryOutput {
+    fn new(kind: ObjectKind, is_json: bool) -> Self {
+        Self { spool: OutputSpool::new(), kind, is_json }
+    }
+
+    /// `page` is newest first.
+    fn prepend_page(&mut self, mut page: Vec<Change>, is_oldest: bool) -> anyhow::Result<()> {
+        page.reverse();
+        if !self.is_json {
+            return self.spool.append_part(&self.format_rows(&page, is_oldest));
+        }
+        let mut json = serde_json::to_string(&page)?;
+        json.pop();
+        json.replace_range(..1, if is_oldest { "" } else { "," });
+        self.spool.append_part(&json)
+    }
+
+    /// Aligns the columns of one page.
+    fn format_rows(&self, changes: &[Change], has_header: bool) -> String {
+        let header = format!("INDEX\tTIME\tCREDENTIAL\tOUTCOME\t{:?}\tCHANGES", self.kind);
+        let header = has_header.then(|| header.to_uppercase());
+        let mut rows = header.into_iter().chain(changes.iter().map(format_change_row));
+        format_table(&rows.next().unwrap_or_default(), rows) + "\n"
+    }
+
+    /// Prints the pages after `title`, or as the `entries` of the JSON of `summary`, which has none.
+    fn print_history(mut self, title: &str, summary: &impl Serialize) -> anyhow::Result<Report> {
+        self.spool.reverse_parts();
+        let json = serde_json::to_string(summary)? + "\n";
+        let offset =
+            json.find(ENTRIES_PREFIX).expect("a history has entries") + ENTRIES_PREFIX.len();
+        let (prefix, suffix) = if self.is_json { json.split_at(offset) } else { (title, "") };
+        self.spool.print_parts(prefix, suffix).map(|()| Report::empty())
+    }
 }

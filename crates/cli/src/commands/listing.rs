@@ -1,18 +1,13 @@
 //! The output of `acl` and `group list`, in bounded memory.
 
-use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
-
-use anyhow::Context;
 use freshledger_client::{Client, ListedEntry, Listing, TargetStatus};
 use freshledger_protocol::Role;
-use tempfile::SpooledTempFile;
 
 use crate::client_arguments::ClientArguments;
-use crate::output::{Report, SPOOL_MEMORY_BYTES_MAX, format_table, format_value, print_text};
+use crate::output::{Report, format_table, format_value};
+use crate::output_spool::OutputSpool;
 use crate::quoting::quote_id;
 use crate::unknown_target::ReadTarget;
-
-const SPOOL_ERROR: &str = "cannot use a temporary file under TMPDIR";
 
 /// Prints nothing until every entry is verified and the trusted heads are stored.
 pub(super) fn run_listing(
@@ -20,7 +15,7 @@ pub(super) fn run_listing(
     target: ReadTarget,
     is_json: bool,
 ) -> anyhow::Result<Report> {
-    let mut spool = BufWriter::new(SpooledTempFile::new(SPOOL_MEMORY_BYTES_MAX));
+    let mut spool = OutputSpool::new();
     let (listing, entry_count) = client
         .run_operation(async |client| spool_entries(client, target, is_json, &mut spool).await)?;
     let Listing { status, version, shard, .. } = listing;
@@ -42,25 +37,16 @@ pub(super) fn run_listing(
     } else {
         (summary + "\n", "")
     };
-    let mut spool = spool.into_inner().map_err(|error| error.into_error()).context(SPOOL_ERROR)?;
-    spool.rewind().context(SPOOL_ERROR)?;
-    print_text(&prefix)?;
-    for part in BufReader::new(spool).split(0) {
-        if !print_text(&String::from_utf8(part.context(SPOOL_ERROR)?)?)? {
-            break;
-        }
-    }
-    print_text(suffix)?;
+    spool.print_parts(&prefix, suffix)?;
     Ok(Report::empty())
 }
 
-/// Writes each batch of entries with a zero byte after it, which no id holds. Returns the listing
-/// without entries, and their number.
+/// Returns the listing without entries, and their number.
 async fn spool_entries(
     client: &Client,
     target: ReadTarget<'_>,
     is_json: bool,
-    spool: &mut impl Write,
+    spool: &mut OutputSpool,
 ) -> anyhow::Result<(Listing, usize)> {
     let (mut stream, mut entry_count) = (client.stream_listing(target.to_object()).await?, 0);
     while let Some(entries) = stream.read_entries().await? {
@@ -70,7 +56,7 @@ async fn spool_entries(
             let mut rows = entries.iter().map(format_row);
             format_table(&rows.next().unwrap_or_default(), rows) + "\n"
         };
-        write!(spool, "{text}\0").context(SPOOL_ERROR)?;
+        spool.append_part(&text)?;
         entry_count += entries.len();
     }
     Ok((stream.summary().clone(), entry_count))
