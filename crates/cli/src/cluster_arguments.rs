@@ -21,10 +21,10 @@ impl DirectoryArgument {
 #[derive(Debug, Args)]
 pub(crate) struct LocationArguments {
     /// Where clients reach the new node [default: a free port on loopback, else that of a replaced node]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = Address::parse_advertised)]
     pub(crate) address: Option<Address>,
     /// Where other nodes reach it [default: the next free port]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = Address::parse_advertised)]
     pub(crate) peer_address: Option<Address>,
     /// Its zone [default: that of a replaced node, else the cell's zone with the fewest learners]
     #[arg(long)]

@@ -18,6 +18,16 @@ pub struct Address {
 }
 
 impl Address {
+    /// Parses the address of a new node. Others dial it, so it cannot be a wildcard.
+    pub fn parse_advertised(text: &str) -> Result<Self, InputError> {
+        if text.parse().is_ok_and(|it: SocketAddr| it.ip().to_canonical().is_unspecified()) {
+            let reason =
+                format!("{text:?} is a wildcard; expected the host at which others reach the node");
+            return Err(InputError::new("address", reason));
+        }
+        text.parse()
+    }
+
     pub(crate) fn on_loopback(port: u16) -> Self {
         Self { host: Ipv4Addr::LOCALHOST.to_string(), port }
     }
@@ -62,6 +72,15 @@ impl Address {
     }
 }
 
+/// Returns the address at which this host reaches a node's `listen_address`. A node accepts IPv4 on
+/// either wildcard, also on a host without IPv6.
+pub(crate) fn to_dial_address(listen_address: SocketAddr) -> SocketAddr {
+    match listen_address.ip().is_unspecified() {
+        true => (Ipv4Addr::LOCALHOST, listen_address.port()).into(),
+        false => listen_address,
+    }
+}
+
 impl FromStr for Address {
     type Err = InputError;
 
@@ -88,7 +107,7 @@ impl TryFrom<String> for Address {
     type Error = InputError;
 
     fn try_from(text: String) -> Result<Self, InputError> {
-        text.parse()
+        Self::parse_advertised(&text)
     }
 }
 
@@ -113,6 +132,19 @@ mod tests {
             ("[2001:db8::1]:80", "[::]:80"),
         ] {
             assert_eq!(text.parse::<Address>().unwrap().to_listen_address().to_string(), expected);
+        }
+    }
+
+    #[test]
+    fn wildcards_are_neither_advertised_nor_dialed() {
+        for (text, dialed) in [
+            ("0.0.0.0:80", "127.0.0.1:80"),
+            ("[::]:80", "127.0.0.1:80"),
+            ("[::1]:80", "[::1]:80"),
+            ("192.0.2.1:80", "192.0.2.1:80"),
+        ] {
+            assert_eq!(to_dial_address(text.parse().unwrap()).to_string(), dialed);
+            assert_eq!(Address::try_from(text.to_owned()).is_ok(), text == dialed);
         }
     }
 

@@ -4,6 +4,7 @@
 //! there is no flag or setting for it. A voucher names one running process, which stops, executes
 //! itself again, and deletes the voucher before it opens the disk. Any other process ignores it.
 
+use std::error::Error;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -16,6 +17,7 @@ use freshledger_transport::{FileAccess, write_file_atomically};
 use rustix::process::Signal;
 
 use crate::ClusterError;
+use crate::address::to_dial_address;
 use crate::error::WithPath;
 use crate::ownership::claim_runtime_directory;
 use crate::process::{NodeProcess, read_process_identity};
@@ -52,22 +54,31 @@ pub fn get_node_pid(config: &NodeConfig) -> Result<u32, ClusterError> {
     NodeProcess::new(config).find_pid()?.ok_or(ClusterError::NotRunning { node: config.id })
 }
 
-/// Asks the running node of `config` which disks of its cell are damaged. Returns `None` if it does
-/// not answer.
-pub fn survey_disks(config: &NodeConfig) -> Option<DiskSurvey> {
+/// Asks the running node of `config` which disks of its cell are damaged. Fails if it does not answer.
+pub fn survey_disks(config: &NodeConfig) -> Result<DiskSurvey, ClusterError> {
     let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(SURVEY_TIMEOUT));
-    let agent = agent.build().new_agent();
-    let fetch_survey = || {
-        let request = agent.get(format!("http://{}/disks", config.metrics_listen_address));
-        serde_json::from_str(&request.call().ok()?.body_mut().read_to_string().ok()?).ok()
+    let (agent, address) =
+        (agent.build().new_agent(), to_dial_address(config.metrics_listen_address));
+    let fetch_survey = || -> Result<DiskSurvey, Box<dyn Error>> {
+        let mut response = agent.get(format!("http://{address}/disks")).call()?;
+        Ok(serde_json::from_str(&response.body_mut().read_to_string()?)?)
     };
-    let mut survey: Option<DiskSurvey> = None;
+    let mut survey = Err(String::new());
     // At the timeout, the last survey names the peers that stayed silent.
     _ = wait_until_resolved(SURVEY_TIMEOUT, || {
-        survey = fetch_survey();
-        Ok(survey.as_ref().is_none_or(DiskSurvey::needs_answers).then(String::new))
+        match fetch_survey() {
+            Err(_) if survey.is_ok() => {}
+            result => survey = result.map_err(|error| error.to_string()),
+        }
+        Ok(survey.as_ref().map_or(true, DiskSurvey::needs_answers).then(String::new))
     });
-    survey
+    survey.map_err(|cause| ClusterError::Unavailable {
+        reason: format!(
+            "node {} does not list the damaged disks at {address}, its metrics_listen_address: \
+             {cause}; nothing was vouched for; repeat the command once the node is waiting",
+            config.id
+        ),
+    })
 }
 
 /// States that the data directory of the running node of `config_path` holds everything that the

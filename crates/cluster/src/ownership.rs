@@ -15,6 +15,7 @@ use freshledger_client::cluster_copy::{
 use freshledger_protocol::NodeId;
 use freshledger_server::{LOCK_TIMEOUT, NodeConfig};
 
+use crate::address::to_dial_address;
 use crate::error::WithPath;
 use crate::files::create_private_directory;
 use crate::lifecycle::{require_free_ports, require_loopback};
@@ -76,7 +77,11 @@ impl ClusterDirectory {
             };
             if !is_deployed
                 && self.find_pid(node)?.is_none()
-                && TcpStream::connect_timeout(&config.listen_address, CONNECT_TIMEOUT).is_ok()
+                && TcpStream::connect_timeout(
+                    &to_dial_address(config.listen_address),
+                    CONNECT_TIMEOUT,
+                )
+                .is_ok()
             {
                 listening_nodes.push(node);
             }

@@ -45,10 +45,9 @@ pub(crate) fn run_node(arguments: &NodeArguments) -> anyhow::Result<Report> {
 pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
     let config = NodeConfig::load(&arguments.node.config)?;
     let pid = get_node_pid(&config)?;
-    let survey = survey_disks(&config);
-    if let Some(DiskSurvey { voucher, outdated_peers, .. }) = &survey
-        && let Some(peer) = outdated_peers.first()
-        && voucher.damaged_disks.len() >= QUORUM
+    let survey = survey_disks(&config)?;
+    if let Some(peer) = survey.outdated_peers.first()
+        && survey.voucher.damaged_disks.len() >= QUORUM
     {
         bail!(
             "node {peer} runs an earlier release, which cannot recover from three damaged disks; upgrade all five nodes first"
@@ -62,7 +61,7 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
     print_diagnostic(&format!(
         "WARNING: {warning}\n{}\n\
          The safe alternative is to start the peers that `cluster status` names, on current disks.",
-        describe_survey(id, survey.as_ref())
+        describe_survey(&survey)
     ));
     // With the pid, a command that stays in a script or a history cannot vouch for a later start.
     let expected = format!("node-{id}-pid-{pid}-{claim}");
@@ -75,21 +74,14 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
         statement.trim() == expected,
         "not confirmed; to accept the risk, pass --confirm {expected}"
     );
-    let voucher = survey.unwrap_or_default().voucher;
+    let voucher = survey.voucher;
     vouch_for_node(&arguments.node.config, &voucher)?;
     let text = format!("Node {id} restarted with the voucher, which applies to no later start.");
     let damaged_nodes = Vec::from_iter(voucher.damaged_disks.keys());
     Ok(Report::new(text, json!({ "vouched": id, "damaged_nodes": damaged_nodes })))
 }
 
-fn describe_survey(id: NodeId, survey: Option<&DiskSurvey>) -> String {
-    let Some(DiskSurvey { voucher, silent_peers, .. }) = survey else {
-        return format!(
-            "Node {id} reports no disks on its metrics_listen_address, so the voucher names none. \
-             If it runs release 0.2.0, upgrade it first: with three or more damaged disks, that \
-             release discards every write that only those held, even if they are damaged later."
-        );
-    };
+fn describe_survey(DiskSurvey { voucher, silent_peers, .. }: &DiskSurvey) -> String {
     let format_ids = |ids: Vec<&NodeId>| match ids.is_empty() {
         true => "none".to_owned(),
         false => Vec::from_iter(ids.iter().map(ToString::to_string)).join(", "),

@@ -216,9 +216,14 @@ fn voucher_is_readable_by_the_nodes_user_under_a_restrictive_umask() {
     cluster.pause_node(NodeId(1)).unwrap();
     let pid = cluster.find_pid(NodeId(1)).unwrap().unwrap();
     let script = format!(
-        "umask 077; exec \"$0\" vouch --config node.toml --confirm node-1-pid-{pid}-disk-is-current"
+        "umask 077; exec \"$0\" vouch --config copy.toml --confirm node-1-pid-{pid}-disk-is-current"
     );
     let directory = cluster.node_directory(NodeId(1));
+    // It does not list the damaged disks either, so another node does.
+    let [own_address, other_address] = [1, 2]
+        .map(|id| cluster.load_node_config(NodeId(id)).unwrap().metrics_listen_address.to_string());
+    let config = cluster.read_file("nodes/1/node.toml").replace(&own_address, &other_address);
+    cluster.write_file("nodes/1/copy.toml", config);
     let mut command = Command::new("/bin/sh");
     command.args(["-c", &script, PROGRAM]).current_dir(&directory);
     let vouch = std::thread::spawn(move || collect_output(&mut command));

@@ -106,3 +106,26 @@ fn five_restored_disks_serve_after_the_loss_is_accepted() {
     assert_eq!(cluster.check_access("plan user:alice --config reader.toml"), "editor");
     cluster.run_json("check plan user:alice").expect_code(4);
 }
+
+#[test]
+fn vouch_fails_and_leaves_the_node_running_if_it_lists_no_disks() {
+    let cluster = TestCluster::start_one_shard();
+    let command = build_vouch_command(&cluster, NodeId(1), "disk-is-current");
+    cluster.pause_node(NodeId(1)).unwrap();
+    cluster.run_command(&command).expect_error(3, "does not list the damaged disks");
+    cluster.resume_node(NodeId(1)).unwrap();
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    assert_eq!(cluster.read_file("nodes/1/node.log").matches("node started").count(), 1);
+}
+
+#[test]
+fn vouch_reaches_a_wildcard_listen_address_over_ipv4_loopback() {
+    let cluster = TestCluster::start_one_shard();
+    let address = cluster.load_node_config(NodeId(1)).unwrap().metrics_listen_address;
+    // The node keeps listening on IPv4 alone, as on a host without IPv6.
+    let config = cluster.read_file("nodes/1/node.toml");
+    let wildcard = format!("[::]:{}", address.port());
+    cluster.write_file("nodes/1/copy.toml", config.replace(&address.to_string(), &wildcard));
+    let output = cluster.run_command("vouch --config nodes/1/copy.toml");
+    output.expect_error(2, "Nodes with damaged disks: none");
+}
