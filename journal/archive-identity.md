@@ -49,6 +49,10 @@ passes its check there. Each volume then lacks a removed segment, where a single
 The check of `/etc/fstab` stays, because a node that has archived nothing has no watermark. systemd's `ReadWritePaths` binds a directory onto
 itself, which made an unmounted mount point look mounted. The check now reads `mountinfo` and ignores such binds.
 
+That took a nested btrfs subvolume (`subvol=/@/var` below `/@`) for such a bind, so no default archive worked there. The kernel lists the two alike.
+As `mount -a` does, the node now compares the mount with its `/etc/fstab` entry: the `subvol`, the `subvolid`, or the source of a bind. The rule for a missing directory's
+parent compared device numbers, which miss a bind mount and take an unmounted subvolume for a mount. It uses the same table now. The btrfs cases are tested on table text only.
+
 ## Overwrites
 
 | Option | Result |

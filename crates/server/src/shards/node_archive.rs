@@ -23,7 +23,6 @@
 //! or different identity once a mount hides those files. They are then recovered by moving the
 //! archive.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -190,10 +189,11 @@ impl NodeArchive {
             return Err(CheckError::Moved { marker });
         }
         if let ArchiveSettings::Directory(directory) = &self.location.settings {
-            if let Some(mount_point) = MountTables::load()?.find_missing_volume(directory) {
+            let mounts = MountTables::load()?;
+            if let Some(mount_point) = mounts.find_missing_volume(directory) {
                 return Err(CheckError::MissingVolume { mount_point });
             }
-            create_directory(directory, &self.data_directory)?;
+            create_directory(directory, &self.data_directory, &mounts)?;
         }
         Ok(self.identity.initialize_archive()?)
     }
@@ -209,12 +209,17 @@ impl NodeArchive {
 }
 
 /// Durably creates `directory` if it is missing, unless that may be because of a missing volume.
-fn create_directory(directory: &Path, data_directory: &Path) -> Result<(), CheckError> {
+fn create_directory(
+    directory: &Path,
+    data_directory: &Path,
+    mounts: &MountTables,
+) -> Result<(), CheckError> {
     let convert_error = |error| StorageError::Io { path: directory.to_owned(), error };
     let directory = std::path::absolute(directory).map_err(convert_error)?;
     let missing_paths = Vec::from_iter(directory.ancestors().take_while(|path| !path.exists()));
     if let Some(first_missing) = missing_paths.last()
         && let Some(ancestor) = first_missing.parent()
+        && !mounts.is_mount_point(ancestor)
         && !is_on_intended_volume(ancestor, first_missing, data_directory).map_err(convert_error)?
     {
         return Err(CheckError::Unmounted { ancestor: ancestor.to_owned(), directory });
@@ -226,11 +231,9 @@ fn create_directory(directory: &Path, data_directory: &Path) -> Result<(), Check
 /// Returns whether the existing `parent` of the missing `path` is known to await no mount. Its
 /// contents prove nothing, because a mount hides them.
 fn is_on_intended_volume(parent: &Path, path: &Path, data_directory: &Path) -> io::Result<bool> {
-    let is_mounted = parent.metadata()?.dev() != parent.join("..").metadata()?.dev();
     // Its parent is the configured directory, which exists.
     let is_generation =
         path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(GENERATION_PREFIX));
-    Ok(is_mounted
-        || parent.canonicalize()? == data_directory.canonicalize()?
+    Ok(parent.canonicalize()? == data_directory.canonicalize()?
         || (is_generation && parent.read_dir()?.next().is_some()))
 }
