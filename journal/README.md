@@ -71,6 +71,7 @@ An entry whose decision was replaced says so below its title.
 - [cold-cache](cold-cache.md): a herd beside a fleet that misses the cache.
 - [retention-clock](retention-clock.md): the clock by which hashes expire.
 - [archive-identity](archive-identity.md): detecting an unmounted or outdated archive, and never overwriting another history.
+- [local-leaves-bound](local-leaves-bound.md): why `local_leaves_mib` does not bound large leaves, and the format that would.
 - [archive-reads](archive-reads.md): reading archived leaves by block, without the disk.
 - [startup-file-scrub](startup-file-scrub.md): scrubbing every file that a start needs.
 - [restart-time](restart-time.md): bounding the replay after a restart.
@@ -130,6 +131,7 @@ The earlier designs:
 
 - [agent](agent.md): the HTTP interface, and its cost against the library.
 - [agent-restore](agent-restore.md): which of the agent's calls are its restore, and what its start costs.
+- [agent-streams](agent-streams.md): change streams that nobody reads, and refusals that precede the end of a request.
 - [agent-bounds](agent-bounds.md): the agent's memory, descriptors and credential.
 - [agent-late-writes](agent-late-writes.md): detecting a caller that has left, also behind a full TCP window.
 - [agent-request-validation](agent-request-validation.md): request parts that were ignored, and Serde's lenient forms.
