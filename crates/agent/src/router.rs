@@ -36,9 +36,12 @@ pub(crate) async fn handle_request(
     let has_text_errors = request.uri().path().starts_with("/access/");
     // A stream of changes may never end, and its last line tells whether it is complete.
     let needs_length = request.version() == Version::HTTP_10 && uri.path() != "/v1/changes";
+    let forwarding_header = find_forwarding_header(request.headers()).cloned();
+    let forwarding_header = forwarding_header.as_ref();
+    let writer = Writer { state, caller, pause_count, forwarding_header, has_exact_ids: false };
     let mut is_body_read = false;
     let result = if state.access.is_authenticated(caller.peer_uid, request.headers()) {
-        match route_request(state, caller, pause_count, &mut request, &mut is_body_read).await {
+        match route_request(state, writer, &mut request, &mut is_body_read).await {
             Ok(response) if needs_length => add_content_length(response, &state.read_memory).await,
             result => result,
         }
@@ -66,8 +69,7 @@ pub(crate) async fn handle_request(
 
 async fn route_request(
     state: &Arc<State>,
-    caller: &Caller,
-    pause_count: PauseCount,
+    writer: Writer<'_>,
     request: &mut Request<Incoming>,
     is_body_read: &mut bool,
 ) -> ApiResult {
@@ -97,9 +99,6 @@ async fn route_request(
             Ok(attach_permit($handler($context, input).await?, permit))
         }};
     }
-    let forwarding_header = find_forwarding_header(request.headers()).cloned();
-    let forwarding_header = forwarding_header.as_ref();
-    let writer = Writer { state, caller, pause_count, forwarding_header, has_exact_ids: false };
     match request.uri().path() {
         "/v1/check" => post!(checks::handle_check),
         "/v1/checks" => post!(checks::handle_checks),
