@@ -24,6 +24,8 @@ pub(crate) struct CallContext<'a> {
     pub(crate) class: Class,
     /// Whether a node has already worked for the call, so that it waits behind no new one.
     pub(crate) has_started: bool,
+    /// The least cost of a restore in all cells together, which their nodes reserve when they admit it.
+    pub(crate) announced_cost: usize,
     pub(crate) trace: Option<&'a CallTrace>,
 }
 
@@ -133,6 +135,11 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
     /// Removes the jobs that have not started. The caller must submit them.
     pub(crate) fn take_step(&mut self) -> Step {
         let is_first = !std::mem::replace(&mut self.context.has_started, true);
+        if is_first && self.context.class == Class::Restore {
+            let jobs =
+                self.unsubmitted.iter_mut().filter(|it| !matches!(it.work, Work::FollowUp(..)));
+            jobs.for_each(|job| job.announced_cost = Some(self.context.announced_cost));
+        }
         Step { jobs: std::mem::take(&mut self.unsubmitted), is_first }
     }
 

@@ -347,6 +347,7 @@ impl Client {
             deadline,
             class: self.class,
             has_started: false,
+            announced_cost: 0,
             trace: self.trace.as_ref(),
         }
     }

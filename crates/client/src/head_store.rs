@@ -129,6 +129,7 @@ impl HeadStore {
                 deadline,
                 class: Class::Read,
                 has_started: true,
+                announced_cost: 0,
                 trace: None,
             };
             if let Err(error) = self.flush(context, true).await {

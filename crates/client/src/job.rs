@@ -50,7 +50,7 @@ pub(crate) enum Work {
     ProveConsistency(HeadPair, Reply<Vec<Hash>>),
     /// The root that the log of this head had at this size.
     FetchLogRoot(CertifiedHead, u64, Reply<Hash>),
-    /// A connection for the shard, with its greeting. It sends nothing, and has the restore class.
+    /// A connection for the shard, and those of the other cells, with their greetings. It sends nothing, and has the restore class.
     Connect(Reply<()>),
 }
 
@@ -86,6 +86,8 @@ pub(crate) struct Job {
     pub(crate) class: Class,
     pub(crate) deadline: Instant,
     pub(crate) cost: usize,
+    /// That of its call, if the job begins a restore, which a node must therefore admit.
+    pub(crate) announced_cost: Option<usize>,
     pub(crate) failure_count: u32,
     /// Whether a refusal may have been for another job, so that it joins only those of its kind.
     pub(crate) is_isolated: bool,
@@ -107,6 +109,7 @@ impl Job {
             class,
             deadline,
             cost,
+            announced_cost: None,
             failure_count: 0,
             is_isolated: false,
             work,

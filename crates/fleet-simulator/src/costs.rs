@@ -48,6 +48,8 @@ pub(crate) const LOSS_PROBABILITY: f64 = 0.05;
 pub(crate) const FRAME: Duration = Duration::from_micros(13);
 /// One side of a TLS handshake.
 pub(crate) const TLS_HANDSHAKE: Duration = Duration::from_micros(220);
+/// Accepting and closing a connection, and reading its `ClientHello`.
+pub(crate) const QUEUED_HANDSHAKE: Duration = Duration::from_micros(40);
 pub(crate) const SIGNING: Duration = Duration::from_micros(9);
 pub(crate) const SIGNATURE_VERIFICATION: Duration = Duration::from_micros(38);
 /// Proving one head, read or write.

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::NodeId;
+
 /// A node that has a quorum is never silent for longer on a connection with an unanswered request.
 pub const SILENCE_MAX: Duration = Duration::from_millis(600);
 /// A node that has a quorum sends a notice at once for the first request after this long without a
@@ -18,6 +20,8 @@ pub const IDLE_DURATION: Duration = Duration::from_secs(4);
 pub const FIRST_FRAME_DELAY: Duration = Duration::from_millis(50);
 /// A longer round trip is not explained by the distance between zones.
 pub const ZONE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
+/// The longest time that a [`CallNotice`] may state.
+pub const NOTICE_INTERVAL_MAX: Duration = Duration::from_secs(8);
 /// The cost of a request apart from its shards.
 pub const REQUEST_COST: usize = 4_096;
 /// The cost of a head with its consistency proof.
@@ -75,6 +79,37 @@ pub struct Schedule {
     pub class: Class,
     /// The time after which no caller waits for the answer.
     pub timeout_ms: u32,
+}
+
+/// What a node needs to admit a restore whole. It is in a `ClientHello`, or precedes a first request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CallHeader {
+    /// Random, and equal in all cells. In an overload, the calls of a lower rank go first.
+    pub rank: u32,
+    /// The least cost that the whole call is expected to have in this cell.
+    pub cost: u32,
+    /// The time after which the caller stops waiting.
+    pub timeout_ms: u32,
+    /// Whether the call has followed a [`CallNotice::Redirected`].
+    pub is_redirected: bool,
+}
+
+/// Precedes or replaces the TLS handshake that a [`CallHeader`] has begun. It is not authenticated, and
+/// can only delay a client, like a dropped packet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CallNotice {
+    /// The call waits.
+    Queued {
+        /// The time within which the handshake or another notice follows.
+        next_notice_ms: u32,
+    },
+    /// The node is overloaded, and closes the connection.
+    Refused {
+        /// How long the client should wait before it asks again.
+        retry_after_ms: u32,
+    },
+    /// This member has a far shorter queue. The node closes the connection.
+    Redirected(NodeId),
 }
 
 /// Encodes the last field of a frame, which takes no byte if it is `None`.

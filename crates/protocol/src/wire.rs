@@ -11,8 +11,8 @@ use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,
 };
 use crate::schedule::{
-    HEAD_COST, ITEM_COST, LEAF_COUNT_ESTIMATE_MAX, LIST_ENTRY_COST, Schedule, deserialize_trailer,
-    serialize_trailer,
+    CallHeader, HEAD_COST, ITEM_COST, LEAF_COUNT_ESTIMATE_MAX, LIST_ENTRY_COST, Schedule,
+    deserialize_trailer, serialize_trailer,
 };
 use crate::{
     Certificate, Head, HeadEvidence, InputError, LeafRead, NodeId, NodeStatus, Nonce, ObjectKey,
@@ -107,6 +107,8 @@ pub enum Request {
     InstallLearners(Box<SignedLearnerList>),
     /// Gives a voter a certified head. It fences the shard if the committed log lacks that head.
     ReportHead(Box<HeadEvidence>),
+    /// States that the next request begins a restore, which the node admits whole. It has no response.
+    BeginCall(CallHeader),
 }
 
 /// Reads at the heads that the node certifies for a request of the restore class on this connection.

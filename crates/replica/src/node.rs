@@ -12,8 +12,8 @@ use freshledger_protocol::{
 
 use crate::certification::{CertificationMetrics, CertificationTuning, LearnerCoordinator};
 use crate::consensus::{
-    ConsensusCounters, FenceRecord, Follower, FrameError, LearnerMetrics, MembershipError,
-    ServiceDelays, Startup, StartupError,
+    ConsensusCounters, FenceRecord, Follower, FrameError, LearnerMetrics, MemberQueueWaits,
+    MembershipError, ServiceDelays, Startup, StartupError,
 };
 use crate::output::replace_refusals;
 use crate::voter::Voter;
@@ -327,6 +327,14 @@ impl Node {
     /// Returns the present round trip to the fastest peer.
     pub fn get_peer_round_trip(&self) -> Duration {
         dispatch!(&self.role, (log, _) => log.get_peer_round_trip())
+    }
+
+    /// See [`Consensus::get_queue_waits`]. A learner knows none.
+    pub fn get_queue_waits(&self) -> MemberQueueWaits {
+        match &self.role {
+            Role::Voter(voter) => voter.consensus.get_queue_waits(),
+            Role::Learner(..) => MemberQueueWaits::default(),
+        }
     }
 
     /// See [`Consensus::get_quorum_delay`].

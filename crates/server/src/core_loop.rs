@@ -150,6 +150,7 @@ impl CoreLoop {
     fn exchange_delays(&mut self) {
         if let Some(shares) = self.node.poll_avoided_shares() {
             self.context.service.handle_quorum_delay(self.node.get_quorum_delay());
+            self.context.service.handle_queue_waits(self.node.get_queue_waits());
             let mut delays = self.context.service.exchange_delays(Instant::now().into(), shares);
             // Unlike the clients' wait, this one remains when they have left a starved node.
             let previous = std::mem::replace(&mut self.run_queue_time, read_run_queue_time());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::schedule::{Class, PerClass};
+use freshledger_protocol::schedule::{CallNotice, Class, PerClass};
 use freshledger_protocol::wire::{Refusal, Response};
 use freshledger_service::StageTimes;
 use prometheus_client::metrics::counter::Counter;
@@ -71,6 +71,7 @@ pub(crate) struct Metrics {
     pub(crate) tls_expiry_unix_seconds: Gauge,
     pub(crate) dropped_log_lines: Counter,
     response_bytes: Counter,
+    redirected_restores: Counter,
     refusals: Family<Label, Counter>,
     request_seconds: Family<Label, Histogram>,
     stage_seconds: Family<LabelPair, Histogram>,
@@ -101,6 +102,7 @@ impl Metrics {
             tls_expiry_unix_seconds: Gauge::default(),
             dropped_log_lines: Counter::default(),
             response_bytes: Counter::default(),
+            redirected_restores: Counter::default(),
             refusals: build_refusal_counters(),
             request_seconds,
             stage_seconds,
@@ -136,6 +138,17 @@ impl Metrics {
         self.refusals.get_or_create(&[("reason", get_reason(refusal))]).inc();
     }
 
+    /// Counts a restore that has left the queue before its handshake.
+    pub(crate) fn count_call_notice(&self, notice: CallNotice) {
+        match notice {
+            CallNotice::Refused { retry_after_ms } => {
+                self.count_refusal(&Refusal::Overloaded { retry_after_ms })
+            }
+            CallNotice::Redirected(_) => _ = self.redirected_restores.inc(),
+            CallNotice::Queued { .. } => {}
+        }
+    }
+
     pub(crate) fn register_in(self, registry: &mut Registry) {
         registry.register("client_connections", "Open client connections", self.connections);
         registry.register("refused_connections", "Closed at the limit", self.refused_connections);
@@ -155,10 +168,11 @@ impl Metrics {
         );
         registry.register("dropped_log_lines", "Lost to a full log output", self.dropped_log_lines);
         registry.register("response_bytes", "Bytes sent to clients", self.response_bytes);
+        registry.register("redirected_restores", "Sent to a peer", self.redirected_restores);
         registry.register("refusals", "Refusals sent to clients", self.refusals);
         registry.register("request_seconds", "From arrival to answer", self.request_seconds);
         registry.register("stage_seconds", "A part of request_seconds", self.stage_seconds);
-        registry.register("accept_seconds", "From accept to the greeting", self.accept_seconds);
+        registry.register("accept_seconds", "From accept to the ClientHello", self.accept_seconds);
         registry.register("send_seconds", "From a response to its write", self.send_seconds);
     }
 }

@@ -152,6 +152,7 @@ fn register_load(registry: &mut Registry, load: Load) {
     let gauges = [
         ("window_bytes", "Cost that may be in progress", load.window_bytes),
         ("waiting_requests", "Requests that wait for the window", load.waiting_count),
+        ("waiting_restores", "Restores that have not begun", load.waiting_call_count),
         ("unanswered_request_bytes", "Memory of unanswered requests", load.request_bytes),
         ("unsent_response_bytes", "Memory of unsent responses", load.response_bytes),
     ];

@@ -43,6 +43,9 @@ const CLIENT_THREAD_COUNT_DEFAULT_MAX: usize = 16;
 const QUERY_THREAD_COUNT: usize = 8;
 /// Client threads yield to the core, WAL and apply threads, so a herd causes no election.
 const CLIENT_THREAD_NICENESS: i32 = 5;
+/// The tasks that a busy client thread runs between two polls of the sockets. Tokio's 61 proofs would
+/// hide a revocation or a handshake from admission for as long as they take.
+const CLIENT_EVENT_INTERVAL: u32 = 4;
 /// File descriptors that clients cannot take: those of peers, transfers, metrics and disk readers.
 const RESERVED_FILE_COUNT: u64 = 832;
 /// A shard's open files, its cache of 18 segment files, and a checkpoint's temporary file.
@@ -233,6 +236,7 @@ fn open_context(
             .window_reads
             .map_or(WINDOW_MAX_DEFAULT, |reads| reads.get() as usize * ITEM_COST),
         spare_count_max: connections_max / 2,
+        waiting_call_count_max: connections_max / 3,
     });
     let context = NodeContext {
         service: Arc::new(service),
@@ -284,6 +288,7 @@ fn start_client_runtime(
         .worker_threads(thread_count)
         .max_blocking_threads(DiskReaders::THREAD_COUNT_MAX + QUERY_THREAD_COUNT)
         .thread_name("clients")
+        .event_interval(CLIENT_EVENT_INTERVAL)
         // On Linux this sets the calling thread's priority, and lowering it needs no privilege.
         .on_thread_start(move || _ = rustix::process::setpriority_process(None, niceness))
         .enable_all()

@@ -34,6 +34,8 @@ pub struct Load {
     pub window_bytes: usize,
     /// Requests that wait for the window.
     pub waiting_count: usize,
+    /// Restores that have not begun.
+    pub waiting_call_count: usize,
     /// Memory of unanswered requests.
     pub request_bytes: usize,
     /// Memory of unsent responses.
@@ -241,6 +243,15 @@ impl<Address> Admission<Address> {
         }
     }
 
+    pub(crate) fn set_wakeup_delay(&self, delay: Duration) {
+        self.window.lock().wakeup_delay = delay;
+    }
+
+    /// Notes that work has waited elsewhere for a larger window.
+    pub(crate) fn record_full(&self) {
+        self.state.lock().was_full = true;
+    }
+
     pub(crate) fn handle_tick(&self, segments: SegmentCounts, round_trip: Duration) {
         self.adapt_disk_limits();
         let is_full = self.waiting_count.load(Ordering::SeqCst) > 0;
@@ -263,6 +274,7 @@ impl<Address> Admission<Address> {
         Load {
             window_bytes: self.get_window_size(),
             waiting_count: self.waiting_count.load(Ordering::Relaxed),
+            waiting_call_count: 0,
             request_bytes: self.request_bytes.sum_usage(),
             response_bytes: self.response_bytes.sum_usage(),
         }

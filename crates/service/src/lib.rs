@@ -8,6 +8,9 @@ mod admission;
 mod answer_queue;
 mod budget;
 mod bulk_window;
+mod call_admission;
+mod call_queue;
+mod claims;
 mod delay_probe;
 mod disk_limit;
 mod disk_queue;
@@ -22,6 +25,7 @@ mod window;
 
 pub use admission::{Decision, Load};
 pub use answer_queue::{Answer, AnswerJob, BatchId};
+pub use call_admission::{AdmittedCall, CallDecision, QueuedCall};
 pub use delay_probe::DiskRead;
 pub use disk_queue::DiskQueue;
 pub use request::Query;

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::PerClass;
 use freshledger_protocol::{AvoidedShares, NodeId, ShardMask};
-use freshledger_replica::consensus::ServiceDelays;
+use freshledger_replica::consensus::{MemberQueueWaits, ServiceDelays};
 use parking_lot::Mutex;
 
 use crate::admission::{Admission, Decision, Load};
+use crate::call_admission::{CallAdmission, CallDecision};
 use crate::delay_probe::DelayProbe;
 use crate::member_watch::MemberWatch;
 use crate::window::SegmentCounts;
@@ -24,11 +25,14 @@ pub struct ServiceConfig {
     pub window_bytes_max: usize,
     /// The most spare connections. Further ones are refused, so that they displace no other.
     pub spare_count_max: usize,
+    /// Likewise for the restores that wait for their admission.
+    pub waiting_call_count_max: usize,
 }
 
 /// An input that the runtime passes to [`Session::handle_notification`](crate::Session::handle_notification).
-#[derive(Debug)]
 pub enum Notification {
+    /// A restore's wait has ended.
+    CallDecided(CallDecision),
     /// A request's wait has ended.
     Decided(Decision),
     /// The member that the session watches has changed its state.
@@ -42,6 +46,7 @@ pub enum Notification {
 pub struct Service<Address> {
     pub(crate) config: ServiceConfig,
     pub(crate) admission: Admission<Address>,
+    pub(crate) calls: CallAdmission<Address>,
     pub(crate) members: Mutex<MemberWatch<Address>>,
     pub(crate) delays: Mutex<DelayProbe>,
     /// Whether `members` may have outdated watchers. It changes only under that lock.
@@ -57,9 +62,11 @@ pub struct Service<Address> {
 impl<Address: Clone> Service<Address> {
     /// Creates the service of a node without connections.
     pub fn new(config: ServiceConfig) -> Self {
+        let admission = Admission::new(config.window_bytes_max);
         Self {
             config,
-            admission: Admission::new(config.window_bytes_max),
+            calls: CallAdmission::new(admission.get_window_size(), config.waiting_call_count_max),
+            admission,
             members: Mutex::new(MemberWatch::new()),
             delays: Mutex::default(),
             has_member_change: AtomicBool::new(false),
@@ -80,7 +87,11 @@ impl<Address: Clone> Service<Address> {
     /// Must be called every [`SERVICE_TICK_INTERVAL`](crate::SERVICE_TICK_INTERVAL).
     pub fn handle_tick(&self, now: Instant, segments: SegmentCounts) {
         self.delays.lock().record_segments(segments);
+        if self.calls.take_was_full() {
+            self.admission.record_full();
+        }
         self.admission.handle_tick(segments, self.get_peer_round_trip());
+        self.calls.handle_tick(now, self.admission.get_window_size());
         self.update_members(|members| {
             members.handle_tick(now);
             members.report_silent_peers(self.get_peer_round_trip());
@@ -105,6 +116,12 @@ impl<Address: Clone> Service<Address> {
         self.peer_round_trip_micros.store(round_trip.as_micros() as u64, Ordering::Relaxed);
     }
 
+    /// Takes how late the next tick is. Sockets wait as long for a thread, while a runtime may let the
+    /// core's certificates pass them.
+    pub fn handle_wakeup_delay(&self, delay: Duration) {
+        self.admission.set_wakeup_delay(delay);
+    }
+
     /// Takes [`DiskQueue::compute_delay`](crate::DiskQueue::compute_delay) of each class. Each tick uses
     /// the newest.
     pub fn handle_disk_delays(&self, delays: PerClass<Duration>) {
@@ -117,11 +134,20 @@ impl<Address: Clone> Service<Address> {
         self.admission.set_quorum_delay(delay);
     }
 
+    /// Takes the result of [`Node::get_queue_waits`](freshledger_replica::Node::get_queue_waits), once
+    /// for each result of `poll_avoided_shares`.
+    pub fn handle_queue_waits(&self, MemberQueueWaits { own, peers }: MemberQueueWaits) {
+        self.calls.balance_queue(own, &peers);
+    }
+
     /// Takes a result of [`Node::poll_avoided_shares`](freshledger_replica::Node::poll_avoided_shares),
     /// and returns the delays for that node.
     pub fn exchange_delays(&self, now: Instant, shares: AvoidedShares) -> ServiceDelays {
         self.update_members(|members| members.handle_shares(shares));
-        let (queued_count, dequeued_count) = self.admission.take_queue_counts();
+        let (requests, calls) =
+            (self.admission.take_queue_counts(), self.calls.take_queue_counts());
+        let (queued_count, dequeued_count) =
+            (requests.0 + calls.0, requests.1.saturating_add(calls.1));
         ServiceDelays { queued_count, dequeued_count, ..self.delays.lock().take_delays(now) }
     }
 
@@ -133,13 +159,16 @@ impl<Address: Clone> Service<Address> {
         {
             return Some((address, Notification::MemberChanged));
         }
-        let (address, decision) = self.admission.poll_decision(now)?;
-        Some((address, Notification::Decided(decision)))
+        if let Some((address, decision)) = self.admission.poll_decision(now) {
+            return Some((address, Notification::Decided(decision)));
+        }
+        let (address, decision) = self.calls.poll_decision(now)?;
+        Some((address, Notification::CallDecided(decision)))
     }
 
     /// Returns the gauges of admission.
     pub fn get_load(&self) -> Load {
-        self.admission.get_load()
+        Load { waiting_call_count: self.calls.count_waiting(), ..self.admission.get_load() }
     }
 
     /// Returns a new connection id or request handle.

@@ -50,6 +50,36 @@ pub(crate) const CREDIT_WINDOW_COUNT: usize = 8;
 /// A connection with twice this waiting ignores its credit, and is refused.
 pub(crate) const CREDIT_MAX: usize = WINDOW_MAX_DEFAULT / 2;
 
+/// A restore begins while the claims of those in progress are below this many windows.
+pub(crate) const CLAIM_WINDOW_COUNT: usize = 3;
+/// This many restores of any size may be in progress, so that one's pauses and size delay no other.
+pub(crate) const CALL_COUNT_MIN: usize = 4;
+/// A connection that has not yet presented a credential claims at most this.
+pub(crate) const HANDSHAKE_CLAIM_MAX: usize = 2 << 20;
+/// A client without an unanswered request keeps its announced cost for this long.
+pub(crate) const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(200);
+/// The most by which its rank postpones a call. It far exceeds the differences between a call's
+/// arrivals in its cells.
+pub(crate) const RANK_SPREAD: Duration = Duration::from_secs(2);
+/// An overload counts as lasting for this long after a call was refused.
+pub(crate) const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+/// A queue of calls is short if it takes at most this many ticks.
+pub(crate) const SHORT_QUEUE_TICK_COUNT: usize = 6;
+/// A call does not begin in the last of this many parts of its timeout, or within [`CALL_MARGIN_MAX`].
+pub(crate) const CALL_MARGIN_DIVISOR: u32 = 5;
+/// Several times what an admitted restore takes.
+pub(crate) const CALL_MARGIN_MAX: Duration = Duration::from_millis(1_500);
+/// A longer timeout counts as this. Its client returns after the refusal.
+pub(crate) const CALL_TIMEOUT_MAX: Duration = Duration::from_secs(60);
+/// The least time between two notices for a waiting call, and until a refused one returns.
+pub(crate) const NOTICE_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// Calls move to a peer only if they wait half as long again here, and this much more.
+pub(crate) const REDIRECT_WAIT_MARGIN: Duration = Duration::from_millis(200);
+/// A peer with a longer wait has no capacity to spare.
+pub(crate) const REDIRECT_PEER_WAIT_MAX: Duration = Duration::from_secs(1);
+/// One in this many of the excess calls moves in a heartbeat, because the waits are 300 ms old.
+pub(crate) const REDIRECT_DIVISOR: usize = 10;
+
 /// A request behind more waiting cost of its own connection yields to the other connections.
 pub(crate) const ELIGIBLE_BACKLOG_MAX: u64 = 16 << 10;
 /// One in this many admissions goes to the oldest request, whatever its timeout. With one in two, the

@@ -1,7 +1,7 @@
 //! The node's one controller: it sizes the window, the cost that may be in progress at once.
 //!
 //! Its signal is the round trip to the fastest peer, which rises with a queue on the node's own link,
-//! plus the wait of certified requests for a CPU. The window moves those queues into the
+//! plus the wait of certified requests or of sockets for a CPU. The window moves those queues into the
 //! node's own, where classes have their shares and peer traffic does not wait. A whole round's latency
 //! would also rise with one slow peer or a slow disk, for which a smaller window does nothing.
 
@@ -48,6 +48,8 @@ pub(crate) struct Window {
     base_latency: Duration,
     /// The waits for proofs since the last tick.
     latencies: Vec<Duration>,
+    /// The newest wait of a task that a socket or a timer has woken.
+    pub(crate) wakeup_delay: Duration,
 }
 
 impl Window {
@@ -59,6 +61,7 @@ impl Window {
             size_max,
             base_latency: Duration::ZERO,
             latencies: Vec::new(),
+            wakeup_delay: Duration::ZERO,
         }
     }
 
@@ -82,7 +85,7 @@ impl Window {
         if was_full && latency.is_none() {
             return;
         }
-        let latency = latency.unwrap_or_default() + round_trip;
+        let latency = latency.unwrap_or_default().max(self.wakeup_delay) + round_trip;
         if !was_full || self.size <= WINDOW_MIN {
             self.base_latency += BASE_LATENCY_STEP;
         }

@@ -2,6 +2,7 @@
 //!
 //! The cluster's Ed25519 root key is the only certificate authority.
 
+mod call_notices;
 mod connect;
 mod file_limit;
 mod files;
@@ -22,4 +23,6 @@ pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};
 pub use resolver::{find_pending_step, resolve_address};
 pub use socket::{Socket, connect_client_socket, delay_acknowledgements, get_send_queue_size};
-pub use tls::{ClientTls, NodeTls, TlsError, TlsStream, get_remote_node, read_greeting};
+pub use tls::{
+    ClientHandshake, ClientTls, NodeTls, TlsError, TlsStream, get_remote_node, read_greeting,
+};

@@ -68,7 +68,7 @@ pub fn get_send_queue_size(socket: &impl AsRawFd) -> io::Result<u64> {
 /// a read that fills its buffer, this stream reads 64 KiB at once. It holds no buffer while idle.
 #[derive(Debug)]
 pub struct Socket {
-    stream: TcpStream,
+    pub(crate) stream: TcpStream,
     read_ahead: Vec<u8>,
     /// Offset of the first byte in `read_ahead` that has not been returned.
     offset: usize,

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshledger_protocol::schedule::{CallHeader, CallNotice};
 use freshledger_protocol::{Greeting, NodeId, PublicKey};
 use futures_util::TryFutureExt;
 use parking_lot::RwLock;
@@ -21,9 +22,11 @@ use rustls::server::{
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, SignatureScheme};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsAcceptor, TlsConnector};
 
+use crate::call_notices::{decode_header, encode_header, encode_notice, read_notice};
 use crate::connect::connect_any_address;
 use crate::identity::{build_server_name, build_trust_anchor, parse_node_id};
 use crate::provider::PROVIDER;
@@ -90,6 +93,36 @@ impl ClientTls {
         Ok(stream)
     }
 
+    /// Like [`Self::connect`], for a restore that the node admits before it continues the handshake.
+    /// `handle_notice` gets what the node sends meanwhile.
+    pub async fn connect_for_call(
+        &self,
+        stream: TcpStream,
+        node: NodeId,
+        header: CallHeader,
+        mut handle_notice: impl FnMut(CallNotice),
+    ) -> io::Result<TlsStream> {
+        let mut protocols = self.0.alpn_protocols.clone();
+        protocols.push(encode_header(header));
+        let (connector, mut hello) = (TlsConnector::from(self.0.clone()), Vec::new());
+        let mut handshake = connector.with_alpn(protocols).connect_with(
+            build_server_name(Some(node)),
+            Socket::for_client(stream)?,
+            |connection| _ = connection.write_tls(&mut hello).expect("a Vec takes every write"),
+        );
+        if let Some(socket) = handshake.get_mut() {
+            socket.is_reply_corked = true;
+            ConnectStep::Handshake.run(socket.write_all(&hello)).await?;
+            while let Some(notice) = read_notice(&mut socket.stream).await? {
+                handle_notice(notice);
+            }
+        }
+        let mut stream =
+            ConnectStep::Handshake.run(handshake.map_err(explain_handshake_error)).await?;
+        stream.get_mut().0.is_reply_corked = false;
+        Ok(stream.into())
+    }
+
     async fn run_handshake(&self, socket: Socket, node: Option<NodeId>) -> io::Result<TlsStream> {
         let connector = TlsConnector::from(self.0.clone());
         let handshake = connector.connect(build_server_name(node), socket);
@@ -121,6 +154,31 @@ fn explain_handshake_error(error: io::Error) -> io::Error {
             io::Error::new(error.kind(), "this cluster's root key did not sign its certificate")
         }
         _ => error,
+    }
+}
+
+/// A client's connection, of which the node has read only the `ClientHello`.
+pub struct ClientHandshake(StartHandshake<Socket>);
+
+impl ClientHandshake {
+    /// Waits for the first message on `stream`.
+    pub async fn read_hello(stream: TcpStream) -> io::Result<Self> {
+        LazyConfigAcceptor::new(Acceptor::default(), Socket::for_client(stream)?).await.map(Self)
+    }
+
+    /// Returns the header of the restore for which the client connects.
+    pub fn find_call_header(&self) -> Option<CallHeader> {
+        self.0.client_hello().alpn()?.find_map(decode_header)
+    }
+
+    /// Sends `notice` to a client that has stated a header.
+    pub async fn send_notice(&mut self, notice: CallNotice) -> io::Result<()> {
+        self.0.io.write_all(&encode_notice(notice)).await
+    }
+
+    /// Returns once the client has closed the connection, or has sent more than TLS permits here.
+    pub async fn wait_for_close(&mut self) {
+        drop(self.0.io.stream.peek(&mut [0]).await);
     }
 }
 
@@ -195,8 +253,15 @@ impl NodeTls {
         stream: TcpStream,
         get_greeting: impl FnOnce() -> Greeting,
     ) -> io::Result<TlsStream> {
-        let start =
-            LazyConfigAcceptor::new(Acceptor::default(), Socket::for_client(stream)?).await?;
+        self.finish_handshake(ClientHandshake::read_hello(stream).await?, get_greeting).await
+    }
+
+    /// The part of [`Self::accept_client_with_greeting`] that costs CPU time.
+    pub async fn finish_handshake(
+        &self,
+        ClientHandshake(start): ClientHandshake,
+        get_greeting: impl FnOnce() -> Greeting,
+    ) -> io::Result<TlsStream> {
         let accepts_greeting =
             start.client_hello().alpn().into_iter().flatten().any(|name| name == GREETING_PROTOCOL);
         let handshake = if accepts_greeting {

@@ -2,10 +2,12 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use freshledger_protocol::schedule::{CallHeader, CallNotice};
 use freshledger_protocol::{Greeting, NodeId, SignedManifest};
 use freshledger_transport::{
-    CERTIFICATE_VALIDITY_DEFAULT, ClientTls, FileAccess, FrameReader, FrameWriter, NodeTls,
-    PrivateKey, TextFile, TlsError, TlsIdentity, TlsStream, read_greeting, write_file_atomically,
+    CERTIFICATE_VALIDITY_DEFAULT, ClientHandshake, ClientTls, FileAccess, FrameReader, FrameWriter,
+    NodeTls, PrivateKey, TextFile, TlsError, TlsIdentity, TlsStream, read_greeting,
+    write_file_atomically,
 };
 use tokio::net::{TcpListener, TcpStream};
 
@@ -70,6 +72,27 @@ async fn greeting_arrives_before_the_node_has_finished_its_handshake() {
     })
     .await;
     assert_eq!(greeting.await.unwrap().as_ref(), Some(&expected));
+}
+
+#[tokio::test]
+async fn call_header_and_notices_precede_the_handshake() {
+    let (root_key, (near, far)) = (PrivateKey::generate(), create_socket_pair().await);
+    let (server, client) = (create_node(&root_key, 1), ClientTls::new(&root_key.to_public_key()));
+    let header = CallHeader { rank: 1, cost: 2, timeout_ms: 3, is_redirected: true };
+    let expected = [4, 5].map(|next_notice_ms| CallNotice::Queued { next_notice_ms });
+    let accept_client = async {
+        let mut handshake = ClientHandshake::read_hello(far).await?;
+        assert_eq!(handshake.find_call_header(), Some(header));
+        for notice in expected {
+            handshake.send_notice(notice).await?;
+        }
+        server.finish_handshake(handshake, Greeting::default).await
+    };
+    let (client, mut notices) = (client.with_greeting(), Vec::new());
+    let connect = client.connect_for_call(near, NodeId(1), header, |notice| notices.push(notice));
+    let (mut stream, _far) = tokio::try_join!(connect, accept_client).unwrap();
+    assert_eq!(read_greeting(&mut stream).await.unwrap(), Some(Greeting::default()));
+    assert_eq!(notices, expected);
 }
 
 #[tokio::test]

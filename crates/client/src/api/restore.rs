@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::account_filter::Fingerprint;
-use freshledger_protocol::schedule::Class;
+use freshledger_protocol::schedule::{Class, HEAD_COST, ITEM_COST};
 use freshledger_protocol::{Identifier, ObjectKey, Principal, Read, ShardId};
 use freshledger_verifier::{CertifiedHead, CheckResult, ProvenRead, SavedHeads};
 
@@ -59,7 +59,9 @@ impl<'a> Restore<'a> {
         hold_deadline: Instant,
     ) -> Self {
         let mut accounts = Vec::new();
-        if FILTERED_CHECK_COUNTS.contains(&checks.len()) && expects_complete_filter(context).await {
+        if FILTERED_CHECK_COUNTS.contains(&checks.len())
+            && context.state.is_filter_complete() == Some(true)
+        {
             accounts = read_marks_together(&mut checks, context.state.shard_count);
         }
         let checks = CheckCall::with_budget(context, budget, None, checks);
@@ -176,18 +178,21 @@ impl<'a> Restore<'a> {
     }
 }
 
-/// Returns whether the account filter seems complete. A new client starts to connect to all cells, and
-/// waits for the first greeting, before which it could send nothing anyway.
-async fn expects_complete_filter(context: CallContext<'_>) -> bool {
-    if context.state.is_filter_complete().is_none() && context.class == Class::Restore {
+/// Begins a restore of `check_count` checks. It returns once the cells are connected, and so have
+/// admitted the call and greeted the client, or once they no longer wait for an unreachable one.
+async fn begin_restore(client: &Client, check_count: usize) -> CallContext<'_> {
+    let mut context = client.begin_call().with_class(Class::Restore);
+    context.announced_cost =
+        check_count * ITEM_COST + usize::from(context.state.shard_count) * HEAD_COST;
+    if context.class == Class::Restore {
         let mut call = Call::new(context);
         let manifest = context.state.get_manifest();
         for shard in manifest.cells.iter().filter_map(|cell| cell.shards.iter().next()) {
             call.add_job(shard, (), Work::Connect);
         }
-        call.wait_for_result(context.compute_hold_deadline()).await;
+        call.wait_for_result(context.deadline).await;
     }
-    context.state.is_filter_complete() == Some(true)
+    context
 }
 
 /// Makes `checks` read their accounts in the filters of a few shards, each for one range of
@@ -204,7 +209,7 @@ fn read_marks_together(checks: &mut [PlannedCheck], shard_count: u8) -> Vec<Obje
 impl Client {
     /// Certifies a fresh head for every shard and checks `working_set`, in the same requests.
     pub async fn restore(&self, working_set: &[(Identifier, Principal)]) -> Restored {
-        let context = self.begin_call().with_class(Class::Restore);
+        let context = begin_restore(self, working_set.len()).await;
         let checks = working_set
             .iter()
             .map(|(document, principal)| PlannedCheck::for_restore(document, principal.clone()));
@@ -257,7 +262,7 @@ impl BudgetedClient<'_> {
         working_set: &[(Identifier, Principal)],
         start_check: fn(&Identifier, Principal) -> PlannedCheck,
     ) -> Vec<Result<CheckResult, Error>> {
-        let context = self.client.begin_call().with_class(Class::Restore);
+        let context = begin_restore(self.client, working_set.len()).await;
         let checks = working_set
             .iter()
             .map(|(document, principal)| start_check(document, principal.clone()));

@@ -5,12 +5,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, PerClass, SILENCE_MAX};
-use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_protocol::schedule::{
+    CallHeader, Class, NOTICE_INTERVAL_MAX, PerClass, SILENCE_MAX,
+};
+use freshledger_protocol::wire::{Refusal, Request, RequestFrame};
+use freshledger_protocol::{NodeId, ShardMask, encode};
 use freshledger_verifier::VerifyError;
 use smallvec::SmallVec;
 
+use super::call_headers::build_call_header;
 use super::context::{Action, Context};
 use super::hedge_policy::HedgePolicy;
 use super::pool::Pool;
@@ -109,6 +112,11 @@ impl CellClient {
 
     /// Sends the jobs that have credit. Those of `held_class` only cause connections to be opened.
     pub(super) fn send_jobs(&mut self, context: &mut Context, held_class: Option<Class>) {
+        if self.pool.find_admission_time().is_some() && self.find_call_header(context).is_none() {
+            // The restore has ended, or another call must not wait for its admission.
+            self.queues[Class::Restore].remove_finished(context.now);
+            self.pool.stop_connector(context);
+        }
         self.move_late_requests(context);
         loop {
             for class in Class::ALL {
@@ -118,7 +126,8 @@ impl CellClient {
             self.close_connection(context, node, Unavailable::SilentNode(node).into());
         }
         self.advance_pings(context);
-        self.pool.advance_connections(context);
+        let header = self.find_call_header(context);
+        self.pool.advance_connections(context, header);
         // Sets the timer for the requests that were just sent.
         self.find_unresponsive_node(context);
         self.delayed
@@ -131,6 +140,21 @@ impl CellClient {
         }
     }
 
+    /// Returns the header for a handshake, if only restores that have not begun need the connection.
+    fn find_call_header(&self, context: &Context) -> Option<CallHeader> {
+        let queue = &self.queues[Class::Restore];
+        let job_count: usize = self.queues.0.iter().map(JobQueue::len).sum();
+        if self.pool.is_connected() || job_count > queue.len() {
+            return None;
+        }
+        build_call_header(
+            context,
+            self.shards,
+            queue.find_oldest_awaited(context.now)?,
+            queue.cost(),
+        )
+    }
+
     fn send_class(&mut self, context: &mut Context, class: Class, is_held: bool) {
         let mut routes = SmallVec::<[(NodeId, ShardMask); 2]>::new();
         for shard in self.queues[class].shards().iter() {
@@ -140,7 +164,7 @@ impl CellClient {
                 None => routes.push((node, shard.into())),
             }
         }
-        if class == Class::Restore && !routes.is_empty() {
+        if class == Class::Restore && !is_held && !routes.is_empty() {
             context.wakers.extend(self.queues[class].finish_connects());
         }
         let usage = self.requests.usage[class];
@@ -186,6 +210,14 @@ impl CellClient {
         batch: Batch,
     ) {
         let hedge_delay = self.compute_hedge_delay(class, batch.cost);
+        let mut jobs = batch.jobs.iter();
+        if let Some(header) =
+            jobs.find_map(|job| build_call_header(context, self.shards, job, batch.cost))
+        {
+            let frame =
+                RequestFrame::new(context.generate_request_id(), Request::BeginCall(header));
+            context.actions.push_back(Action::Send(node, encode(&frame)));
+        }
         let connection = self.pool.find_connection(node).expect("the pool has chosen it");
         self.requests.send_batch(context, connection, class, batch, hedge_delay);
         connection.record_request(context.now);
@@ -242,8 +274,7 @@ impl CellClient {
             _ if matches!(request.jobs[0].work, Work::FollowUp(..)) => false,
             // An overload reaches all nodes alike, and moving costs a handshake.
             (Refusal::Overloaded { retry_after_ms }, _) => {
-                delay_min =
-                    Duration::from_millis(retry_after_ms.into()).min(SILENCE_BACKOFF.initial);
+                delay_min = Duration::from_millis(retry_after_ms.into()).min(NOTICE_INTERVAL_MAX);
                 is_repeated
             }
             // Leaving would delay the checks and revocations that this node still takes.

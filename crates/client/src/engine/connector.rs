@@ -4,28 +4,49 @@
 //! zone spreads evenly. At most one zone is down, so TCP connects to two zones race. Only the expected
 //! winner gets a TLS handshake, which costs CPU. Another live node is connected meanwhile, in case the
 //! greeting is late or redirects the client. The race always keeps one attempt, however slow it is.
+//!
+//! A node that queues a restore's handshake says so, which suspends the race.
 
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::schedule::ZONE_ROUND_TRIP_MAX;
+use freshledger_protocol::schedule::{
+    CallHeader, CallNotice, NOTICE_INTERVAL_MAX, ZONE_ROUND_TRIP_MAX,
+};
 use freshledger_protocol::{AvoidedShares, Endpoint, NodeId};
 use rand::RngExt;
 
 use super::context::{Action, Context};
 use super::timers::Timer;
 use super::tuning::{
-    CONNECT_BACKOFF, CONNECT_TIME_FACTOR, HANDSHAKE_DELAY, IDLE_CONNECT_TIME_MAX,
-    LOCAL_CONNECT_TIME_MAX,
+    CALL_HANDSHAKE_DELAY, CONNECT_BACKOFF, CONNECT_TIME_FACTOR, HANDSHAKE_DELAY,
+    IDLE_CONNECT_TIME_MAX, LOCAL_CONNECT_TIME_MAX, NOTICE_DELAY_MAX,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Untried,
-    Connecting { started_at: Instant },
-    Connected { started_at: Instant, connect_time: Duration },
-    InHandshake { started_at: Instant },
+    Connecting {
+        started_at: Instant,
+    },
+    Connected {
+        started_at: Instant,
+        connect_time: Duration,
+    },
+    InHandshake {
+        started_at: Instant,
+    },
+    /// Its node has queued the handshake, and took `connect_time` to say so.
+    Queued {
+        connect_time: Duration,
+    },
     Failed,
+}
+
+impl Stage {
+    fn is_open(self) -> bool {
+        !matches!(self, Self::Untried | Self::Failed)
+    }
 }
 
 /// Returns how long a connect to a live node may take, if another took `connect_time`.
@@ -46,6 +67,10 @@ pub(super) struct Connector {
     third_connect_at: Option<Instant>,
     /// Whether a greeting has made it go on. A second one does not.
     is_redirected: bool,
+    /// Whether a notice has named another node.
+    has_moved_call: bool,
+    /// When the restore's admission or another notice is due, once a node has sent a notice.
+    pub(super) admission_time: Option<Instant>,
     /// Whether each candidate was tried without success since the owner last reset this.
     pub(super) has_exhausted_candidates: bool,
 }
@@ -69,6 +94,8 @@ impl Connector {
             handshake_at: now,
             third_connect_at: None,
             is_redirected: false,
+            has_moved_call: false,
+            admission_time: None,
             has_exhausted_candidates: false,
         }
     }
@@ -78,11 +105,7 @@ impl Connector {
     }
 
     fn list_open_candidates(&self) -> impl Iterator<Item = &Endpoint> {
-        let open = self
-            .candidates
-            .iter()
-            .filter(|(_, stage)| !matches!(stage, Stage::Untried | Stage::Failed));
-        open.map(|(member, _)| member)
+        self.candidates.iter().filter(|(_, stage)| stage.is_open()).map(|(member, _)| member)
     }
 
     pub(super) fn handle_connected(&mut self, node: NodeId, now: Instant) {
@@ -95,18 +118,70 @@ impl Connector {
 
     pub(super) fn handle_failure(&mut self, context: &mut Context, node: NodeId) {
         let Some(stage) = self.find_stage(node) else { return };
-        if matches!(std::mem::replace(stage, Stage::Failed), Stage::InHandshake { .. }) {
-            self.handshake_at = context.now;
+        match std::mem::replace(stage, Stage::Failed) {
+            Stage::Queued { .. } => return self.suspend_race(context.now),
+            Stage::InHandshake { .. } => self.handshake_at = context.now,
+            _ => {}
         }
         self.start_connect(context);
+    }
+
+    /// Takes a `notice` of `node` for the restore in its handshake, and ends the other attempts.
+    pub(super) fn handle_notice(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        notice: CallNotice,
+    ) {
+        let connect_time = match self.find_stage(node) {
+            Some(&mut Stage::InHandshake { started_at }) => context.now - started_at,
+            Some(&mut Stage::Queued { connect_time }) => connect_time,
+            _ => return,
+        };
+        let to_delay = |ms: u32| NOTICE_INTERVAL_MAX.min(Duration::from_millis(ms.into()));
+        let (own_stage, preferred_node, delay) = match notice {
+            CallNotice::Queued { next_notice_ms } => {
+                (Stage::Queued { connect_time }, node, to_delay(next_notice_ms) + NOTICE_DELAY_MAX)
+            }
+            CallNotice::Refused { retry_after_ms } => {
+                let backoff = CONNECT_BACKOFF.compute_delay(0, &mut context.rng);
+                (Stage::Untried, node, to_delay(retry_after_ms) + backoff)
+            }
+            CallNotice::Redirected(peer) if !std::mem::replace(&mut self.has_moved_call, true) => {
+                (Stage::Failed, peer, Duration::ZERO)
+            }
+            CallNotice::Redirected(_) => (Stage::Failed, node, CONNECT_BACKOFF.initial),
+        };
+        for (member, stage) in &mut self.candidates {
+            if stage.is_open() {
+                *stage = if member.id == node { own_stage } else { Stage::Untried };
+                context.actions.extend((!stage.is_open()).then_some(Action::Close(member.id)));
+            }
+        }
+        self.candidates.sort_by_key(|(member, _)| member.id != preferred_node);
+        self.suspend_race(context.now + delay);
+    }
+
+    /// Lets the race begin anew at `time`.
+    fn suspend_race(&mut self, time: Instant) {
+        (self.admission_time, self.race_at, self.handshake_at) = (Some(time), time, time);
+        (self.race_count, self.third_connect_at) = (0, None);
     }
 
     /// Takes the connection to `node` out of the race, and returns the time that it took.
     pub(super) fn take_connection(&mut self, node: NodeId, now: Instant) -> Option<Duration> {
         let stage = self.find_stage(node)?;
-        let Stage::InHandshake { started_at } = *stage else { return None };
+        let connect_time = match *stage {
+            Stage::InHandshake { started_at } => now - started_at,
+            Stage::Queued { connect_time } => connect_time,
+            _ => return None,
+        };
         *stage = Stage::Untried;
-        Some(now - started_at)
+        if self.admission_time.is_some() {
+            self.suspend_race(now);
+        }
+        self.admission_time = None;
+        Some(connect_time)
     }
 
     /// Takes the `shares` in the greeting of `node`, after [`Self::take_connection`]. Returns whether
@@ -151,8 +226,8 @@ impl Connector {
         context.actions.extend(self.list_open_candidates().map(|member| Action::Close(member.id)));
     }
 
-    pub(super) fn advance_attempts(&mut self, context: &mut Context) {
-        self.start_handshake(context);
+    pub(super) fn advance_attempts(&mut self, context: &mut Context, header: Option<CallHeader>) {
+        self.start_handshake(context, header);
         if self
             .third_connect_at
             .take_if(|time| context.has_reached(Timer::Connect, *time))
@@ -255,7 +330,7 @@ impl Connector {
         !context.has_reached(Timer::Handshake, started_at + ZONE_ROUND_TRIP_MAX)
     }
 
-    fn start_handshake(&mut self, context: &mut Context) {
+    fn start_handshake(&mut self, context: &mut Context, header: Option<CallHeader>) {
         let Some((index, started_at, connect_time)) = self.list_connected().next() else { return };
         if !context.has_reached(Timer::Handshake, self.handshake_at)
             || self.must_await_preferred(context, index)
@@ -264,13 +339,19 @@ impl Connector {
         }
         let is_first = !self.has_handshake();
         // In a congested network, a late connect is no sign of a failed zone.
-        self.third_connect_at = (is_first && connect_time <= ZONE_ROUND_TRIP_MAX)
-            .then(|| started_at + compute_connect_timeout(connect_time));
+        self.third_connect_at =
+            (is_first && header.is_none() && connect_time <= ZONE_ROUND_TRIP_MAX)
+                .then(|| started_at + compute_connect_timeout(connect_time));
         let (member, stage) = &mut self.candidates[index];
-        context.actions.push_back(Action::Handshake(member.id));
+        let header = header.map(|it| CallHeader { is_redirected: self.has_moved_call, ..it });
+        context.actions.push_back(Action::Handshake(member.id, header));
         *stage = Stage::InHandshake { started_at };
         // Two late handshakes indicate an overload rather than a pause.
-        let delay = if is_first { HANDSHAKE_DELAY } else { CONNECT_BACKOFF.maximum };
+        let delay = match (is_first, header) {
+            (true, None) => HANDSHAKE_DELAY,
+            (true, Some(_)) => CALL_HANDSHAKE_DELAY,
+            (false, _) => CONNECT_BACKOFF.maximum,
+        };
         let queue_time = connect_time.saturating_sub(IDLE_CONNECT_TIME_MAX);
         self.handshake_at = context.now
             + delay

@@ -6,8 +6,10 @@ use std::task::Waker;
 use std::time::Instant;
 
 use freshledger_protocol::NodeId;
+use freshledger_protocol::schedule::CallHeader;
 use rand::rngs::SmallRng;
 
+use super::call_headers::CallRanks;
 use super::timers::{Timer, TimerTable};
 use crate::job::Job;
 use crate::state::ClientState;
@@ -18,8 +20,9 @@ use crate::{Error, Statistics};
 pub enum Action {
     /// Open a TCP connection to the node at this address.
     Connect(NodeId, String),
-    /// Run the TLS handshake on that connection, and queue the hello.
-    Handshake(NodeId),
+    /// Run the TLS handshake on that connection, and queue the hello. A header goes into the `ClientHello`,
+    /// and the node's notices to [`Engine::handle_call_notice`](super::Engine::handle_call_notice).
+    Handshake(NodeId, Option<CallHeader>),
     /// Send a frame with this payload.
     Send(NodeId, Vec<u8>),
     /// Call [`Engine::handle_delivered`](super::Engine::handle_delivered) at once if TCP has
@@ -37,6 +40,7 @@ pub(super) struct Context {
     pub(super) generate_seed: Box<dyn FnMut() -> [u8; 32] + Send>,
     /// For delays and the choice of nodes, never for nonces.
     pub(super) rng: SmallRng,
+    pub(super) ranks: CallRanks,
     pub(super) actions: VecDeque<Action>,
     /// Jobs that a cell has returned, because their shards have moved to another.
     pub(super) moved_jobs: Vec<Job>,

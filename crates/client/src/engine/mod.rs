@@ -3,6 +3,7 @@
 //! Programs need this module only to run a client on something other than Tokio, as the simulator
 //! does. `docs/internals/architecture.md` describes the design.
 
+mod call_headers;
 mod call_queue;
 mod cell;
 mod connection;
@@ -29,13 +30,14 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Instant;
 
-use freshledger_protocol::schedule::{Class, PerClass};
+use freshledger_protocol::schedule::{CallNotice, Class, PerClass};
 use freshledger_protocol::wire::{Response, ResponseFrame};
 use freshledger_protocol::{Endpoint, Greeting, NodeId, ShardId, SignedManifest};
 use freshledger_verifier::InvalidProof;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use self::call_headers::CallRanks;
 use self::call_queue::{CallQueue, start_jobs};
 use self::cell::CellClient;
 use self::connection::Health;
@@ -76,6 +78,7 @@ impl Engine {
         now: Instant,
         mut generate_seed: Box<dyn FnMut() -> [u8; 32] + Send>,
     ) -> Self {
+        let seed = generate_seed();
         Self {
             manifest_version: None,
             credential: state.get_credential(),
@@ -87,7 +90,8 @@ impl Engine {
             context: Context {
                 state,
                 now,
-                rng: SmallRng::from_seed(generate_seed()),
+                rng: SmallRng::from_seed(seed),
+                ranks: CallRanks::new(seed, now),
                 generate_seed,
                 actions: VecDeque::new(),
                 moved_jobs: Vec::new(),
@@ -117,6 +121,16 @@ impl Engine {
     pub fn handle_connected(&mut self, node: NodeId) {
         let connectors = self.cells.iter_mut().filter_map(|cell| cell.pool.find_connector());
         connectors.for_each(|connector| connector.handle_connected(node, self.context.now));
+    }
+
+    /// Takes a `notice` that `node` has sent during an [`Action::Handshake`] with a header. Unless the
+    /// call is only queued, an [`Action::Close`] follows.
+    pub fn handle_call_notice(&mut self, node: NodeId, notice: CallNotice) {
+        let Some(index) = self.find_cell_index(node) else { return };
+        self.handle_slow_connect(node, "the node is overloaded, and has not admitted the restore");
+        if let Some(connector) = self.cells[index].pool.find_connector() {
+            connector.handle_notice(&mut self.context, node, notice);
+        }
     }
 
     /// Takes the `greeting` that came with the handshake of the authenticated `node`. Call it before
@@ -249,6 +263,8 @@ impl Engine {
         call_queues.0.iter_mut().for_each(|queue| _ = queue.release_calls(context, cells));
         for step in self.steps.drain(..) {
             match step.jobs.first() {
+                // Its jobs would open connections that no call needs.
+                Some(job) if context.now >= job.deadline => {}
                 Some(job) => call_queues[job.class].admit_step(context, cells, step),
                 None => {
                     cells.iter_mut().for_each(|cell| _ = cell.pool.route_shard(context, ShardId(0)))

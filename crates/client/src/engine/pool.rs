@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
+use freshledger_protocol::schedule::CallHeader;
 use freshledger_protocol::{AvoidedShares, Endpoint, Manifest, Member, NodeId, ShardId, ShardMask};
 use rand::RngExt;
 
@@ -382,7 +383,12 @@ impl Pool {
         }
     }
 
-    fn stop_connector(&mut self, context: &mut Context) {
+    /// See [`Connector::admission_time`].
+    pub(super) fn find_admission_time(&self) -> Option<Instant> {
+        self.connector.as_ref()?.0.admission_time
+    }
+
+    pub(super) fn stop_connector(&mut self, context: &mut Context) {
         if let Some((connector, _)) = self.connector.take() {
             connector.close_attempts(context);
         }
@@ -420,9 +426,14 @@ impl Pool {
         None
     }
 
-    pub(super) fn advance_connections(&mut self, context: &mut Context) {
+    /// A handshake that begins now gets `header`.
+    pub(super) fn advance_connections(
+        &mut self,
+        context: &mut Context,
+        header: Option<CallHeader>,
+    ) {
         if let Some((connector, needed_at)) = &mut self.connector {
-            connector.advance_attempts(context);
+            connector.advance_attempts(context, header);
             // A connected member would point to a newer manifest itself. One that only refuses may
             // have missed its own retirement, and then only the seeds can.
             let may_be_retired =

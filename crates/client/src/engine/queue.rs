@@ -49,6 +49,10 @@ impl JobQueue {
         self.jobs.back().map(|job| job.deadline)
     }
 
+    pub(super) fn find_oldest_awaited(&self, now: Instant) -> Option<&Job> {
+        self.jobs.iter().find(|job| job.is_awaited(now))
+    }
+
     /// Returns whether the oldest job is a follow-up, which no other call's job could join.
     pub(super) fn is_follow_up_next(&self) -> bool {
         self.jobs.front().is_some_and(|job| matches!(job.work, Work::FollowUp(..)))

@@ -27,6 +27,12 @@ impl GreetingBarrier {
     /// delays them only once.
     pub(super) fn is_closed(&mut self, context: &mut Context, cells: &[CellClient]) -> bool {
         let connecting = cells.iter().filter(|cell| !cell.pool.is_connected());
+        let admission_time = connecting.clone().filter_map(|cell| cell.pool.find_admission_time());
+        if admission_time.max().is_some_and(|time| !context.has_reached(Timer::Wait, time)) {
+            // The other cells' work would be wasted if this one never admitted the call.
+            self.opens_at = None;
+            return true;
+        }
         let deadline =
             connecting.filter_map(|cell| cell.find_queued_deadline(Class::Restore)).min();
         let deadline = deadline.filter(|_| cells.iter().any(|cell| cell.pool.is_connected()));

@@ -7,6 +7,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use freshledger_protocol::schedule::CallNotice;
 use freshledger_protocol::wire::WIRE_VERSION;
 use freshledger_protocol::{Greeting, NodeId};
 use freshledger_transport::{
@@ -14,6 +15,7 @@ use freshledger_transport::{
 };
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinHandle;
@@ -28,10 +30,13 @@ use crate::state::ClientState;
 /// Beyond this many bytes, about a quarter of a millisecond of work, another task takes over.
 const TASK_BYTES: usize = 64 << 10;
 
+type NoticeSlot = Arc<Mutex<Option<CallNotice>>>;
+
 enum Socket {
     Connecting(BoxFuture<'static, io::Result<TcpStream>>),
     Connected(TcpStream),
-    InHandshake(BoxFuture<'static, io::Result<(TlsStream, Option<Greeting>)>>),
+    /// With the node's newest notice, until the engine has it.
+    InHandshake(BoxFuture<'static, io::Result<(TlsStream, Option<Greeting>)>>, NoticeSlot),
     Open(Connection),
 }
 
@@ -180,8 +185,17 @@ impl Driver {
                 }
             }
             Socket::Connected(_) => {}
-            Socket::InHandshake(handshake) => {
-                if let Poll::Ready((stream, greeting)) = handshake.poll_unpin(context)? {
+            Socket::InHandshake(handshake, notice) => {
+                let result = handshake.poll_unpin(context);
+                if let Some(notice) = notice.lock().take() {
+                    self.engine.handle_call_notice(node, notice);
+                    if !matches!(notice, CallNotice::Queued { .. }) {
+                        // The node has closed the connection, which is no failure.
+                        *handshake = std::future::pending().boxed();
+                        return Ok(());
+                    }
+                }
+                if let Poll::Ready((stream, greeting)) = result? {
                     *socket = Socket::Open(Connection::new(stream, &self.state, WIRE_VERSION)?);
                     self.engine.handle_greeting(node, greeting.unwrap_or_default());
                     self.engine.handle_handshake(node);
@@ -222,16 +236,25 @@ impl Driver {
                 self.sockets
                     .push((node, Socket::Connecting(connect_persistently(address).boxed())));
             }
-            Action::Handshake(node) => {
+            Action::Handshake(node, header) => {
                 let Some(Socket::Connected(stream)) = self.remove_socket(node) else { return };
                 self.engine.handle_slow_connect(node, ConnectStep::Handshake.build_timeout_error());
-                let tls = self.tls.clone();
+                let (tls, slot) = (self.tls.clone(), NoticeSlot::default());
+                let handle_notice = {
+                    let slot = Arc::clone(&slot);
+                    move |notice| *slot.lock() = Some(notice)
+                };
                 let handshake = async move {
-                    let mut stream = tls.connect(stream, Some(node)).await?;
+                    let mut stream = match header {
+                        Some(header) => {
+                            tls.connect_for_call(stream, node, header, handle_notice).await?
+                        }
+                        None => tls.connect(stream, Some(node)).await?,
+                    };
                     let greeting = read_greeting(&mut stream).await?;
                     Ok((stream, greeting))
                 };
-                self.sockets.push((node, Socket::InHandshake(handshake.boxed())));
+                self.sockets.push((node, Socket::InHandshake(handshake.boxed(), slot)));
             }
             Action::Send(node, payload) => {
                 if let Some(connection) = self.find_connection(node) {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_client::engine::{Action, Engine, Runtime};
 use freshledger_client::{Client, ClientOptions, ClientParts, Error, SavedHeads, TrustedManifest};
-use freshledger_protocol::schedule::Schedule;
+use freshledger_protocol::schedule::{CallHeader, CallNotice, Schedule};
 use freshledger_protocol::wire::{
     Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
 };
@@ -135,6 +135,9 @@ pub(crate) struct Harness {
     pub(crate) is_tcp_acknowledged: bool,
     pub(crate) connections: BTreeMap<NodeId, Connection>,
     pub(crate) requests: VecDeque<Received>,
+    /// The header of each handshake, and those that have preceded requests.
+    pub(crate) handshake_headers: Vec<(NodeId, Option<CallHeader>)>,
+    pub(crate) call_headers: Vec<(NodeId, CallHeader)>,
     pub(crate) connect_count: usize,
     pub(crate) handshake_count: usize,
     pub(crate) discovery_count: usize,
@@ -182,6 +185,8 @@ impl Harness {
             is_tcp_acknowledged: false,
             connections: BTreeMap::new(),
             requests: VecDeque::new(),
+            handshake_headers: Vec::new(),
+            call_headers: Vec::new(),
             connect_count: 0,
             handshake_count: 0,
             discovery_count: 0,
@@ -292,6 +297,23 @@ impl Harness {
         self.send_payload(spare, &encode(&ResponseFrame::new(id, response)));
     }
 
+    pub(crate) fn send_call_notice(&mut self, node: NodeId, notice: CallNotice) {
+        self.engine.handle_call_notice(node, notice);
+        self.has_input = true;
+        self.advance_ms(0);
+    }
+
+    /// Completes the handshake of a node that is [`NodeState::Paused`].
+    pub(crate) fn finish_handshake(&mut self, node: NodeId) {
+        assert!(self.sockets.contains_key(&node), "node {node} has no socket");
+        self.handle_socket_event(node, SocketEvent::Handshake);
+        self.advance_ms(0);
+    }
+
+    pub(crate) fn list_sockets(&self) -> Vec<NodeId> {
+        self.sockets.keys().copied().collect()
+    }
+
     pub(crate) fn reset_connection(&mut self, node: NodeId) {
         self.handle_socket_event(node, SocketEvent::Failed("connection reset"));
         self.advance_ms(0);
@@ -397,7 +419,8 @@ impl Harness {
                 let event = self.schedule_event(node, SocketEvent::Connected);
                 assert!(self.sockets.insert(node, event).is_none(), "node {node} has two sockets");
             }
-            Action::Handshake(node) => {
+            Action::Handshake(node, header) => {
+                self.handshake_headers.push((node, header));
                 self.handshake_count += 1;
                 let event = self.schedule_event(node, SocketEvent::Handshake);
                 assert!(self.sockets.insert(node, event).is_some(), "node {node} has no socket");
@@ -406,6 +429,9 @@ impl Harness {
                 let connection =
                     self.connections.get_mut(&node).expect("a send needs a connection");
                 let RequestFrame { id, request, schedule, .. } = decode(&payload).unwrap();
+                if let Request::BeginCall(header) = request {
+                    return self.call_headers.push((node, header));
+                }
                 if let Request::WatchMember(member) | Request::WatchMemberSpeed(member) = request {
                     return connection.watch = Some((id, member));
                 }

@@ -3,6 +3,7 @@
 mod account_marks;
 mod ancestor_hints;
 mod batches;
+mod call_admission;
 mod caller_checks;
 mod clock_faults;
 mod connections;

@@ -269,7 +269,7 @@ impl Server {
                 frame = reader.read_message() => {
                     let RequestFrame { id, request, .. } = frame.ok()??;
                     // No member is down, so a watch gets no response.
-                    if matches!(request, Request::WatchMember(_)) {
+                    if matches!(request, Request::WatchMember(_) | Request::BeginCall(_)) {
                         continue;
                     }
                     let (sent_sizes, responses) = (sent_sizes.clone(), responses.clone());

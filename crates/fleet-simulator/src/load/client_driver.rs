@@ -85,6 +85,10 @@ impl ClientDriver {
         let node = self.connections[index].0;
         match event {
             SocketEvent::Received(Message::SynAck) => self.executor.engine.handle_connected(node),
+            SocketEvent::Received(Message::Notice(notice)) => {
+                self.cpu_time += costs::FRAME;
+                self.executor.engine.handle_call_notice(node, notice);
+            }
             SocketEvent::Received(Message::ServerHello(greeting)) => {
                 self.cpu_time += costs::TLS_HANDSHAKE;
                 machine.queue_message(connection, Message::Finished);
@@ -116,9 +120,9 @@ impl ClientDriver {
                 let connection = machine.open_connection(get_machine_index(node), Some(self.index));
                 self.connections.push((node, connection));
             }
-            Action::Handshake(node) => {
+            Action::Handshake(node, header) => {
                 self.first_node.get_or_insert(node);
-                self.queue_message(machine, node, Message::ClientHello);
+                self.queue_message(machine, node, Message::ClientHello(header));
             }
             Action::Send(node, payload) => {
                 machine.add_count(Counter::Requests, 1);

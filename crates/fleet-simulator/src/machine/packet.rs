@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshledger_protocol::schedule::{CallHeader, CallNotice};
 
 /// The IP and TCP headers, with timestamps.
 pub(super) const HEADER_BYTES: usize = 52;
@@ -25,7 +26,8 @@ pub(crate) struct ConnectionId {
 pub(crate) enum Message {
     Syn,
     SynAck,
-    ClientHello,
+    ClientHello(Option<CallHeader>),
+    Notice(CallNotice),
     /// With the encoded greeting.
     ServerHello(Bytes),
     /// The client's last TLS message, and its `Hello`.
@@ -44,7 +46,8 @@ impl Message {
     pub(crate) fn count_bytes(&self) -> usize {
         match self {
             Self::Syn | Self::SynAck => 8,
-            Self::ClientHello | Self::Finished => 200,
+            Self::Notice(_) => 6,
+            Self::ClientHello(_) | Self::Finished => 200,
             Self::ServerHello(greeting) => 800 + FRAME_OVERHEAD_BYTES + greeting.len(),
             Self::Frame { payload, padding_bytes } => {
                 FRAME_OVERHEAD_BYTES + payload.len() + padding_bytes

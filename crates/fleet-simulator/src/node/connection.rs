@@ -2,10 +2,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
+use freshledger_protocol::schedule::CallNotice;
 use freshledger_protocol::wire::Response;
 use freshledger_protocol::{decode, encode};
-use freshledger_service::{Action, AnswerJob, BatchId, Completion, Service, Session};
+use freshledger_service::{
+    Action, AdmittedCall, AnswerJob, BatchId, Completion, Notification, QueuedCall, Service,
+    Session,
+};
 
 use super::backend::MeteredBackend;
 use super::core_thread::CoreThread;
@@ -16,6 +21,9 @@ use crate::{Counter, costs};
 
 pub(super) struct Connection {
     id: ConnectionId,
+    service: Arc<Service<ConnectionId>>,
+    /// A restore that waits with its `ClientHello`, and when its next notice is due.
+    queued_call: Option<(QueuedCall<ConnectionId>, Duration)>,
     session: Session<ConnectionId>,
     pub(super) messages: VecDeque<Message>,
     pub(super) completions: Vec<Completion>,
@@ -33,6 +41,8 @@ impl Connection {
     ) -> Self {
         Self {
             id,
+            service: Arc::clone(&service),
+            queued_call: None,
             session: Session::new(to_instant(machine.now), service, id, CREDENTIAL),
             messages: VecDeque::new(),
             completions: Vec::new(),
@@ -49,11 +59,12 @@ impl Connection {
         core: &mut CoreThread,
         backend: &MeteredBackend,
     ) {
-        self.handle_completions(machine, backend);
+        self.handle_completions(machine, core, backend);
         if !machine.is_blocked(self.id) {
             self.session.handle_flushed();
             self.read_messages(machine, core, backend);
         }
+        self.send_due_notice(machine, backend);
         self.session.handle_timeout(to_instant(machine.now));
         self.write_responses(machine, backend);
         while let Some(action) = self.session.poll_action() {
@@ -80,10 +91,62 @@ impl Connection {
         }
     }
 
-    fn handle_completions(&mut self, machine: &NodeMachine, backend: &MeteredBackend) {
-        for completion in self.completions.drain(..) {
-            self.session.handle_completion(to_instant(machine.now), backend, completion);
+    fn handle_completions(
+        &mut self,
+        machine: &mut NodeMachine,
+        core: &CoreThread,
+        backend: &MeteredBackend,
+    ) {
+        for completion in std::mem::take(&mut self.completions) {
+            match (completion, self.queued_call.take()) {
+                (Completion::Notified(Notification::CallDecided(decision)), Some(_)) => {
+                    match decision.result {
+                        Ok(call) => self.finish_handshake(machine, core, backend, Some(call)),
+                        Err(notice) => {
+                            machine.add_count(Counter::Refusals, 1);
+                            self.send_notice(machine, backend, notice);
+                        }
+                    }
+                }
+                (completion, _) => {
+                    self.session.handle_completion(to_instant(machine.now), backend, completion)
+                }
+            }
         }
+    }
+
+    fn send_notice(&self, machine: &mut NodeMachine, backend: &MeteredBackend, notice: CallNotice) {
+        backend.add_cpu_time(costs::FRAME);
+        machine.queue_message(self.id, Message::Notice(notice));
+    }
+
+    fn send_due_notice(&mut self, machine: &mut NodeMachine, backend: &MeteredBackend) {
+        let Some((call, notice_at)) = &mut self.queued_call else { return };
+        let (notice, interval) = if machine.now >= *notice_at {
+            call.build_notice(to_instant(machine.now))
+        } else {
+            Default::default()
+        };
+        *notice_at = (*notice_at).max(machine.now + interval);
+        machine.schedule_wakeup(&mut self.wakeup, *notice_at, Timer::WakeSession(self.id));
+        if let Some(notice) = notice {
+            machine.add_count(Counter::Notices, 1);
+            self.send_notice(machine, backend, notice);
+        }
+    }
+
+    fn finish_handshake(
+        &mut self,
+        machine: &mut NodeMachine,
+        core: &CoreThread,
+        backend: &MeteredBackend,
+        call: Option<AdmittedCall>,
+    ) {
+        call.into_iter().for_each(|call| self.session.adopt_call(to_instant(machine.now), call));
+        backend.add_cpu_time(costs::TLS_HANDSHAKE);
+        machine.add_count(Counter::Handshakes, 1);
+        let greeting = encode(&core.node.build_greeting()).into();
+        machine.queue_message(self.id, Message::ServerHello(greeting));
     }
 
     fn read_messages(
@@ -92,13 +155,20 @@ impl Connection {
         core: &CoreThread,
         backend: &MeteredBackend,
     ) {
-        for message in self.messages.drain(..) {
+        for message in std::mem::take(&mut self.messages) {
             match message {
-                Message::ClientHello => {
-                    backend.add_cpu_time(costs::TLS_HANDSHAKE);
-                    machine.add_count(Counter::Handshakes, 1);
-                    let greeting = encode(&core.node.build_greeting()).into();
-                    machine.queue_message(self.id, Message::ServerHello(greeting));
+                Message::ClientHello(header) => {
+                    let now = to_instant(machine.now);
+                    match header
+                        .map(|it| self.service.admit_handshake(now, it, self.id))
+                        .transpose()
+                    {
+                        Ok(call) => self.finish_handshake(machine, core, backend, call),
+                        Err(call) => {
+                            backend.add_cpu_time(costs::QUEUED_HANDSHAKE);
+                            self.queued_call = Some((call, machine.now));
+                        }
+                    }
                 }
                 Message::Frame { payload, .. } => {
                     backend.add_cpu_time(costs::FRAME);

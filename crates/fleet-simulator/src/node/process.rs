@@ -41,6 +41,7 @@ impl Process {
             hosted_shards: storage.shards.keys().copied().collect(),
             window_bytes_max: WINDOW_MAX_DEFAULT,
             spare_count_max: usize::MAX,
+            waiting_call_count_max: usize::MAX,
         });
         machine.schedule_timer(machine.now + SERVICE_TICK_INTERVAL, Timer::TickService);
         Self {
@@ -122,6 +123,7 @@ impl Process {
         self.service.handle_peer_round_trip(self.core.node.get_peer_round_trip());
         if let Some(shares) = self.core.node.poll_avoided_shares() {
             self.service.handle_quorum_delay(self.core.node.get_quorum_delay());
+            self.service.handle_queue_waits(self.core.node.get_queue_waits());
             let percent = shares.0.iter().map(|(_, percent)| *percent).max().unwrap_or(0);
             machine.raise_gauge(Gauge::AvoidedPercent, percent.into());
             let delays = self.service.exchange_delays(to_instant(machine.now), shares);
@@ -166,7 +168,8 @@ impl Process {
             let load = self.service.get_load();
             machine.raise_gauge(Gauge::Connections, self.connections.len());
             machine.raise_gauge(Gauge::WindowBytes, load.window_bytes);
-            machine.raise_gauge(Gauge::WaitingRequests, load.waiting_count);
+            machine
+                .raise_gauge(Gauge::WaitingRequests, load.waiting_count + load.waiting_call_count);
             machine.raise_gauge(Gauge::MemoryBytes, load.request_bytes + load.response_bytes);
         }
     }

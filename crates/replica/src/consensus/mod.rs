@@ -65,6 +65,7 @@ use self::lease::Leases;
 use self::quorum_sizes::SizeReports;
 use self::recovery::RecoveryRound;
 use self::replica_set::ReplicaSet;
+pub use self::slow_members::MemberQueueWaits;
 pub use self::startup::{Startup, StartupError};
 pub use self::tuning::Tuning;
 use self::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS, RETRY_TICKS};

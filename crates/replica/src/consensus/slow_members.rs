@@ -32,6 +32,15 @@ fn find_medians(values: impl Iterator<Item = u32>) -> [u32; 2] {
         .map(|index| values.get(index).copied().unwrap_or(0))
 }
 
+/// How long a read or a restore waits for its admission, by the members' last reports.
+#[derive(Debug, Default)]
+pub struct MemberQueueWaits {
+    /// At this node.
+    pub own: Duration,
+    /// At each other member that reports and is not slow.
+    pub peers: Vec<(NodeId, Duration)>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct SlowMembers {
     /// Each member's last report, and the tick of its arrival.
@@ -214,6 +223,19 @@ impl Consensus {
     /// members has a long network delay, or else zero.
     pub fn get_quorum_delay(&self) -> Duration {
         self.context.slow_members.quorum_delay
+    }
+
+    /// Returns the waits in the members' queues.
+    pub fn get_queue_waits(&self) -> MemberQueueWaits {
+        let (context, members) = (&self.context, &self.context.slow_members);
+        let get_wait = |report: &DelayReport| Duration::from_micros(report.queue_micros.into());
+        let peers = members.reports.iter().filter(|(peer, _)| {
+            **peer != context.node
+                && !members.is_slow(**peer)
+                && !context.detector.is_silent(**peer, context.tick)
+        });
+        let peers = peers.map(|(peer, (_, report))| (*peer, get_wait(report))).collect();
+        MemberQueueWaits { own: get_wait(&context.delays.report), peers }
     }
 
     /// Takes the runtime's measurements for the next heartbeat.

@@ -1,4 +1,4 @@
-//! The socket of one client: handshake, authentication, and frames in both directions.
+//! The socket of one client: authentication, and frames in both directions.
 
 use std::future::poll_fn;
 use std::io;
@@ -11,7 +11,7 @@ use freshledger_protocol::compact::ResponseEncoder;
 use freshledger_protocol::limits::REQUEST_BYTES_MAX;
 use freshledger_protocol::wire::{Hello, Refusal, RequestFrame, Response, ResponseFrame};
 use freshledger_protocol::{ShardMask, decode};
-use freshledger_service::{Action, Completion, Session};
+use freshledger_service::{Action, AdmittedCall, Completion, Session};
 use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -21,13 +21,12 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use super::backend::NodeBackend;
 use super::credentials::Credentials;
+use super::handshake::{HANDSHAKE_TIMEOUT, accept_handshake};
 use super::wire_versions::{check_hello_version, check_request_version};
 use crate::context::NodeContext;
 use crate::events::{CompletionSender, Event};
 use crate::listener::EvictionEntry;
 
-/// Covers TLS and the hello, on a node that a herd keeps busy.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a refusal of the connection, the time that the client has to end its write and read.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 const HELLO_BYTES_MAX: usize = 1_024;
@@ -59,23 +58,14 @@ pub(super) async fn serve_connection(
     stream: TcpStream,
     eviction_entry: EvictionEntry,
 ) -> io::Result<()> {
-    let accepted_at = Instant::now();
-    let handshake = async {
-        eviction_entry.run_step(stream.peek(&mut [0])).await.ok_or(io::ErrorKind::TimedOut)??;
-        let build_greeting = || {
-            context.metrics.accept_seconds.observe(accepted_at.elapsed().as_secs_f64());
-            context.greeting.lock().clone()
-        };
-        context.tls.accept_client_with_greeting(stream, build_greeting).await
-    };
     // Boxed, so that an established connection does not keep the memory of its handshake.
-    let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await??;
+    let (stream, call) = Box::pin(accept_handshake(context, stream, eviction_entry)).await?;
     let (reader, writer) = tokio::io::split(stream);
     let mut connection = Connection {
         reader: FrameReader::new(reader, HELLO_BYTES_MAX),
         writer: FrameWriter::new(writer),
     };
-    match connection.exchange_frames(context, credentials).await {
+    match connection.exchange_frames(context, credentials, call).await {
         Ok(()) => Ok(()),
         Err(CloseReason::Io(error)) => Err(error),
         Err(CloseReason::Refused(refusal)) => {
@@ -218,6 +208,7 @@ impl Connection {
         &mut self,
         context: &Arc<NodeContext>,
         credentials: Arc<Credentials>,
+        call: Option<AdmittedCall>,
     ) -> Result<(), CloseReason> {
         let hello = timeout(HANDSHAKE_TIMEOUT, self.reader.read_frame()).await;
         let Some(hello) = hello.map_err(|elapsed| CloseReason::Io(elapsed.into()))?? else {
@@ -247,6 +238,9 @@ impl Connection {
             completions,
             is_blocked: false,
         };
+        if let Some(call) = call {
+            driver.session.adopt_call(Instant::now(), call);
+        }
         let mut timer = pin!(sleep(Duration::ZERO));
         poll_fn(|context| driver.poll_session(timer.as_mut(), context)).await
     }

@@ -5,6 +5,7 @@ mod bulk_provers;
 mod connection;
 mod credentials;
 mod disk_readers;
+mod handshake;
 mod pauses;
 mod reader_pool;
 mod segment_counts;
@@ -76,12 +77,15 @@ pub(crate) async fn tick_service(context: Arc<NodeContext>) {
         tracing::warn!(%error, "cannot read the TCP counters, so the window ignores packet loss");
     }
     loop {
-        tokio::time::sleep(SERVICE_TICK_INTERVAL).await;
+        let due_at = Instant::now() + SERVICE_TICK_INTERVAL;
+        tokio::time::sleep_until(due_at.into()).await;
+        context.service.handle_wakeup_delay(due_at.elapsed());
         context.pauses.lock().handle_tick(Instant::now());
         let disk_delays = context.disk_readers.handle_tick(Instant::now());
         context.service.handle_disk_delays(disk_delays);
+        let load = context.service.get_load();
         context.shards.set_clients_waiting(
-            context.service.get_load().waiting_count > 0
+            load.waiting_count + load.waiting_call_count > 0
                 || disk_delays.0.iter().any(|delay| *delay > DISK_CONTENTION_DELAY),
         );
         context.service.handle_tick(Instant::now(), read_segment_counts().unwrap_or_default());

@@ -222,6 +222,7 @@ impl<Address: Clone> Session<Address> {
             let stages = core_times.map(|times| StageTimes::new(instants, times));
             backend.record_latency(class, now - received_at, stages);
         }
+        self.update_claim(now);
         ResponseFrame { id, response, credit: deadline.map(|_| self.grant_credit(now, class)) }
     }
 
@@ -232,7 +233,11 @@ impl<Address: Clone> Session<Address> {
         let remaining_shards = request.unanswered_shards - shards;
         let remaining_cost =
             request.cost * remaining_shards.len() / request.unanswered_shards.len().max(1);
+        if !matches!(request.stage, Stage::Unadmitted) {
+            state.unanswered_cost -= request.cost - remaining_cost;
+        }
         match &mut request.stage {
+            Stage::Unadmitted => {}
             Stage::Waiting => state.waiting_cost -= request.cost - remaining_cost,
             Stage::Admitted { window } => window.shrink_to(remaining_cost),
             Stage::Stalled => state.stalled_cost -= request.cost - remaining_cost,

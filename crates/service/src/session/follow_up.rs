@@ -193,7 +193,7 @@ impl<Address: Clone> Session<Address> {
     fn list_shards_in_rounds(&self, nonce: Nonce) -> ShardMask {
         let requests = self.requests.values().filter(|request| {
             request.class == Class::Restore
-                && !matches!(request.stage, Stage::Waiting)
+                && !matches!(request.stage, Stage::Unadmitted | Stage::Waiting)
                 && matches!(request.work, Work::Certified { nonce: other, .. } if other == nonce)
         });
         requests.fold(ShardMask::EMPTY, |all, request| all | request.work.list_uncertified_shards())

@@ -1,5 +1,6 @@
 //! The requests of one authenticated connection, from their arrival until their responses are sent.
 
+mod calls;
 mod completion;
 mod credit;
 mod follow_up;
@@ -10,13 +11,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule};
+use freshledger_protocol::schedule::{
+    CallHeader, Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule,
+};
 use freshledger_protocol::wire::{
     Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest, WIRE_VERSION,
 };
 use freshledger_protocol::{Credential, CredentialRole, Read, ShardId, ShardMask, Write};
 use freshledger_replica::{ClientRequest, CoreTimes, RequestHandle, ShardVersion};
 
+use self::calls::SessionCalls;
 pub use self::completion::Completion;
 use self::follow_up::RetainedVersions;
 use self::watch::{Role, Watch};
@@ -88,8 +92,12 @@ pub enum Action {
 }
 
 enum Stage {
+    /// Its call has not begun, so its cost is not counted.
+    Unadmitted,
     Waiting,
-    Admitted { window: Reservation },
+    Admitted {
+        window: Reservation,
+    },
     Stalled,
 }
 
@@ -117,6 +125,8 @@ struct LiveRequest {
 #[derive(Default)]
 struct ClassState {
     request_count: usize,
+    /// The cost of all their stages but [`Stage::Unadmitted`], and that of two of them.
+    unanswered_cost: usize,
     waiting_cost: usize,
     stalled_cost: usize,
     /// The virtual time of the fair queue at which the waiting requests end.
@@ -138,6 +148,7 @@ pub struct Session<Address: Clone> {
     wire_version: u16,
     requests: BTreeMap<RequestHandle, LiveRequest>,
     classes: PerClass<ClassState>,
+    calls: SessionCalls<Address>,
     answers: AnswerQueue,
     /// The number of jobs on other threads, and the last time at which one could delay a response.
     disk_job_count: usize,
@@ -180,6 +191,7 @@ impl<Address: Clone> Session<Address> {
             wire_version: WIRE_VERSION,
             requests: BTreeMap::new(),
             classes: PerClass::default(),
+            calls: SessionCalls::default(),
             answers: AnswerQueue::new(service.config.shard_count),
             disk_job_count: 0,
             disk_busy_at: None,
@@ -210,8 +222,9 @@ impl<Address: Clone> Session<Address> {
         frame_bytes: usize,
     ) {
         let RequestFrame { id, request, schedule, .. } = frame;
-        let mut shards = ShardMask::EMPTY;
+        let (mut shards, header) = (ShardMask::EMPTY, self.calls.next_header.take());
         let work = match request {
+            Request::BeginCall(header) => return self.calls.next_header = Some(header),
             Request::WatchMember(member) => {
                 return self.start_watch(id, member, MemberHealth::Down);
             }
@@ -254,22 +267,24 @@ impl<Address: Clone> Session<Address> {
             {
                 return Err(Refusal::Lagging);
             }
-            self.queue_request(now, backend, id, work, schedule, frame_bytes)
+            self.add_request(now, id, work, schedule, frame_bytes)
         });
-        if let Err(refusal) = result {
-            self.responses.push_back(ResponseFrame::new(id, Response::Refused(shards, refusal)));
+        match result {
+            Ok(handle) => self.queue_request(now, backend, handle, header),
+            Err(refusal) => {
+                self.responses.push_back(ResponseFrame::new(id, Response::Refused(shards, refusal)))
+            }
         }
     }
 
-    fn queue_request(
+    fn add_request(
         &mut self,
         now: Instant,
-        backend: &impl Backend,
         id: u64,
         work: Work,
         schedule: Option<Schedule>,
         frame_bytes: usize,
-    ) -> Result<(), Refusal> {
+    ) -> Result<RequestHandle, Refusal> {
         let admission = &self.service.admission;
         let class = work.classify(schedule.map(|schedule| schedule.class), self.credential.role);
         if self.classes[class].waiting_cost > 2 * CREDIT_MAX + self.classes[class].stalled_cost
@@ -282,51 +297,78 @@ impl<Address: Clone> Session<Address> {
         {
             return Err(Refusal::NoQuorum);
         }
-        let needs_acknowledgement = self.needs_acknowledgement(now);
-        self.has_new_watch = false;
-        if self.requests.is_empty() {
-            let delay = if self.has_sent_frame { SESSION_TICK_INTERVAL } else { FIRST_FRAME_DELAY };
-            (self.silent_since, self.tick_at) = (now, now + delay);
-        }
-        let (handle, cost) = (RequestHandle(self.service.generate_id()), work.estimate_cost());
         let state = &mut self.classes[class];
         state.request_count += 1;
-        let backlog_cost = state.waiting_cost;
-        state.waiting_cost += cost;
         state.connection.get_or_insert_with(|| admission.connections.reserve(class, 1));
         self.interactive_at = if class == Class::Bulk { self.interactive_at } else { Some(now) };
-        let timeout = schedule.map(|schedule| Duration::from_millis(schedule.timeout_ms.into()));
-        // An answer that would arrive after the timeout only wastes the capacity.
-        let wait_timeout = timeout.map_or(UNSTATED_WAIT_TIMEOUT, |timeout| {
-            let wait_max = if class == Class::Bulk { BULK_WAIT_TIMEOUT } else { WAIT_TIMEOUT };
-            wait_max.min(timeout - (timeout / 2).min(4 * QUEUE_DELAY_MAX))
-        });
         let request = LiveRequest {
             id,
             class,
             unanswered_shards: work.list_uncertified_shards(),
+            cost: work.estimate_cost(),
             work,
-            stage: Stage::Waiting,
-            cost,
+            stage: Stage::Unadmitted,
             repeat_count: 0,
             received_at: now,
             admitted_at: now,
             certified_at: now,
             core_times: None,
-            deadline: timeout.map(|timeout| now + timeout),
+            deadline: schedule.map(|it| now + Duration::from_millis(it.timeout_ms.into())),
             _memory: admission.request_bytes.reserve(class, REQUEST_COST + 2 * frame_bytes),
         };
+        let handle = RequestHandle(self.service.generate_id());
         self.requests.insert(handle, request);
-        let waiting = WaitingRequest { handle, cost, backlog_cost, expires_at: now + wait_timeout };
-        let window = admission
-            .admit_request(class, waiting, &mut state.finish_time, || self.address.clone());
+        Ok(handle)
+    }
+
+    /// Starts or queues a new request, which begins the call of `header`, if any.
+    fn queue_request(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+        handle: RequestHandle,
+        header: Option<CallHeader>,
+    ) {
+        let needs_acknowledgement = self.needs_acknowledgement(now);
+        self.has_new_watch = false;
+        if self.requests.len() == 1 {
+            let delay = if self.has_sent_frame { SESSION_TICK_INTERVAL } else { FIRST_FRAME_DELAY };
+            (self.silent_since, self.tick_at) = (now, now + delay);
+        }
+        let class = self.requests[&handle].class;
+        let header = header.filter(|_| class == Class::Restore);
+        let window = (header.is_none_or(|header| self.admit_call(now, handle, header)))
+            .then(|| self.reserve_window(now, handle))
+            .flatten();
         if needs_acknowledgement || (window.is_none() && self.needs_early_notice(now, class)) {
             self.queue_notice(now, handle);
         }
         if let Some(window) = window {
             self.start_request(now, backend, handle, window);
         }
-        Ok(())
+    }
+
+    /// Returns a request's part of the window, or queues it until a [`Notification::Decided`].
+    fn reserve_window(&mut self, now: Instant, handle: RequestHandle) -> Option<Reservation> {
+        let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
+        let LiveRequest { class, cost, deadline, .. } = *request;
+        request.stage = Stage::Waiting;
+        // An answer that would arrive after the timeout only wastes the capacity.
+        let wait_timeout = deadline.map_or(UNSTATED_WAIT_TIMEOUT, |deadline| {
+            let timeout = deadline - now;
+            let wait_max = if class == Class::Bulk { BULK_WAIT_TIMEOUT } else { WAIT_TIMEOUT };
+            wait_max.min(timeout - (timeout / 2).min(4 * QUEUE_DELAY_MAX))
+        });
+        let state = &mut self.classes[class];
+        let (backlog_cost, expires_at) = (state.waiting_cost, now + wait_timeout);
+        state.waiting_cost += cost;
+        state.unanswered_cost += cost;
+        let waiting = WaitingRequest { handle, cost, backlog_cost, expires_at };
+        let window =
+            (self.service.admission)
+                .admit_request(class, waiting, &mut state.finish_time, || self.address.clone());
+        self.update_claim(now);
+        window
     }
 
     fn start_request(
@@ -399,6 +441,9 @@ impl<Address: Clone> Session<Address> {
         // A client that does not read would stall the window once for each of its requests.
         let is_reading = self.unflushed_since.is_none_or(|since| now < since + STALL_TIMEOUT);
         match notification {
+            Notification::CallDecided(decision) => {
+                self.handle_call_decision(now, backend, decision)
+            }
             Notification::MemberChanged => self.report_member(),
             Notification::Decided(Decision { handle, window: Some(window) }) if is_reading => {
                 self.start_request(now, backend, handle, window)
@@ -471,6 +516,7 @@ impl<Address: Clone> Session<Address> {
             }
             noticed_handles[request.class] = Some(handle);
         }
+        self.update_claim(now);
         match self.unflushed_since.map(|since| now - since) {
             // The silence of a node without a quorum makes its clients try another.
             None if self.service.members.lock().has_quorum => {

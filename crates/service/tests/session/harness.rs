@@ -154,6 +154,7 @@ impl Harness {
             hosted_shards: ShardMask(0b11),
             window_bytes_max,
             spare_count_max: 2,
+            waiting_call_count_max: 100,
         }));
         let now = Instant::now();
         let mut harness = Self { service, connections: Vec::new(), started_at: now, now };

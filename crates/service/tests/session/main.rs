@@ -4,6 +4,7 @@ mod admission;
 mod answers;
 mod batches;
 mod bulk;
+mod calls;
 mod cold_pages;
 mod fairness;
 mod follow_ups;

@@ -268,7 +268,7 @@ impl ClientProcess {
         }
         match action {
             Action::Connect(node, _) => self.sockets.open_connection(environment, node),
-            Action::Handshake(node) => {
+            Action::Handshake(node, _) => {
                 self.sockets.send_message(environment, node, ClientMessage::Handshake);
             }
             Action::Send(node, payload) => {

@@ -36,6 +36,7 @@ impl Connections {
             hosted_shards: environment.manifest.shards(),
             window_bytes_max: environment.config.admission_bytes_max,
             spare_count_max: environment.config.spare_count_max,
+            waiting_call_count_max: usize::MAX,
         };
         Self {
             service: Arc::new(Service::new(config)),

@@ -1,0 +1,76 @@
+//! A client's TLS handshake. One that begins a restore first waits for that call's admission.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::schedule::CallHeader;
+use freshledger_service::{AdmittedCall, Completion, Notification};
+use freshledger_transport::{ClientHandshake, TlsStream};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::context::NodeContext;
+use crate::listener::EvictionEntry;
+
+/// Limits each of the `ClientHello`, the rest of TLS, and the hello, on a node that a herd keeps busy.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the established connection, with its restore if it has one.
+pub(super) async fn accept_handshake(
+    context: &NodeContext,
+    stream: TcpStream,
+    eviction_entry: EvictionEntry,
+) -> io::Result<(TlsStream, Option<AdmittedCall>)> {
+    let accepted_at = Instant::now();
+    let read_hello = async {
+        eviction_entry.run_step(stream.peek(&mut [0])).await.ok_or(io::ErrorKind::TimedOut)??;
+        ClientHandshake::read_hello(stream).await
+    };
+    let mut handshake = timeout(HANDSHAKE_TIMEOUT, read_hello).await??;
+    context.metrics.accept_seconds.observe(accepted_at.elapsed().as_secs_f64());
+    let call = match handshake.find_call_header() {
+        Some(header) => Some(wait_for_admission(context, &mut handshake, header).await?),
+        None => None,
+    };
+    let handshake = context.tls.finish_handshake(handshake, || context.greeting.lock().clone());
+    // Boxed, so that a waiting connection does not hold the memory of a handshake.
+    Ok((timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await??, call))
+}
+
+async fn wait_for_admission(
+    context: &NodeContext,
+    handshake: &mut ClientHandshake,
+    header: CallHeader,
+) -> io::Result<AdmittedCall> {
+    let (sender, mut completions) = mpsc::unbounded_channel();
+    let queued_call = match context.service.admit_handshake(Instant::now(), header, sender) {
+        Ok(call) => return Ok(call),
+        Err(queued_call) => queued_call,
+    };
+    context.deliver_notifications();
+    let mut completion = completions.try_recv().ok();
+    while completion.is_none() {
+        let (notice, interval) = queued_call.build_notice(Instant::now());
+        if let Some(notice) = notice {
+            handshake.send_notice(notice).await?;
+        }
+        tokio::select! {
+            biased;
+            () = handshake.wait_for_close() => return Err(io::ErrorKind::UnexpectedEof.into()),
+            received = completions.recv() => completion = received,
+            () = sleep(interval) => {}
+        }
+    }
+    let Some(Completion::Notified(Notification::CallDecided(decision))) = completion else {
+        unreachable!("only the queue of calls has the sender");
+    };
+    match decision.result {
+        Ok(call) => Ok(call),
+        Err(notice) => {
+            context.metrics.count_call_notice(notice);
+            handshake.send_notice(notice).await?;
+            Err(io::Error::other(format!("the restore was not admitted: {notice:?}")))
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Admits restores whole, because only a complete one is useful.
+//!
+//! A restore begins once the [`Claims`] of those in progress leave room, and its further requests then
+//! wait only for each other. Until then it waits in the [`CallQueue`]: with its first request, or on
+//! a new connection with its `ClientHello`, so that an excess costs no TLS handshake.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::NodeId;
+use freshledger_protocol::schedule::{CallHeader, CallNotice};
+use freshledger_replica::RequestHandle;
+use parking_lot::Mutex;
+
+use crate::Service;
+use crate::call_queue::{CallQueue, WaitingCall};
+use crate::claims::{Claim, Claims};
+use crate::tuning::{
+    CALL_COUNT_MIN, CLAIM_WINDOW_COUNT, HANDSHAKE_CLAIM_MAX, REDIRECT_DIVISOR,
+    REDIRECT_PEER_WAIT_MAX, REDIRECT_WAIT_MARGIN,
+};
+
+/// A restore that may begin. Dropping it frees its capacity.
+pub struct AdmittedCall {
+    pub(crate) header: CallHeader,
+    pub(crate) claim: Claim,
+}
+
+/// The end of a call's wait.
+pub struct CallDecision {
+    pub(crate) handle: RequestHandle,
+    /// The call, or the last notice for its client.
+    pub result: Result<AdmittedCall, CallNotice>,
+}
+
+struct State<Address> {
+    queue: CallQueue<Address>,
+    /// The limit of the claims.
+    cost_max: usize,
+    /// Whether a call has waited since the last tick.
+    was_full: bool,
+    /// The calls that have begun after a wait, since [`CallAdmission::take_queue_counts`].
+    dequeued_count: u32,
+}
+
+pub(crate) struct CallAdmission<Address> {
+    pub(crate) claims: Claims,
+    state: Mutex<State<Address>>,
+    /// A copy of [`CallQueue::has_output`], which changes only under that lock.
+    has_output: AtomicBool,
+}
+
+impl<Address> CallAdmission<Address> {
+    pub(crate) fn new(window_size: usize, waiting_count_max: usize) -> Self {
+        let (queue, cost_max) = (CallQueue::new(waiting_count_max), compute_limit(window_size));
+        Self {
+            claims: Claims::new(cost_max / CALL_COUNT_MIN),
+            state: Mutex::new(State { queue, cost_max, was_full: false, dequeued_count: 0 }),
+            has_output: AtomicBool::new(false),
+        }
+    }
+
+    fn update_state<T>(&self, update: impl FnOnce(&mut State<Address>) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = update(&mut state);
+        self.has_output.store(state.queue.has_output(), Ordering::SeqCst);
+        result
+    }
+
+    fn begin_call(&self, now: Instant, call: &WaitingCall<Address>) -> AdmittedCall {
+        let cost_max = if call.is_handshake { HANDSHAKE_CLAIM_MAX } else { usize::MAX };
+        let claim = self.claims.add_claim(now, cost_max.min(call.header.cost as usize));
+        AdmittedCall { header: call.header, claim }
+    }
+
+    /// Returns a call that must leave, or else the next one that may begin.
+    pub(crate) fn poll_decision(&self, now: Instant) -> Option<(Address, CallDecision)> {
+        if !self.has_output.load(Ordering::SeqCst) {
+            return None;
+        }
+        self.update_state(|state| {
+            if let Some((address, handle, notice)) = state.queue.pop_rejection(now) {
+                return Some((address, CallDecision { handle, result: Err(notice) }));
+            }
+            if self.claims.get_total_cost() >= state.cost_max {
+                return None;
+            }
+            let (handle, call) = state.queue.pop_next(now)?;
+            state.dequeued_count = state.dequeued_count.saturating_add(1);
+            let result = Ok(self.begin_call(now, &call));
+            Some((call.address, CallDecision { handle, result }))
+        })
+    }
+
+    /// Returns whether a call has waited since the previous call.
+    pub(crate) fn take_was_full(&self) -> bool {
+        self.update_state(|state| std::mem::replace(&mut state.was_full, state.queue.len() > 0))
+    }
+
+    pub(crate) fn handle_tick(&self, now: Instant, window_size: usize) {
+        let cost_max = compute_limit(window_size);
+        self.update_state(|state| {
+            state.cost_max = cost_max;
+            state.queue.handle_tick();
+        });
+        self.claims.handle_tick(now, cost_max / CALL_COUNT_MIN);
+    }
+
+    pub(crate) fn count_waiting(&self) -> usize {
+        self.state.lock().queue.len()
+    }
+
+    /// Returns the calls that wait, and those that have begun after a wait since the last call.
+    pub(crate) fn take_queue_counts(&self) -> (u32, u32) {
+        let state = &mut *self.state.lock();
+        (state.queue.len() as u32, std::mem::take(&mut state.dequeued_count))
+    }
+
+    /// Moves some waiting calls to each of the `peers` whose queue takes far less than `own_wait`.
+    pub(crate) fn balance_queue(&self, own_wait: Duration, peers: &[(NodeId, Duration)]) {
+        let is_shorter = |wait: Duration| {
+            wait < REDIRECT_PEER_WAIT_MAX && wait * 3 / 2 + REDIRECT_WAIT_MARGIN < own_wait
+        };
+        for &(peer, wait) in peers.iter().filter(|(_, wait)| is_shorter(*wait)) {
+            self.update_state(|State { queue, .. }| {
+                let excess_count = queue.len() as f64 * (1.0 - wait.div_duration_f64(own_wait));
+                let count = (excess_count as usize).div_ceil(REDIRECT_DIVISOR * peers.len());
+                queue.redirect_calls(count, peer);
+            });
+        }
+    }
+}
+
+fn compute_limit(window_size: usize) -> usize {
+    (CLAIM_WINDOW_COUNT * window_size).max(CALL_COUNT_MIN)
+}
+
+/// A restore that waits for its [`CallDecision`]. Dropping it removes the call from the queue.
+pub struct QueuedCall<Address> {
+    service: Arc<Service<Address>>,
+    handle: RequestHandle,
+}
+
+impl<Address> QueuedCall<Address> {
+    /// Returns the notice for a client that waits with its `ClientHello`, if any, and the time until the
+    /// next one. The silence of a node without a quorum makes the client try another.
+    pub fn build_notice(&self, now: Instant) -> (Option<CallNotice>, Duration) {
+        let wait = self.service.calls.state.lock().queue.estimate_wait(now, self.handle);
+        let notice = CallNotice::Queued { next_notice_ms: wait.as_millis() as u32 };
+        (self.service.members.lock().has_quorum.then_some(notice), wait)
+    }
+}
+
+impl<Address> Drop for QueuedCall<Address> {
+    fn drop(&mut self) {
+        self.service.calls.update_state(|state| state.queue.remove_call(self.handle));
+    }
+}
+
+impl<Address: Clone> Service<Address> {
+    /// Admits the call whose `header` came in a `ClientHello`, or queues it until `address` gets a
+    /// [`Notification::CallDecided`](crate::Notification::CallDecided).
+    pub fn admit_handshake(
+        self: &Arc<Self>,
+        now: Instant,
+        header: CallHeader,
+        address: Address,
+    ) -> Result<AdmittedCall, QueuedCall<Address>> {
+        let call = WaitingCall { header, is_handshake: true, address };
+        self.admit_call(now, RequestHandle(self.generate_id()), call)
+    }
+
+    pub(crate) fn admit_call(
+        self: &Arc<Self>,
+        now: Instant,
+        handle: RequestHandle,
+        call: WaitingCall<Address>,
+    ) -> Result<AdmittedCall, QueuedCall<Address>> {
+        let result = self.calls.update_state(|state| {
+            if state.queue.len() == 0 && self.calls.claims.get_total_cost() < state.cost_max {
+                return Ok(self.calls.begin_call(now, &call));
+            }
+            state.was_full = true;
+            state.queue.push_call(now, handle, call);
+            Err(())
+        });
+        result.map_err(|()| QueuedCall { service: Arc::clone(self), handle })
+    }
+}

@@ -1,0 +1,171 @@
+//! The restores that have not begun, in an order on which all nodes agree.
+//!
+//! A restore needs all of its cells, so they must admit the same calls at about the same time. Arrival
+//! times differ between them, but a call's random rank does not. The longer the queue, the more that
+//! rank therefore counts. `journal/call-admission.md` measures each [`Order`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::NodeId;
+use freshledger_protocol::schedule::{CallHeader, CallNotice, NOTICE_INTERVAL_MAX};
+use freshledger_replica::RequestHandle;
+
+use crate::tuning::{
+    CALL_MARGIN_DIVISOR, CALL_MARGIN_MAX, CALL_TIMEOUT_MAX, NOTICE_INTERVAL_MIN, OVERLOAD_DURATION,
+    RANK_SPREAD, SHORT_QUEUE_TICK_COUNT,
+};
+
+/// Which call goes first.
+#[derive(Clone, Copy)]
+enum Order {
+    /// The earliest expiry. In a short queue all calls begin soon, so no rank may lengthen the tail.
+    Expiry,
+    /// The earliest expiry plus the rank's part of [`RANK_SPREAD`]. No call of a burst starves.
+    Position,
+    /// The lowest rank. While calls expire, any other order would admit those that can barely finish.
+    Rank,
+}
+
+pub(crate) struct WaitingCall<Address> {
+    pub(crate) header: CallHeader,
+    /// Whether it waits with its `ClientHello`, so that it can move for the cost of a TCP connect.
+    pub(crate) is_handshake: bool,
+    pub(crate) address: Address,
+}
+
+pub(crate) struct CallQueue<Address> {
+    /// Each call with its key in each [`Order`].
+    calls: BTreeMap<RequestHandle, (WaitingCall<Address>, [Duration; 3])>,
+    /// By [`Order`].
+    indexes: [BTreeSet<(Duration, RequestHandle)>; 3],
+    /// The time from which the keys count.
+    origin: Option<Instant>,
+    /// The calls that have left without an admission, until their connections are told.
+    rejections: VecDeque<(Address, RequestHandle, CallNotice)>,
+    refused_at: Option<Instant>,
+    /// The calls that have begun in each recent tick, the present one first.
+    recent_counts: [usize; SHORT_QUEUE_TICK_COUNT],
+    count_max: usize,
+}
+
+impl<Address> CallQueue<Address> {
+    pub(crate) fn new(count_max: usize) -> Self {
+        let (calls, indexes, origin, rejections, refused_at, recent_counts) = Default::default();
+        Self { calls, indexes, origin, rejections, refused_at, recent_counts, count_max }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub(crate) fn has_output(&self) -> bool {
+        !self.calls.is_empty() || !self.rejections.is_empty()
+    }
+
+    pub(crate) fn handle_tick(&mut self) {
+        self.recent_counts.rotate_right(1);
+        self.recent_counts[0] = 0;
+    }
+
+    fn get_index(&self, order: Order) -> &BTreeSet<(Duration, RequestHandle)> {
+        &self.indexes[order as usize]
+    }
+
+    fn choose_order(&self, now: Instant) -> Order {
+        if self.len() <= self.recent_counts.iter().sum() {
+            Order::Expiry
+        } else if self.refused_at.is_some_and(|at| now < at + OVERLOAD_DURATION) {
+            Order::Rank
+        } else {
+            Order::Position
+        }
+    }
+
+    /// Queues `call`. If that exceeds the limit, the call of the highest rank is refused.
+    pub(crate) fn push_call(
+        &mut self,
+        now: Instant,
+        handle: RequestHandle,
+        call: WaitingCall<Address>,
+    ) {
+        let timeout = Duration::from_millis(call.header.timeout_ms.into()).min(CALL_TIMEOUT_MAX);
+        let wait_timeout = timeout - (timeout / CALL_MARGIN_DIVISOR).min(CALL_MARGIN_MAX);
+        let expiry = now + wait_timeout - *self.origin.get_or_insert(now);
+        let offset = RANK_SPREAD * call.header.rank / u32::MAX;
+        let keys = [expiry, expiry + offset, offset];
+        self.indexes.iter_mut().zip(keys).for_each(|(index, key)| _ = index.insert((key, handle)));
+        self.calls.insert(handle, (call, keys));
+        if let Some(&(_, last)) = self.get_index(Order::Rank).last()
+            && self.len() > self.count_max
+        {
+            self.refuse_call(now, last, NOTICE_INTERVAL_MAX / 4);
+        }
+    }
+
+    /// Estimates how long a call stays. In a steady state, the first key advances with the time.
+    pub(crate) fn estimate_wait(&self, now: Instant, handle: RequestHandle) -> Duration {
+        let order = match self.choose_order(now) {
+            Order::Rank => return NOTICE_INTERVAL_MAX,
+            order => order,
+        };
+        let pair = self.calls.get(&handle).zip(self.get_index(order).first());
+        let wait = pair.map(|((_, keys), (first, _))| keys[order as usize] - *first);
+        wait.unwrap_or_default().clamp(NOTICE_INTERVAL_MIN, NOTICE_INTERVAL_MAX)
+    }
+
+    pub(crate) fn remove_call(&mut self, handle: RequestHandle) -> Option<WaitingCall<Address>> {
+        let (call, keys) = self.calls.remove(&handle)?;
+        self.indexes.iter_mut().zip(keys).for_each(|(index, key)| _ = index.remove(&(key, handle)));
+        Some(call)
+    }
+
+    fn reject_call(&mut self, handle: RequestHandle, notice: CallNotice) {
+        let call = self.remove_call(handle).expect("an index has named it");
+        self.rejections.push_back((call.address, handle, notice));
+    }
+
+    fn refuse_call(&mut self, now: Instant, handle: RequestHandle, retry_after: Duration) {
+        self.refused_at = Some(now);
+        self.reject_call(
+            handle,
+            CallNotice::Refused { retry_after_ms: retry_after.as_millis() as u32 },
+        );
+    }
+
+    /// Returns a call that was refused or redirected, or that can no longer finish.
+    pub(crate) fn pop_rejection(
+        &mut self,
+        now: Instant,
+    ) -> Option<(Address, RequestHandle, CallNotice)> {
+        if let Some((&(expiry, handle), origin)) =
+            self.get_index(Order::Expiry).first().zip(self.origin)
+            && now >= origin + expiry
+        {
+            self.refuse_call(now, handle, CALL_MARGIN_MAX);
+        }
+        self.rejections.pop_front()
+    }
+
+    pub(crate) fn pop_next(
+        &mut self,
+        now: Instant,
+    ) -> Option<(RequestHandle, WaitingCall<Address>)> {
+        let &(_, handle) = self.get_index(self.choose_order(now)).first()?;
+        self.recent_counts[0] += 1;
+        Some((handle, self.remove_call(handle)?))
+    }
+
+    /// Sends up to `count` handshakes to `peer`. It takes the first ones, which their other cells have
+    /// most likely admitted. No call moves twice.
+    pub(crate) fn redirect_calls(&mut self, count: usize, peer: NodeId) {
+        let handles = self.get_index(Order::Position).iter().map(|(_, handle)| *handle);
+        let movable = handles.filter(|handle| {
+            let (call, _) = &self.calls[handle];
+            call.is_handshake && !call.header.is_redirected
+        });
+        for handle in Vec::from_iter(movable.take(count)) {
+            self.reject_call(handle, CallNotice::Redirected(peer));
+        }
+    }
+}
