@@ -11,7 +11,7 @@ An entry whose decision was replaced says so below its title.
 - [design-hierarchies](design-hierarchies.md): nested groups, blocks, moves that cannot revive a document, and no account filter.
 - [design-recovery](design-recovery.md): every loss starts a new generation of its cell.
 - [design-listings](design-listings.md): proven listings, stable pages without a snapshot, and writes that require a role.
-- [design-reviews](design-reviews.md): an independent model's findings in those five designs, and its exhaustive models.
+- [design-reviews](design-reviews.md): two independent models' findings in those five designs, and their exhaustive models.
 
 ## Protocol
 

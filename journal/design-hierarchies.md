@@ -1,6 +1,6 @@
 # Design: nested groups, blocks and final deletion
 
-Not built yet. It includes the corrections of [a review](design-reviews.md). Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
+Not built yet. It includes the corrections of [two reviews](design-reviews.md). Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
 **R4** now covers each edge between groups, and the absence of a block. **R8** is new: once an ancestor's deletion is acknowledged, or any call has reported a document as deleted, no move revives it, except by an admin's explicit override.
 
 ## Problem
@@ -25,14 +25,14 @@ A path in a state tree takes about 580 bytes at 50 million records, and 820 at 1
 | A denial with nested groups | Going down: 10,000 paths. Flattening: a removal is acknowledged before its effect. Moving the edge to the member: `remove-all`, `if_version` and R7 lose their object. | Go up through a **superset** on the member's shard: one path for each group above the user. |
 | Where an account's superset is | Beside its status. Most accounts then have a record, which adds 7 hashes to every check. | In its own subtree, which only such denials read. |
 | The start of "not blocked" | The document's version or last unblock: two busy folders starve a check. | An unblock leaves a record for that account. |
-| R8 | Reading the chain before the move: a deletion can be reported in between. Marking all descendants: unbounded. A pending move in the document's header: it can commit after the deletion was acknowledged. | The mover first writes a record to each old ancestor. |
+| R8 | Reading the chain before the move: a deletion can be reported in between. Marking all descendants: unbounded. A pending move in the document's header: it can commit after the deletion was acknowledged. | The mover first writes a record to each ancestor that could make it a revival. |
 | The account filter | Keeping it. It [saves](account-filter.md) a restore 1.11 times the bytes, and must gain 1.3 times in p99 to stay. | Remove it, after one comparison through a gateway. |
 
 We found no design that avoids the flat miss. Proving absence among 62,500 deleted accounts of a shard takes about 450 uncached bytes, beside 1,250. A record for every account would meet the ratio only by enlarging the control.
 
 ## Records
 
-These extend format 5 while it is unreleased; afterward they need a new format, with the same activation. Its leaf rewrites its object's header in this form, and removes the untrash record. Older headers stay valid.
+These extend format 5 while it is unreleased. Afterward they need two new versions, activated in turn, for which "format 5" then stands in these designs. Its leaf rewrites its object's header in this form, and removes the untrash record. Older headers stay valid.
 
 ```
 Header  = { status + 128: u8, last_leaf_index, version, link_index: Option<u64>,
@@ -85,31 +85,33 @@ The invariant: **while an edge exists, so does its `Reverse` record.**
 | --- | --- |
 | Add | Choose the group's base. Write `Reverse.add`, which always renews `written_index`. Write `Join` on **that** base. A reissue repeats all three. |
 | Remove | Write `Remove`, as today. It needs only the group's cell. |
-| Prune, afterward and optional | Read `written_index`. Write `ConfirmAbsent`, which is rejected if the edge exists, and otherwise counts as a write to its key. Write `Reverse.prune`, which applies only at that index. |
+| Prune, afterward and optional | Read `written_index`. Write `ConfirmAbsent`, which is rejected if the edge exists, and otherwise counts as a write to its key. Write `Reverse.prune`, which applies only at that index, on the base of that read. |
 
 If the adder's record preceded the pruner's read, then its base precedes `ConfirmAbsent`. Its `Join` is either earlier, and stops the pruner, or later, and R7 rejects it. Otherwise the record has a new index and stays. No clock is involved. A writer that skips the record can cause a denial, never an allow, and `audit` reports it.
 
-**Backfill.** Once every shard has certified format 5, `cluster upgrade` writes `BeginIndex` with a random id to every shard. From then on a `Join` with an older base is `StaleBase`. It lists all groups, writes their members' records, and sends `CompleteIndex`, which counts only for the current id. A file holds its position, so it resumes. A new cluster starts complete. A [recovery](design-recovery.md) can bring back an edge whose record another cell has pruned. So `generations` hashes every shard's generation, an index counts as complete only if that equals the reader's, and a recovery repeats the backfill.
+**Backfill.** Once every shard has certified format 5, `cluster upgrade` writes `BeginIndex` with a random id to every shard. From then on a `Join` or a `Move` with an older base is `StaleBase`. It lists all groups, writes their members' records, and sends `CompleteIndex`, which counts only for the current id. A file holds its position, so it resumes. A shard without `IndexState` is incomplete, and `init` writes a complete one. A [recovery](design-recovery.md) can bring back an edge whose record another cell has pruned. So `generations` hashes every shard's generation, an index counts as complete only if that equals the reader's, and a recovery repeats the backfill.
 
 ## Moves
 
 A document without a parent, or one that keeps its parent, takes one `Move`, whose base is the head of that read. Otherwise:
 
-1. Read the old and the new chain, as [today's guard](final-deletions.md) does. A deleted document on either refuses the move. The base is the head of the document's read.
-2. Write `Depart` to every old ancestor, in parallel, whatever the chain's length. It always renews `written_index`. It is rejected if that ancestor is deleted, or its parent is not the one that step 1 read.
+1. Read the old and the new chain, as [today's guard](final-deletions.md) does. A deleted document on either refuses the move. The base is the head of the document's read. A chain ends before the moving document or a repeated one, so that a move can end a cycle.
+2. Write `Depart`, in parallel, to the smaller of two sets: **the whole old chain**, or **both chains below their lowest common ancestor**, if they have one. It always renews `written_index`. It is rejected if that ancestor is deleted, or its parent is not the one that step 1 read. A rejection proves nothing about the moving document, and causes a reissue.
 3. After all their certificates, write `Move` on **that** base. A reissue repeats all three steps.
-4. Afterward, and optionally, prune the records at their indexes.
+4. If the `Move` was not rejected, prune the records at the indexes of **this attempt's own receipts**. That is optional. After a rejection, prune as below.
 
-**A document with a `Departure` record rejects its deletion and any change of its parent**, as `HasDepartures`. The write pipeline then prunes each record as in the superset: it reads `written_index`, writes `ConfirmParent` to the moving document, prunes at that index, and repeats its write. `ConfirmParent` changes nothing, but counts as a write to the parent's key, so R7 rejects every earlier attempt to move. In step 4 the applied `Move` has that effect.
+**A document with a `Departure` record rejects its deletion and any change of its parent**, as `HasDepartures`. The write pipeline then prunes each record as in the superset: it reads `written_index`, writes `ConfirmParent` to the moving document, prunes at that index, and reissues its write; a move first waits a random time, since two can abort each other. `ConfirmParent` changes nothing and is no narrowing, but counts as a write to the parent's key, so R7 rejects every earlier attempt to move. Its rejection as `DocumentDeleted` confirms too, and no other does. In step 4 the applied `Move` has that effect.
 For 1 s of leaf time after `HasDepartures`, the document rejects `Depart` as `Contended`, so moves cannot starve a deletion. No promise depends on that second.
 
 **Only the mover commits, and any writer may abort.** No record holds the destination. So the mover's deadline, `if_version` and required role cover the move.
 
-Below three ancestors, a move takes seven leaves instead of one, and one more round trip; a batch shares each ancestor's two. A deletion that meets a record needs the moving document's cell. A trash never does. `--override-deletion` omits the refusal and step 2.
+A move takes one more round trip, and two more leaves for each record, which a batch shares. That is three leaves into a subfolder and five to a sibling folder, at any depth, and at most seven below three ancestors. A deletion that meets a record needs the moving document's cell. A trash never does. `--override-deletion` omits the refusal and step 2. `cluster restore` drops every `Departure` record before its own moves and deletions, which its new generations make safe.
+
+**A move can still delete its document.** If the new chain has no records, a deletion there can be acknowledged before a delayed `Move` arrives. R8 permits that. Records on every new chain would prevent it, and concurrent cycles too, but would triple the leaves of a new document, or more.
 
 ## Safety
 
-**R8.** A `Move` applies only if none of its records was pruned, by the superset's argument. Each record proved its ancestor's status and parent, and has kept both since. So at the instant of a `Move`, the old chain has no deleted document. A document whose chain reaches a deleted one therefore keeps that chain forever, whether or not the deletion was acknowledged. A check reports `deleted` only if the interval rule shows such an instant. Nodes cannot verify step 2; a writer is trusted with it, as with a grant.
+**R8.** A `Move` applies only if none of its records was pruned, by the superset's argument. Each record proved its ancestor's status and parent, and has kept both since. So at the instant of a `Move`, either the old chain has no deleted document, or both chains lead through live documents to the same ancestor. A document whose chain reaches a deleted one therefore always will, whether or not the deletion was acknowledged. A check reports `deleted` only if the interval rule shows such an instant. Nodes cannot verify step 2; a writer is trusted with it, as with a grant.
 
 **R4, P2, P4.** Every fact of an allow has a start: `link_index`, `added_index`, `changed_index`, the account's version, or none. Unrelated writes move none of them, so a busy folder or group starves no check; only an entry of format 1 still starts at its object's version. An allow never rests on a `Reverse` record, so a removal takes effect with its own leaf. A path that held throughout a call is in the closure, so a denial is as fresh as today.
 
@@ -125,7 +127,7 @@ An inherited allow takes about 6.5 paths: the document, three ancestors, the acc
 
 ## Upgrade and deletions
 
-New checks always read the account's header, which is right in every format. The activation's first step makes each shard's filter incomplete, so no node can prove an absent mark to an old client. New writes, unmarked deletions and the limit of 100 wait for its second step, which follows the first on every shard. R8 holds from the last shard's `BeginIndex`. **A chain of 17 to 100 ancestors stops denying then**, which the changelog must say. Before that, deletions still mark, and moves do only step 1.
+New checks always read the account's header, which is right in every format. From the activation's first version on, **every** leaf leaves its shard's filter incomplete and `Raise` has no effect, so no node can prove an absent mark to an old client, even after a restore or a recovery. New writes, unmarked deletions and the limit of 100 wait for its second step, which follows the first on every shard. R8 holds from the last shard's `BeginIndex`. **A chain of 17 to 100 ancestors stops denying then**, which the changelog must say. Before that, deletions still mark, and moves do only step 1.
 
 Delete the filter's activation and command, `filter_cache.rs`, the `Mark` and `Accounts` reads of current clients, the filter's hints and declared values, `filter_races.rs`, and `import`'s `account_throttle.rs`. Keep what replays old leaves and verifies old saved proofs, and the marks of an unactivated cluster.
 
@@ -133,7 +135,7 @@ Delete the filter's activation and command, `filter_cache.rs`, the `Mark` and `A
 
 Compare the evaluator with a naive model on random graphs and interleavings, including a path whose edges never coexist. Add exhaustive models of two adders, a remover and a pruner, and of three movers, a pruner and a deletion in a chain of three. Invariants: R4, R8, the superset, and no denial of a path that held throughout.
 
-Each broken variant must fail: `IgnoredEdgeStart`, `IgnoredUnblockStart`, `IgnoredRestrictionStart`, `AllowFromReverse`, `DenyFromIncompleteIndex`, `PruneWithoutConfirmation`, `BaseAfterReverse`, `AbsentBlockOfDeletedDocument`, `DeleteDespiteDeparture`, `MoveDespiteDeparture`, `UncheckedParent`, `UnrenewedIndex`.
+Each broken variant must fail: `IgnoredEdgeStart`, `IgnoredUnblockStart`, `IgnoredRestrictionStart`, `AllowFromReverse`, `DenyFromIncompleteIndex`, `PruneWithoutConfirmation`, `BaseAfterReverse`, `AbsentBlockOfDeletedDocument`, `DeleteDespiteDeparture`, `MoveDespiteDeparture`, `UncheckedParent`, `UnrenewedIndex`, `UnguardedNewPath`, `PruneAfterRejection`, `PruneAtCurrentIndex`.
 
 ## Build order
 

@@ -1,6 +1,6 @@
 # Design: membership in the log, and spares
 
-Not built yet. It includes the corrections of [a review](design-reviews.md). Figures marked *counted* are computed, not measured. The promises, R1 to R7 and the fault model are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
+Not built yet. It includes the corrections of [two reviews](design-reviews.md). Figures marked *counted* are computed, not measured. The promises, R1 to R7 and the fault model are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
 
 ## Problem
 
@@ -34,7 +34,7 @@ Link        = 0 Replacement(Transition, [(node, Signature); 3]) | 1 Generation(.
 Chain       = { manifest: Signed<Manifest>, links: Vec<Link> }
 
 Command, LeafContent += Members(Signed<Manifest>) | Enroll(Signed<Enrollment>) | Remove(Signed<host>)
-                      | Decide(Transition) | LinkEpoch(Link) | Hold(Signed<{ epoch, version, digest }>)
+                      | Decide(Transition) | LinkEpoch(Link) | Hold(Signed<{ manifest, previous: Hash }>)
                       | Release(Signed<version>)
 ```
 
@@ -50,11 +50,11 @@ The membership object (kind 4) gains these state records:
 | 251, by host | ordering | its `Enrollment`, or a permanent tombstone |
 | 252, by id | ordering | empty: this identity was admitted |
 | 253, by epoch | ordering | the `Transition` and its timestamp |
-| 254 | ordering | the hold, and the last held version |
+| 254 | ordering | the hold, the last held manifest, and the highest held or released version |
 
 `Decide` adds a leaf only if the shard is activated, has no hold and no transition for the next epoch; `epoch` and `previous` continue section 250; `retired` is a member; and the root key signed the successor, whose id is unused and whose host is enrolled and holds no seat. `LinkEpoch` verifies the link against section 250, and then acts as an `Epoch` leaf. So `audit` replays both without further input.
 
-Commands enroll gateways and empty spares in every cell, and name the cells that they could not reach.
+Commands enroll gateways and empty spares, and remove hosts, in every cell, and name the cells that they could not reach. `add-cell` repeats those records in the new cell.
 
 ## A replacement
 
@@ -68,7 +68,8 @@ Every step resumes after a crash. A decision is final. If fewer than three recov
 
 `Chain` folds into today's `Manifest` structure. **Each cell folds alone**: `Manifest::validate` and `validate_replacements` require unique ids, keys and addresses only within a cell, and `find_node_cell` gives way to lookups by cell and id. A frame's stamp and a request carry the manifest's version and the cell's epoch. A node sends the missing links, in `Response::ChainLinks`, *before* its answer instead of refusing. Clients store them in the head file, and saved proofs and backups embed them. Links are compared and hashed by their `Transition`, since nodes collect different signatures. Two different transitions for one epoch are evidence of a fork, and the holder fails closed. A folded cell may have three members in a zone; a root-signed one still may not.
 
-**Root-signed changes.** `add-cell` reads the chains from the cluster, and before it publishes a version, commits a `Hold` in each cell in ascending order. It succeeds only at the named epoch, with no pending transition, and for a version above the last held one, or with the same digest. So two directories cannot both publish one version. The new manifest includes the folded history, and starts empty chains. The command signs it only once every cell holds. `Release` ends the move or its cancellation. After a failed attempt that every cell held, a manifest may exist, so the command first publishes a cancellation with a higher version. No member is replaced during a hold, as today during a move, and an alert says so.
+**Root-signed changes.** `add-cell` reads the chains from the cluster, and before it publishes a version, commits a `Hold` with that unsigned manifest in each cell, in descending order. It succeeds only at the manifest's epoch, with no pending transition, and for a version above every held or released one; repeating the current hold changes nothing. **Cell 0's `Hold` is the commit point.** It also requires that `previous` is the digest of the last manifest that this cell held or adopted, so manifests form one chain. Only then is the manifest signed, and any directory can read it there and publish it. It includes the folded history, and starts empty chains. The command refuses while one id is a current member of two cells.
+`Release(version)` ends a hold up to that version. It goes to cell 0 first, which adds no leaf while its last manifest is a phase of a move, and to the others only after that receipt. So a committed copy must first be canceled, and a committed handover completed. No member is replaced during a hold, as today during a move, and an alert says so.
 
 ## A host's states
 
@@ -79,7 +80,7 @@ Empty -> Copying(cell) -> Ready(cell) -> Voter(cell) -> Retired -> Copying(cell)
 - A **warm spare** is a learner with identities. It is `Ready` when its history check has passed, its disk syncs, and it lags by under 1 s.
 - A leader that lacks a ready spare sends `Claim(cell)` to an **empty** one, for each missing voter at once. The spare syncs the claim to its disk before it answers, and refuses other cells. It then copies as a learner does. So only a node that has the data ever enters a configuration.
 - The copy pulls eight shards at a time from all live voters and warm spares, at the priority of bulk work. At [3.5 us a record](rebuild.md) it needs several cores to reach the required rate; hashing each record once would save a tenth.
-- A **retired** node waits until every shard is activated and its successor signs. It deletes that identity's signing key and TLS key and syncs the directory. Only then does it drop its WAL. Its shard stores become a learner's. Without a further identity it stops.
+- A **retired** node waits until every shard is activated, and its successor signs or is retired in turn. It deletes that identity's signing key and TLS key and syncs the directory. Only then does it drop its WAL. Its shard stores become a learner's. Without a further identity it stops.
 - A starting or waiting node asks all enrolled hosts for links, not only its peers.
 
 ## Policy
@@ -99,13 +100,13 @@ Status, metrics and the log show each transition with its reason, the spares, id
 
 ## Safety
 
-**One successor.** Members sign only an applied decision. The state machine accepts one for each epoch, and P1 keeps it. So each epoch has at most one link, which is all that the existing argument needs from the root key.
+**One successor.** Members sign only an applied decision. The state machine accepts one for each epoch, and P1 keeps it. So each epoch has at most one link, which is all that the existing argument needs from the root key. A successor counts as a bad disk until it is active, so the policy retires a member with a damaged disk before a silent one.
 
 **P1 to P5, R1 to R3.** The existing argument then holds. A shard signs for a new epoch only after three old members have applied its epoch leaf, and they never sign for the old one again. R4 to R8 do not depend on who the members are.
 
 **Old keys meet an old client.** Let D and E be retired without knowing it, and let C return with a disk of their epoch. C needs three recovered peers, and has two. With all five answering and at most two bad disks, one of the three that applied the epoch leaf reports it. So C never signs, and two signatures certify nothing. The bound of two bad disks therefore applies to **each configuration, while three of its keys exist**, disk images included. A voucher would bypass this, so `vouch` first asks every enrolled host and refuses if any has a later link. It lists the silent hosts for the operator to confirm, because a replacement may have happened without anyone's knowledge.
 
-**Two cells claim one spare.** Only a rollback of its disk permits that. Each process serves one cell, and a signature covers only that cell's shards. The other cell has a silent member, and replaces it. So identities are checked for reuse within a cell, the fold accepts both links, and no promise rests on the claim.
+**Two cells claim one spare.** Only a rollback of its disk permits that. Each process serves one cell, is promoted or retired only by that cell's links, and a signature covers only that cell's shards. The other cell has a silent member, and replaces it. So identities are checked for reuse within a cell, the fold accepts both links, and no promise rests on the claim.
 
 **R9.** A spare's key counts only after a link. It gets a vote through log recovery, so a false `Ready` costs availability alone. **R9 ends at its promotion**, which no operator approves, so a host with identities needs a voter's protection. A member's stolen key can sign no `Identity`.
 
@@ -121,7 +122,7 @@ Delete `cluster/src/{abandonment,copied_manifest}.rs`, most of `quorum.rs` and `
 
 Extend `membership_model.rs` to three successive decisions, with a crash or an old disk at each step, competing leaders, and a client at each epoch. Invariants: one link for an epoch; no stale certificate in any epoch; every member is root-signed. The simulator adds a doubly claimed spare, a successor that dies before it signs, a hold that races a decision, the case of D, E and C, and progress: five voters return, and replacements stay within the tokens.
 
-Each broken variant must fail: `SignUnappliedTransition`, `SecondDecision`, `TwoSignatureLink`, `LinkSignedByNewMembers`, `UnsignedIdentity`, `ReusedIdentity`, `PromotionSkipsLogRecovery`, `TwoRecoveredPeers`, `DecideDuringHold`.
+Each broken variant must fail: `SignUnappliedTransition`, `SecondDecision`, `TwoSignatureLink`, `LinkSignedByNewMembers`, `UnsignedIdentity`, `ReusedIdentity`, `PromotionSkipsLogRecovery`, `TwoRecoveredPeers`, `DecideDuringHold`, `ReleaseWithoutFirstCell`, `HoldWithoutPrevious`.
 
 ## Build order
 

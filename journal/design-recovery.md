@@ -1,6 +1,6 @@
 # Design: one recovery
 
-Not built yet. It includes the corrections of [a review](design-reviews.md). It needs [membership in the log](design-membership.md), and the [removal of the account filter](design-hierarchies.md), which states R8. R9 is in [gateways](design-gateways.md). The other promises are in [the protocol](../docs/internals/protocol.md).
+Not built yet. It includes the corrections of [two reviews](design-reviews.md). It needs [membership in the log](design-membership.md), and the [removal of the account filter](design-hierarchies.md), which states R8. R9 is in [gateways](design-gateways.md). The other promises are in [the protocol](../docs/internals/protocol.md).
 
 ## Problem
 
@@ -31,9 +31,9 @@ WriteBody            += ConfirmRecovery(shard, generation)                      
 Write                += base_generation: Option<u32>                            omitted if 0
 ```
 
-An epoch's bits from 20 on are its generation, so it stays below 2^53, which JSON readers hold exactly. A *shard's* generation is that of its last `Generation` leaf, and a move does not change it. A new one is above every known generation, and at least the Unix time in seconds, so an outdated directory is unlikely to repeat one. Its link supersedes all links of lower generations, including those that only lost disks knew.
+An epoch's bits from 20 on are its generation, so it stays below 2^53, which JSON readers hold exactly. A *shard's* generation is that of its last `Generation` leaf, and a move does not change it. A new one is above every known generation, and at least the Unix time in seconds, so an outdated directory is unlikely to repeat one. Its link supersedes all links of lower generations, including those that only lost disks knew, and no later manifest lowers a cell's generation.
 
-The `Generation` leaf applies only at exactly its shard's head. In one step it sets the epoch and the members, activates them, clears a pending transition or hold, revokes the credentials, removes the hosts, and marks the shard *unconfirmed*. Lists that exceed a leaf fill further leaves of the same Raft entry.
+The `Generation` leaf applies only at exactly its shard's head. It has the newest format, even on disks from before the activation. In one step it sets the epoch and the members, activates them, clears a pending transition or hold, revokes the credentials, removes the hosts, and marks the shard *unconfirmed*. Lists that exceed a leaf fill further leaves of the same Raft entry.
 
 ## The procedure
 
@@ -47,12 +47,13 @@ The `Generation` leaf applies only at exactly its shard's head. In one step it s
 6. **Start.** A member keeps a shard's store only if it has the signed head, and otherwise fetches it from one that does. It starts a new WAL, and applies the leaf. Like any first start, this needs all five nodes, or a voucher. They archive under a new prefix, and read the complete segments below the head from the old one.
 7. **Publish** the link to the other cells and gateways, repeat the revocations of cells that step 4 missed, and run the index's backfill.
 
-The operator then repeats the narrowings and moves since the printed time, as after a [partial restore](partial-restore-parents.md), and ends with `cluster recover --confirm`.
-A lost move can leave a live document below a folder that another cell has deleted, and an application purges what is reported as deleted. So before a check or `reconcile` reports an inherited deletion or trash, it reads the mark of each recovered shard on that chain. While one is unconfirmed, it denies with `parent_uncertain`.
+The operator then repeats the narrowings and moves since the printed time, as after a [partial restore](partial-restore-parents.md), and ends with `cluster recover --confirm`. That needs step 7's `BeginIndex` on every shard.
+A lost move can leave a live document below a folder that another cell has deleted, and an application purges what is reported as deleted. So an inherited deletion or trash has a further **witness** for each link whose head has a generation above 0: its shard's mark, which starts at the `ConfirmRecovery` leaf. The interval rule then repeats a link that was read before the confirmation. This holds for checks, saved proofs, `reconcile` and a move's refusal.
+While a mark is unconfirmed, a check denies and a move is refused with `parent_uncertain`. `reconcile` lists the document as `uncertain` and does not advance its cursor, since the deletion may be real.
 
-`cluster restore` builds the stores from a backup, and then signs the same link for each cell. It resolves uncertain parents as today, so it confirms at once.
+`cluster restore` builds the stores from a backup, and then signs the same link for each cell. It resolves uncertain parents as today, so it confirms at once, except a shard that is unconfirmed in the backup. It therefore activates the format, even for an older backup, and the changelog must say that this refuses older clients.
 
-**During a move**, the command also signs a manifest. In the copy phase, that cancels the move. In the handover, it completes the move, and the sources and the new cell are stopped, surveyed and recovered together, because either side may hold a shard's newest head.
+**During a move**, or while any cell has a hold, the command also signs a manifest. In the copy phase, that cancels the move. In the handover, it completes the move, and the sources and the new cell are stopped, surveyed and recovered together, because either side may hold a shard's newest head.
 
 ## Safety
 
@@ -61,7 +62,7 @@ The loss itself breaks P1 to P4 for the lost writes, and only the root key can a
 - **The old generation cannot certify.** Its keys are destroyed, and a client with the link refuses its epochs. No old quorum hands over, so the operator's `--destroyed` must be true for at least three members of each old configuration. This is no automatic takeover after silence.
 - **Old evidence fences nothing**, because evidence and gateways' anchors count only in the shard's current generation. A client that holds a lost head still fails with exit 4.
 - **A fence is final.** Other disks that start with the old keys are the old generation, and any head that they lack fences them again.
-- **R7, R8.** The duplicate window survives with the log. Lost revocations and deletions are a part of the stated loss. A base from the lost history could pass for a current one. So a write names the generation of its base's head, and the state machine adds no leaf if that is below the shard's.
+- **R7, R8.** The duplicate window survives with the log. Lost revocations and deletions are a part of the stated loss. A base from the lost history could pass for a current one. So a write names the generation of its base's head, and the state machine adds no leaf if that is below the shard's. A lost `Departure` record may belong to a `Move` that is still on its way to another cell. `BeginIndex` rejects that, so R8 holds again only from the confirmation.
 - **R4, R5, R6, R9** do not change. Every shard's reverse index counts as incomplete for a client with the link, and so causes no denial.
 
 A voucher remains only for a cold start in which three undamaged disks answer. Three rolled-back disks after a reboot stay undetectable until a client or a backup shows a later head.
@@ -74,7 +75,7 @@ Delete `consensus/{resets,fence_record}.rs`, `moves/{second_seal,lost_activation
 
 ## Checks and build order
 
-The simulator's runs that lose three disks call this procedure, also during replacements and moves. Invariants: every promise from the signed heads on; no write is lost that a surveyed disk held on the chosen history; no old head fences the new generation; no collected revocation is lost; no document that never had a deleted ancestor is reported as deleted before the confirmation. Broken variants: `RecoveryKeepsKeys`, `GenerationAtOtherHead`, `EvidenceFromOldGeneration`, `OldLinkAfterGeneration`, `LostCredentialRevocation`, `IndexStaysComplete`, `BaseOfOldGeneration`, `DeletedDespiteUnconfirmedShard`.
+The simulator's runs that lose three disks call this procedure, also during replacements and moves. Invariants: every promise from the signed heads on; no write is lost that a surveyed disk held on the chosen history; no old head fences the new generation; no collected revocation is lost; no document that never had a deleted ancestor is reported as deleted before the confirmation. Broken variants: `RecoveryKeepsKeys`, `GenerationAtOtherHead`, `EvidenceFromOldGeneration`, `OldLinkAfterGeneration`, `LostCredentialRevocation`, `IndexStaysComplete`, `BaseOfOldGeneration`, `DeletedDespiteUnconfirmedShard`, `LinkReadBeforeConfirmation`, `RestoreConfirmsRecovery`, `MoveAfterLostDeparture`.
 
 1. The link and the leaf, unreachable: `protocol/src/chain.rs`, `state_machine/membership.rs`, `verifier/src/{manifest,fork}.rs`.
 2. In parallel, the survey and the start: `server/src/shards/shard_builder.rs`, `server/src/promotion.rs`, `cli/src/commands/node.rs`.

@@ -3,7 +3,7 @@
 An independent model, which wrote none of them, reviewed [gateways](design-gateways.md), [membership](design-membership.md), [hierarchies](design-hierarchies.md), [recovery](design-recovery.md) and [listings](design-listings.md) before they were built.
 
 **Verdict.** The central arguments hold: anchors, one successor for each epoch, and the superset's pruning. The protocol for moves did not keep R8, and is replaced.
-Every correction below is now in its design. **No second model has seen any of them.** H1 and C1 are new mechanisms, and need a review before they are built.
+Every correction below is now in its design. [A second independent model](#second-review) then reviewed those corrections.
 
 *High* is a wrong answer, a loss or an outage within the fault model. *Medium* misses a required figure or needs a rare sequence. *Model* marks an execution that an exhaustive search produced; the others come from reading.
 
@@ -114,3 +114,73 @@ Each was a throwaway breadth-first search over an abstraction of the rules, not 
 - A mover's pruning of its own records, and `Contended`, were only reasoned.
 - `list-principals`, restrictions and groups in listings, AuthZEN, `import`, `audit` and backups.
 - Format 5's activation in two steps was read before it was finished.
+
+## Second review
+
+A second independent model reviewed the corrections against the protocol and the code.
+
+**Verdict.** H1's protocol keeps R8 within the fault model, and has a cheaper variant. C1 and M5 were unsafe as corrected. The resolutions below are in the designs, and no third model has seen them.
+
+### Moves (H1)
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| H8 | high as worded, model | Two writers move one document. The first prunes after its `Move` was rejected, or at the record's current index. That removes the second's protection, whose delayed `Move` follows the deletion. | A mover prunes only after a `Move` that was not rejected, at its own receipts' indexes. |
+| H9 | high | A mover dies after `Depart`, and its document is deleted. `ConfirmParent` is then always `DocumentDeleted`, so no ancestor can ever be deleted or moved. | That rejection confirms. |
+| H10 | high | A document in a cycle is its own ancestor. Its record rejects its own `Move`, and the pruning aborts it, forever. Two concurrent moves can form such a cycle. | A chain ends before the moving document. |
+| H11 | medium | A backup holds a `Departure` record. The restore's own move or deletion of that ancestor is rejected, which `ShardBuilder::append_command` takes for success, since it adds a leaf. | A restore drops the records. |
+| H12 | medium | A recovery loses a record, the folder's deletion is acknowledged, and the delayed `Move` reaches a healthy cell. A `Move` that skipped step 2 before the upgrade's `BeginIndex` does the same. A recovery also reuses the index that a pruner has read. | `BeginIndex` rejects older bases of moves. A prune has the base of its read. |
+| H13 | limit | A `Move` into a folder is delayed, and its call times out. The folder is deleted. The `Move` arrives, and a live document is deleted for good. | R8 permits it, and the design says so. |
+
+Rule 3 does cover a `Move`: `list_widened_positions` names the parent's key for every changed parent, including a cleared one, and displaced keys only cause rejections.
+
+| Cheaper protocol | Leaves of a move | Verdict |
+| --- | --- | --- |
+| The whole old chain, as corrected | 7 below three ancestors, 201 below 100 | Every move in a workspace writes to its root's shard. |
+| The old chain below the common ancestor | 3 to a sibling folder | Unsafe, by the model: the destination leaves that ancestor, which is then deleted. |
+| **Both chains below the common ancestor, if that set is smaller** | 5 to a sibling folder and 3 into a subfolder, at any depth | Chosen. The records and the nodes' rules are the same. |
+| One permanent record for each ancestor and shard. A deletion closes the ancestor, and writes a barrier to those shards. | 1, once the records exist | Deleting or moving a used folder takes up to 66 leaves and needs every cell. Not modeled. |
+
+### Recovery (C1)
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| C7 | high | A check reads the outdated link and the deleted folder. The operator repeats the lost move and confirms. The check then reads the mark, and reports a live document as deleted. | The mark is a witness that starts at the confirmation. |
+| C8 | high | A backup is taken before the confirmation. Its restore sees a complete backup and "confirms at once", so the outdated link is reported. | Such a shard stays unconfirmed. |
+| C9 | medium | `reconcile` had no result for an uncertain document, so an application would store its cursor and keep one that is really deleted. A move's refusal still said "deleted". | Both say that it is uncertain, and the cursor stays. |
+| C10 | medium | A manifest that was held before the recovery arrives after it, and starts the cell's chain at the old generation. | No manifest lowers a generation, and a hold counts as a move. |
+
+### Membership
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| M10 | high, model | M5 remained. A directory sees that the last cell has no hold, and releases the others. The stalled command then gets that hold and signs, although a source replaces a member. | Cell 0's hold is the commit point, and a release goes there first. |
+| M11 | high, model | Holds ordered versions, but not their contents. A directory that missed a handover holds a cancellation with the next version. M5 even prescribed one, although `cancel_move` refuses after a handover. | A hold names the previous manifest, and a committed handover is completed. |
+| M12 | medium | After M2, a dead successor never signs, so the node that it replaced never deletes its key or becomes a spare. | Its retirement also ends that wait. |
+| M13 | medium | After M1, one cell retires the doubly promoted identity, and the host deletes the key with which it votes in the other. A move's destination keeps sources' reports by node id, and would count it for both. | A host obeys only its own cell's links, and `add-cell` refuses. |
+| M14 | medium | M4's host was an empty spare, so it is still enrolled in the other cells. An added cell knows no spare and no removal. | Both go to every cell. |
+| M15 | limit | A cell with one bad disk retires a silent member whose disk is good. A second disk fails before the successor is active, which makes three. | It retires a damaged member first. |
+
+Reading the corrections M3, M6 to M8, G1 to G6, H2 to H5, C2 to C6 and L1 to L4 gave no further execution.
+
+### Format 5's activation
+
+Its two certified steps give the designs what they need from honest nodes. These come from reading, and the first two concern its code.
+
+| | Execution | Resolution |
+| --- | --- | --- |
+| F1 | A node refuses a revoked credential before a proposal only if it has refused it before. `propose` raises the version before the state machine rejects the write. So a revoked admin can activate it, irreversibly. | Reported to its author. |
+| F2 | One write takes a cell from version 3 to 5, although other cells are at 3. | Reported likewise. |
+| F3 | H6 was a rule of "the first step". A repeated `cluster upgrade` skips a shard that has any leaf of that version, and a restore raises the filter to the highest stage in its backup. | It is a rule of every leaf from that version on. |
+| F4 | A restore keeps version 3 for an older backup, and surviving disks may predate the upgrade. A `Generation` leaf needs the new format. | That leaf activates it. |
+
+### Models of the second review
+
+| Model | States without a violation | Broken variants |
+| --- | --- | --- |
+| Moves with either set of records, a pruner and a deletion. Two movers, on every graph of four documents, cycles included | 15,069,329 | new chain without records, unchecked parent, both forms of H8 |
+| The same: three movers, on every graph of three documents | 60,904,169 | |
+| The same: two movers, on every tree of five documents | 28,017,780 | |
+| Holds: two cells, three commands, four versions, and replacements | 197,646 | M10, M11 |
+
+They were throwaway searches over abstractions of the rules, and check no liveness. A mover makes one attempt, and its reads are separate steps. C7 to C10, M12 to M15 and `Contended` were only reasoned. G7, H7, L5 and M9 remain open.
