@@ -70,12 +70,6 @@ pub enum Unavailable {
     /// The node does not speak the client's wire version.
     #[error("node {0} is older than this client; upgrade the nodes before the clients")]
     OutdatedNode(NodeId),
-    /// The shard's format version cannot stop a late grant, so a revocation of all grants is not final.
-    #[error("shard {0} has format version 1, which lets a late grant in; upgrade all of its nodes")]
-    OutdatedFormat(ShardId),
-    /// The cell of this shard has not activated the format version that the call needs.
-    #[error("the cell of shard {0} is below format version 3; upgrade all of its nodes")]
-    OutdatedCell(ShardId),
     /// A recovery of the shard's cell has reset its account filter during the activation.
     #[error("a recovery has reset the account filter of shard {0} during the activation")]
     FilterReset(ShardId),

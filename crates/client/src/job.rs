@@ -24,15 +24,16 @@ pub(crate) type SendCheck = dyn Fn() -> Result<(), Error> + Send;
 pub(crate) struct WriteKind {
     /// A nearly full disk refuses it.
     may_widen: bool,
-    /// A cell below format version 3 refuses it.
-    needs_version_3: bool,
+    /// A cell refuses it until `cluster upgrade` has run.
+    needs_upgrade: bool,
 }
 
 impl WriteKind {
     pub(crate) fn for_writes(writes: &[Write]) -> Self {
         Self {
             may_widen: writes.iter().any(|write| !write.body.is_only_narrowing()),
-            needs_version_3: writes.iter().any(|it| it.required_version() >= FormatVersion::V3),
+            needs_upgrade: (writes.iter())
+                .any(|it| it.required_version() > FormatVersion::OLDEST_ACTIVE),
         }
     }
 }

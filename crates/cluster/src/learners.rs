@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::{FIRST_EPOCH, QUORUM};
 use freshledger_protocol::{
-    Cell, FormatVersion, InputError, LearnerList, Member, NodeId, NodeLocation, SignedLearnerList,
+    Cell, InputError, LearnerList, Member, NodeId, NodeLocation, SignedLearnerList,
 };
 use freshledger_transport::{LEARNERS_FILE, TextFile};
 
@@ -87,7 +87,7 @@ impl ClusterDirectory {
         let placement = self.compute_successor_placement(&manifest, voter.id, &options)?;
         let node = NewNode::for_learner(list.compute_unused_node_id(&manifest), placement);
         let next = list.add_learner(node.to_location(), &manifest)?;
-        self.require_learner_support(&manifest, members)?;
+        self.require_answering_quorum(&manifest, members)?;
         self.confirm_directory(&manifest, cells, timeout)?;
         self.require_no_leftover_data(node.id)?;
         let root = self.load_root_private_key()?;
@@ -218,21 +218,18 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    fn require_learner_support(
+    fn require_answering_quorum(
         &self,
         manifest: &TrustedManifest,
         members: &[Member],
     ) -> Result<(), ClusterError> {
         let reports =
             self.query_nodes(manifest, &Vec::from_iter(members.iter().map(|it| it.id)))?;
-        let is_ready =
-            |node: &&NodeReport| node.details.format_version >= Some(FormatVersion::V3.0);
+        let is_ready = |node: &&NodeReport| node.manifest_version.is_some();
         match reports.iter().filter(is_ready).count() {
             QUORUM.. => Ok(()),
             count => Err(ClusterError::Unavailable {
-                reason: format!(
-                    "{count} of the cell's voters answer with format version 3 or later; a learner needs {QUORUM}"
-                ),
+                reason: format!("{count} of the cell's voters answer; a learner needs {QUORUM}"),
             }),
         }
     }

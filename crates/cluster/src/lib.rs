@@ -17,7 +17,6 @@ mod init;
 mod launcher;
 mod learners;
 mod lifecycle;
-mod move_releases;
 mod new_cell;
 mod new_settings;
 mod node;

@@ -91,7 +91,6 @@ pub fn vouch_for_node(config_path: &Path, voucher: &Voucher) -> Result<(), Clust
     let pid = get_node_pid(&config)?;
     let path = process.voucher_path();
     let mut text = build_voucher(pid)?;
-    // A node of release 0.2.0 requires the first line alone.
     if !voucher.damaged_disks.is_empty() {
         text += &serde_json::to_string(voucher).expect("a voucher is representable in JSON");
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshledger_client::{Client, Error as ClientError, TrustedManifest};
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, FormatVersion, LearnerList, NodeId, SignedLearnerList};
+use freshledger_protocol::{Cell, LearnerList, NodeId, SignedLearnerList};
 use freshledger_transport::{FileError, LEARNERS_FILE, TextFile};
 
 use crate::directory::MANIFEST_FILE;
@@ -206,10 +206,6 @@ async fn fetch_list_version(
     node: NodeId,
     empty_list: &SignedLearnerList,
 ) -> Result<u64, ClientError> {
-    let supported_version = client.get_node_status(node).await?.details.supported_format_version;
-    if supported_version < Some(FormatVersion::V3.0) {
-        return Ok(0);
-    }
     match client.install_learners(node, empty_list.clone()).await {
         Err(ClientError::InvalidInput(_)) => Ok(0),
         result => result,

@@ -72,7 +72,7 @@ fn describe_impairment(node: &NodeReport) -> Option<String> {
         "has a hung disk"
     } else if !node.details.fenced_shards.is_empty() {
         "has a fenced shard"
-    // This shows an isolation sooner than the node's own flag, which older releases also lack.
+    // This shows an isolation sooner than the node's own flag.
     } else if !node.is_copying && node.replicas.iter().any(|replica| replica.leader.is_none()) {
         "knows no leader of a shard"
     } else {

@@ -13,13 +13,12 @@ use std::time::Duration;
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::{CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{
-    Cell, FormatVersion, InputError, Manifest, MovePhase, NodeId, ReplicaState, SignedManifest,
+    Cell, InputError, Manifest, MovePhase, NodeId, ReplicaState, SignedManifest,
 };
 use freshledger_transport::TextFile;
 
 use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::lifecycle::require_loopback;
-use crate::move_releases::{describe_required_upgrade, is_outdated};
 use crate::new_cell::describes_newest_cell;
 use crate::quorum::list_member_ids;
 use crate::replace::PEER_TIMEOUT;
@@ -96,12 +95,6 @@ impl ClusterDirectory {
         let wait_until_copied = || {
             wait_until_resolved(timeout, || {
                 let reports = self.query_nodes(&current, &list_member_ids(cell))?;
-                if let Some(upgrade) = self.find_required_upgrade(&current, cell, &reports)? {
-                    let reason = format!(
-                        "no shard was handed over: {upgrade}, or end the move with --cancel"
-                    );
-                    return Err(ClusterError::Unavailable { reason });
-                }
                 let inactive = self.describe_inactive(&reports)?;
                 if inactive.is_none() {
                     require_disk_space(&reports)?;
@@ -135,7 +128,6 @@ impl ClusterDirectory {
             };
             let Some(node) = reports.iter().find(is_incomplete) else { return Ok(None) };
             let mut reasons = vec![node.describe_state()];
-            reasons.extend(self.find_required_upgrade(&current, cell, &reports)?);
             reasons.extend(describe_activation(&reports));
             Ok(Some(reasons.join("; ")))
         };
@@ -219,21 +211,6 @@ impl ClusterDirectory {
         self.query_nodes(manifest, &Vec::from_iter(manifest.members().map(|member| member.id)))
     }
 
-    /// Describes a member of the new `cell` that cannot apply a reset of its shards, given their `reports`.
-    fn find_required_upgrade(
-        &self,
-        manifest: &TrustedManifest,
-        cell: &Cell,
-        reports: &[NodeReport],
-    ) -> Result<Option<String>, ClusterError> {
-        let Some(node) = reports.iter().find(|node| is_outdated(&node.details)) else {
-            return Ok(None);
-        };
-        let members = self.query_members(manifest)?;
-        let details = members.iter().map(|member| &member.details);
-        Ok(describe_required_upgrade(node.id, cell.shards, details))
-    }
-
     /// Fails if a member reports a fence. At least three of each cell must answer.
     fn wait_for_fence_reports(
         &self,
@@ -256,15 +233,12 @@ impl ClusterDirectory {
         self.require_newest_manifest(manifest, &reports)?;
         require_unfenced(&reports)?;
         for cell_index in 0..manifest.cells.len() {
-            let is_ready = |node: &&NodeReport| {
-                (node.cell, node.state) == (cell_index, NodeState::Active)
-                    && node.details.format_version >= Some(FormatVersion::V3.0)
-            };
+            let is_ready =
+                |node: &&NodeReport| (node.cell, node.state) == (cell_index, NodeState::Active);
             let ready_count = reports.iter().filter(is_ready).count();
             if ready_count < QUORUM {
                 let reason = format!(
-                    "{ready_count} nodes of cell {cell_index} are active with format version 3 or \
-                     later; a move needs {QUORUM}"
+                    "{ready_count} nodes of cell {cell_index} are active; a move needs {QUORUM}"
                 );
                 return Err(ClusterError::Unavailable { reason });
             }

@@ -23,8 +23,7 @@
 //! The **activation** raises the stage of each shard's filter, also in steps that each wait for all
 //! shards. Only an admin can raise a stage.
 //!
-//! - Stage `Marking`: Every shard stores marks. A cell below format version 3 ignores this write,
-//!   and the activation stops.
+//! - Stage `Marking`: Every shard stores marks.
 //! - Stage `Required`: Every shard requires permits. A client marks only after it has seen this
 //!   stage, so all its marks are stored.
 //! - Copy: Every mark of any shard, and every account that a proven listing of its shard shows as
@@ -58,8 +57,7 @@
 //! A permit is its writer's statement, as a stage is its admin's. A client that speaks the wire
 //! protocol itself must keep these orders, or checks can miss the deletions that it makes or
 //! permits. A repeated activation marks those accounts. The library refuses an application's group
-//! write that encodes a change to the filter, and a node refuses one from a client below wire
-//! version 3.
+//! write that encodes a change to the filter.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
@@ -84,8 +82,6 @@ const ACTIVATION_SECTION: u8 = 5;
 const BUCKET_LENGTH_MAX: usize = 128;
 /// The fingerprints of one [`FilterChange::Mark`], which must fit in an identifier.
 pub const CHANGE_FINGERPRINTS_MAX: usize = 40;
-/// The notices of one [`FilterChange::Announce`], which must fit in an identifier.
-const CHANGE_NOTICES_MAX: usize = 15;
 
 /// How far the activation of a shard's filter has come. Only a [reset](crate::RecoveryReset) lowers it.
 #[derive(
@@ -172,26 +168,13 @@ impl ActivationId {
     }
 }
 
-/// States that an account may have been suspended at some time. It holds 64 bits of its digest.
-///
-/// A client of wire version 1 cannot order a suspension and a grant on another shard. So every shard
-/// stores this before the suspension, and then refuses that client's checks of the account.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// 64 bits of the digest of a suspended account. Clients up to release 0.3.0 store it on every shard.
+/// Nothing reads it, but the state roots of their leaves depend on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SuspensionNotice([u8; 8]);
 
 impl SuspensionNotice {
-    /// Returns the notice for `account`.
-    pub fn for_account(account: &ObjectKey) -> Self {
-        Self(*account.digest.first_chunk().expect("a digest is longer than a notice"))
-    }
-
-    /// Returns the notice that must precede `body`, if that is a suspension.
-    pub fn for_write(body: &WriteBody) -> Option<Self> {
-        let WriteBody::SuspendAccount(account) = body else { return None };
-        Some(Self::for_account(&ObjectKey::for_account(account)))
-    }
-
-    /// Returns the state key of this notice. No read covers it.
+    /// Returns the state key of this notice.
     pub fn to_key(self) -> Key {
         build_filter_key(SUSPENSION_SECTION, &self.0)
     }
@@ -293,17 +276,11 @@ pub enum FilterChange {
     Raise(FilterStage),
     /// Names the activation that sends the later raises of the same write.
     Identify(ActivationId),
-    /// Stores notices, at any stage. [`Self::list_announcements`] limits their number.
+    /// Stores notices, at any stage.
     Announce(Vec<SuspensionNotice>),
 }
 
 impl FilterChange {
-    /// Lists the changes that store `notices`.
-    pub fn list_announcements(notices: impl IntoIterator<Item = SuspensionNotice>) -> Vec<Self> {
-        let notices = Vec::from_iter(notices);
-        notices.chunks(CHANGE_NOTICES_MAX).map(|chunk| Self::Announce(chunk.to_vec())).collect()
-    }
-
     /// Returns the write of `changes` to the filter of `shard`.
     ///
     /// # Panics

@@ -16,7 +16,9 @@ impl FormatVersion {
     pub const V3: Self = Self(3);
     /// Announced to peers by a program that applies a [reset](crate::RecoveryReset). It is never
     /// activated, so a ledger without such a recovery stays at [`Self::V3`].
-    pub const WITH_RESETS: Self = Self(4);
+    pub const V4: Self = Self(4);
+    /// The version of a node with an older or empty WAL. Only stored leaves have earlier ones.
+    pub const OLDEST_ACTIVE: Self = Self::V3;
     /// The newest version that this program supports. It supports all earlier ones too.
     pub const NEWEST: Self = Self::V3;
 
@@ -26,7 +28,7 @@ impl FormatVersion {
     }
 }
 
-/// The version of an empty log, and of a node that has lost its disk.
+/// The version of an empty log.
 impl Default for FormatVersion {
     fn default() -> Self {
         Self::V1

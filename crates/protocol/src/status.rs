@@ -99,9 +99,9 @@ pub struct StatusDetails {
     pub format_version: Option<u8>,
     /// The newest format version that the node's program supports.
     pub supported_format_version: Option<u8>,
-    /// The comparison of its clock with its peers', from format version 3 on.
+    /// The comparison of its clock with its peers'.
     pub clock: Option<ClockStatus>,
-    /// The members of its cell that it finds slow, itself included, from format version 3 on.
+    /// The members of its cell that it finds slow, itself included.
     pub slow_members: Vec<SlowMember>,
     /// The recent age of its oldest unfinished sync or read.
     pub disk_wait_ms: u64,

@@ -22,8 +22,6 @@ pub struct DiskSurvey {
     pub voucher: Voucher,
     /// The peers without a recent answer.
     pub silent_peers: Vec<NodeId>,
-    /// The peers whose programs cannot recover from a loss of writes.
-    pub outdated_peers: Vec<NodeId>,
 }
 
 impl DiskSurvey {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{Cell, FormatVersion, NodeId, ShardId, SignedManifest};
+use freshledger_protocol::{Cell, NodeId, ShardId, SignedManifest};
 
 use crate::certification::{
     Certification, CertificationMessage, CertificationTuning, Delegate, LogAccess, RaftAccess,
@@ -136,9 +136,5 @@ impl RaftAccess for Consensus {
 
     fn get_quorum_delay(&self) -> Duration {
         Consensus::get_quorum_delay(self)
-    }
-
-    fn can_exchange_floors(&self) -> bool {
-        self.format_version() >= FormatVersion::V3
     }
 }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::{Greeting, NodeRole, ShardId, ShardMask};
+use freshledger_protocol::{FormatVersion, Greeting, NodeRole, ShardId, ShardMask};
 use freshledger_service::{Completion, Service};
 use freshledger_transport::NodeTls;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::events::{CompletionSender, CoreHandle};
 use crate::learner_store::LearnerStore;
@@ -23,6 +24,8 @@ pub(crate) struct NodeContext {
     pub(crate) manifests: Arc<ManifestStore>,
     pub(crate) learners: Arc<LearnerStore>,
     pub(crate) tls: NodeTls,
+    /// The core publishes it before the outputs of the flush that has raised it.
+    pub(crate) format_version: watch::Sender<FormatVersion>,
     /// As of the core's last flush.
     pub(crate) greeting: Mutex<Greeting>,
     pub(crate) pauses: Mutex<crate::clients::PauseDetector>,

@@ -114,9 +114,9 @@ impl CoreLoop {
             self.node.handle_time(self.clock.read_time());
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             self.node.flush(&mut outputs);
+            self.publish_format_version();
             self.execute_outputs(&mut outputs);
             self.evidence.send_replies(&mut self.node, &self.context);
-            self.context.shards.set_format_version(self.node.get_format_version());
             self.context.shards.set_diverged_shards(self.node.get_diverged_shards());
             *self.context.greeting.lock() = self.node.build_greeting();
             self.publish_leases();
@@ -136,6 +136,13 @@ impl CoreLoop {
             }
         }
         Ok(())
+    }
+
+    fn publish_format_version(&self) {
+        let version = self.node.get_format_version();
+        if version != *self.context.format_version.borrow() {
+            self.context.format_version.send_replace(version);
+        }
     }
 
     fn publish_leases(&self) {

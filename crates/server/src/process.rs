@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::schedule::ITEM_COST;
-use freshledger_protocol::{NodeRole, Voucher};
+use freshledger_protocol::{FormatVersion, NodeRole, Voucher};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, StartupError, Tuning};
 use freshledger_replica::{Node, ShardVersion};
@@ -247,6 +247,7 @@ fn open_context(
         manifests: Arc::clone(&dialer.manifests),
         learners: Arc::clone(&dialer.learners),
         tls: dialer.tls.clone(),
+        format_version: tokio::sync::watch::Sender::new(FormatVersion::OLDEST_ACTIVE),
         greeting: Default::default(),
         pauses: Default::default(),
         bulk_provers: BulkProvers::start()?,

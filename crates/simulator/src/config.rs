@@ -23,7 +23,7 @@ pub struct Config {
     pub has_actors: bool,
     /// The duplicate window in leaves.
     pub window: u64,
-    /// The version that the founding disks are formatted with. The cell upgrades by itself.
+    /// The version that the founding disks are formatted with.
     pub format_version: FormatVersion,
     /// Settings of each node's Raft driver.
     pub consensus: Tuning,

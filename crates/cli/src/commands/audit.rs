@@ -151,7 +151,7 @@ fn describe_gap(shard: &VerifiedShard) -> Option<String> {
         None if shard.is_absence_unconfirmed => format!(
             "the newest {} leaves of complete segments, which may be lost; to rule that out, the archive \
              needs its `identity`, a member must use it, and every member of the shard's cell must \
-             answer with a release after 0.2.0",
+             answer",
             shard.unverified_leaf_count
         ),
         None => return None,

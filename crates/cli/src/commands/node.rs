@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use clap::Args;
 use freshledger_cluster::{get_node_pid, run_node_process, survey_disks, vouch_for_node};
 use freshledger_protocol::limits::QUORUM;
@@ -46,13 +46,6 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
     let config = NodeConfig::load(&arguments.node.config)?;
     let pid = get_node_pid(&config)?;
     let survey = survey_disks(&config)?;
-    if let Some(peer) = survey.outdated_peers.first()
-        && survey.voucher.damaged_disks.len() >= QUORUM
-    {
-        bail!(
-            "node {peer} runs an earlier release, which cannot recover from three damaged disks; upgrade all five nodes first"
-        );
-    }
     let NodeConfig { id, data_directory, .. } = config;
     let (claim, warning) = match arguments.accept_data_loss {
         true => ("accept-data-loss", DATA_LOSS_WARNING.to_owned()),

@@ -151,12 +151,12 @@ fn move_resumes_after_kills_of_the_command_and_a_power_loss() {
 }
 
 #[test]
-fn warning_about_older_clients_and_check_of_cell_count_precede_the_first_step() {
+fn check_of_cell_count_precedes_the_first_step() {
     let cluster = TestCluster::start();
     let output = build_command(cluster.path(), &format!("{ADD_CELL} --cells 3")).output().unwrap();
     let stderr = String::from_utf8(output.stderr).unwrap();
     assert_eq!(output.status.code(), Some(2), "{stderr}");
-    assert!(stderr.contains("0.1.0 are refused") && stderr.contains("2 cells, not 3"), "{stderr}");
+    assert!(stderr.contains("2 cells, not 3"), "{stderr}");
     assert!(!cluster.load_manifest().unwrap().has_moves());
 }
 

@@ -1,20 +1,18 @@
-//! The writes to the [account filter](freshledger_protocol::account_filter): the marks, permits and notices
+//! The writes to the [account filter](freshledger_protocol::account_filter): the marks and permits
 //! that precede a deletion or a suspension, and the activation. Each step begins after the previous one
 //! has succeeded on every shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::account_filter::{
-    ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint, SuspensionNotice,
+    ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
 };
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{
-    CredentialRole, FormatVersion, ObjectKey, Read, ShardId, ShardMask, WriteBody,
-};
+use freshledger_protocol::{CredentialRole, ObjectKey, Read, ShardId, ShardMask};
 use freshledger_verifier::{BrokenVariant, PendingWrite, ProvenRead};
-use futures_util::future::{BoxFuture, join_all, try_join, try_join_all};
+use futures_util::future::{BoxFuture, join_all, try_join_all};
 use serde::Serialize;
 
 use super::unwrap_single;
@@ -35,87 +33,44 @@ pub struct FilterActivation {
     pub deleted_account_count: u64,
 }
 
-/// What the writes of an account need before they are sent.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Dependency {
-    None,
-    /// The stage in the cell with this index, and all cells only if that requires permits.
-    FilterStage(usize),
-    AllCells,
-}
-
 impl<'a> WritePipeline<'a> {
-    /// Performs `writes`, each of which changes an account, in groups that need the same cells. The
-    /// writes of one account are in one group, which keeps their order.
+    /// Performs `writes`, each of which changes an account, in groups that need the same cells: a
+    /// deletion or a suspension needs the stage in its own, and all cells only if that requires permits.
+    /// The writes of one account are in one group, which keeps their order.
     pub(super) async fn change_accounts(
         self,
         writes: Vec<(ShardId, PendingWrite)>,
     ) -> Vec<IndexedResult> {
-        let mut dependencies = BTreeMap::new();
-        for (shard, write) in &writes {
-            let dependency = match write.body() {
-                WriteBody::SuspendAccount(_) => Dependency::AllCells,
-                WriteBody::DeleteAccount(_) => {
-                    Dependency::FilterStage(self.context.state.get_cell_index(*shard))
-                }
-                _ => Dependency::None,
-            };
-            let known = dependencies.entry(write.body().compute_object_key()).or_insert(dependency);
-            *known = dependency.max(*known);
-        }
+        let disabled_accounts =
+            BTreeSet::from_iter(list_disabled_accounts(writes.iter().map(|(_, write)| write)));
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (shard, write) in writes {
-            let dependency = dependencies[&write.body().compute_object_key()];
-            groups.entry(dependency).or_default().push((shard, write));
+            let is_disabled = disabled_accounts.contains(&write.body().compute_object_key());
+            let cell_index = is_disabled.then(|| self.context.state.get_cell_index(shard));
+            groups.entry(cell_index).or_default().push((shard, write));
         }
         join_all(groups.into_values().map(|group| self.change_account_group(group))).await.concat()
     }
 
-    /// If a mark, a permit or a notice fails, all `writes` fail without an effect. A resumption needs
-    /// neither, and leaves the marks.
+    /// If a mark or a permit fails, all `writes` fail without an effect. A resumption needs neither,
+    /// and leaves the marks.
     async fn change_account_group(
         self,
         writes: Vec<(ShardId, PendingWrite)>,
     ) -> Vec<IndexedResult> {
         let accounts = list_disabled_accounts(writes.iter().map(|(_, write)| write));
-        let notices = writes.iter().filter_map(|(_, it)| SuspensionNotice::for_write(it.body()));
-        let announcements = FilterChange::list_announcements(notices);
         if !accounts.is_empty()
-            && let Err(error) = self.prepare_shards(&accounts, &announcements).await
+            && let Err(error) = self.obtain_required_permits(&accounts).await
         {
             return writes.iter().map(|(_, write)| (write.index(), Err(error.clone()))).collect();
         }
         self.write_to_shards(writes).await
     }
 
-    /// Obtains any permits for `accounts`, and meanwhile stores `announcements` on every shard.
-    async fn prepare_shards(
-        self,
-        accounts: &[ObjectKey],
-        announcements: &[FilterChange],
-    ) -> Result<(), Error> {
-        let stage = self.read_highest_stage(accounts).await?;
-        let obtain_permits = async {
-            match stage >= FilterStage::Required {
-                true => self.obtain_permits(accounts, stage).await,
-                false => Ok(()),
-            }
-        };
-        let (_, receipts) =
-            try_join(obtain_permits, self.change_all_filters(announcements)).await?;
-        // A shard below format version 3 ignores a notice. A complete filter proves that there is none,
-        // but only for the notices that are sent after it was read.
-        if stage < FilterStage::Complete {
-            try_join_all(receipts.into_iter().map(|receipt| self.require_version_3(receipt)))
-                .await?;
-        }
-        Ok(())
-    }
-
-    async fn require_version_3(self, receipt: Receipt) -> Result<(), Error> {
-        match self.context.with_class(Class::Read).read_format_version(receipt).await? {
-            Some(version) if version >= FormatVersion::V3 => Ok(()),
-            _ => Err(Unavailable::OutdatedCell(receipt.shard).into()),
+    async fn obtain_required_permits(self, accounts: &[ObjectKey]) -> Result<(), Error> {
+        match self.read_highest_stage(accounts).await? {
+            FilterStage::Absent | FilterStage::Marking => Ok(()),
+            stage => self.obtain_permits(accounts, stage).await,
         }
     }
 
@@ -238,14 +193,6 @@ impl<'a> WritePipeline<'a> {
         try_join_all(writes).await.map(drop)
     }
 
-    async fn change_all_filters(self, changes: &[FilterChange]) -> Result<Vec<Receipt>, Error> {
-        if changes.is_empty() {
-            return Ok(Vec::new());
-        }
-        let writes = self.list_shards().map(|shard| self.change_filter(shard, changes));
-        Ok(try_join_all(writes).await?.concat())
-    }
-
     /// No change to a filter alters an answer, so an unknown outcome is reported as its cause.
     async fn change_filter(
         self,
@@ -261,10 +208,10 @@ impl<'a> WritePipeline<'a> {
     }
 
     async fn raise_stage(self, id: ActivationId, stage: FilterStage) -> Result<(), Error> {
-        self.change_all_filters(&[FilterChange::Identify(id), FilterChange::Raise(stage)]).await?;
+        let changes = [FilterChange::Identify(id), FilterChange::Raise(stage)];
+        try_join_all(self.list_shards().map(|shard| self.change_filter(shard, &changes))).await?;
         let stages = self.read_stages(self.list_shards()).await?;
         match self.list_shards().zip(stages).find(|(_, actual)| *actual < stage) {
-            Some((shard, FilterStage::Absent)) => Err(Unavailable::OutdatedCell(shard).into()),
             Some((shard, _)) => Err(Unavailable::FilterReset(shard).into()),
             None => Ok(()),
         }
@@ -285,7 +232,7 @@ fn extract_cause(error: Error) -> Error {
 impl Client {
     /// Lets checks prove at a document's own head that an account is not deleted. Needs an admin.
     ///
-    /// From then on a deletion needs every cell, and those of older clients are refused. It cannot be
+    /// From then on a deletion needs every cell. It cannot be
     /// undone. Other calls may run meanwhile. Each of its steps has the client's timeout. After an
     /// error, call it again.
     pub async fn activate_account_filter(&self) -> Result<FilterActivation, Error> {

@@ -3,8 +3,8 @@
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::{
-    CredentialId, CredentialRole, FormatVersion, Identifier, InputError, LeafRead, ObjectKey,
-    ObjectKind, ObjectStatus, Principal, Read, ShardId, ShardMask,
+    CredentialId, CredentialRole, Identifier, InputError, LeafRead, ObjectKey, ObjectKind,
+    ObjectStatus, Principal, Read, ShardId, ShardMask,
 };
 use freshledger_verifier::{CertifiedHead, ProvenLeaf, ProvenRead};
 use std::time::Instant;
@@ -13,7 +13,7 @@ use super::checks::CheckCall;
 use super::{unwrap_results, unwrap_single};
 use crate::call::{Call, CallContext};
 use crate::job::{ShardResults, Work};
-use crate::{Client, Error, Receipt};
+use crate::{Client, Error};
 use freshledger_protocol::wire::ShardRequest;
 
 /// Reads wait for a call's earlier reads for at most its remaining time divided by this.
@@ -190,17 +190,6 @@ impl CallContext<'_> {
         };
         let ShardResults { head, leaves, .. } = self.certify_request(request).await?;
         Ok(LeafPage { head, leaves })
-    }
-
-    /// Returns the format version of the leaf of `receipt`, or `None` if the log lacks that leaf.
-    pub(super) async fn read_format_version(
-        self,
-        receipt: Receipt,
-    ) -> Result<Option<FormatVersion>, Error> {
-        let read = LeafRead::Range { start: receipt.leaf_index, count: 1 };
-        let page = self.read_leaves(receipt.shard, read).await?;
-        let leaf = page.leaves.first().map(|leaf| leaf.decode().map_err(Error::InvalidProof));
-        Ok(leaf.transpose()?.map(|leaf| leaf.format_version))
     }
 }
 

@@ -12,8 +12,8 @@ use freshledger_protocol::limits::{
 };
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, FormatVersion, GroupChange, Identifier, InputError, Principal,
-    Read, Rejection, WriteBody,
+    DocumentChange, EntryPosition, GroupChange, Identifier, InputError, Principal, Read, Rejection,
+    WriteBody,
 };
 use freshledger_verifier::BrokenVariant;
 use serde::Serialize;
@@ -21,7 +21,7 @@ use serde::Serialize;
 use super::write_pipeline::WritePipeline;
 use super::{Receipt, TargetStatus};
 use crate::call::CallContext;
-use crate::{Client, Error, Unavailable};
+use crate::{Client, Error};
 
 const FENCE_ID_PREFIX: &str = "revoke-all-fence-";
 
@@ -125,7 +125,6 @@ impl Client {
             if BrokenVariant::SinglePassRevokeAll.is_enabled() {
                 return Ok(());
             }
-            revocation.check_format_version(fence).await?;
             let runtime = pipeline.context.runtime;
             fenced_at.sleep_until(runtime, expired_at, CANCELED_WRITE_VALIDITY_MAX).await;
             revocation.commit_fence().await?;
@@ -159,14 +158,6 @@ impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
 
     fn get_read_context(&self) -> CallContext<'_> {
         CallContext { has_started: true, ..self.pipeline.context.with_class(Class::Narrowing) }
-    }
-
-    /// Fails if `fence` has a leaf of version 1, which rejects no late grant to another principal.
-    async fn check_format_version(&self, fence: Receipt) -> Result<(), Error> {
-        match self.get_read_context().read_format_version(fence).await? {
-            Some(version) if version >= FormatVersion::V2 => Ok(()),
-            _ => Err(Unavailable::OutdatedFormat(fence.shard).into()),
-        }
     }
 
     /// Finds every entry that is unchanged since the fence. The pages need not share a version and

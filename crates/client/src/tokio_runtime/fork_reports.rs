@@ -88,7 +88,7 @@ async fn report_to_cell(
         results.push(async {
             let result = send_heads(state, member, &heads, timeout).await;
             if let Err(error) = &result {
-                follow_refusal(state, member, error, timeout).await;
+                follow_refusal(state, error);
             }
             result
         });
@@ -119,23 +119,11 @@ async fn report_to_cell(
     }
 }
 
-/// Adopts the manifest of a `member` that may have refused a report because the shard has moved.
-async fn follow_refusal(state: &ClientState, member: &Member, error: &Error, timeout: Duration) {
-    let manifest = match error {
-        Error::Unavailable(Unavailable::Refused(_, Refusal::ManifestOutdated(manifest))) => {
-            *manifest.clone()
-        }
-        // A node of 0.2.0 refuses a moved shard as invalid.
-        Error::InvalidInput(_) => {
-            let request = Request::GetManifest;
-            match send_request(state, &member.address, Some(member.id), request, timeout).await {
-                Ok(Response::Manifest(manifest)) => manifest,
-                _ => return,
-            }
-        }
-        _ => return,
-    };
-    if let Err(error) = state.update_manifest(manifest) {
+/// Adopts the manifest with which a member has refused a report because the shard has moved.
+fn follow_refusal(state: &ClientState, error: &Error) {
+    if let Error::Unavailable(Unavailable::Refused(_, Refusal::ManifestOutdated(manifest))) = error
+        && let Err(error) = state.update_manifest(*manifest.clone())
+    {
         tracing::warn!(%error, "a node sent an unusable manifest");
     }
 }

@@ -20,7 +20,6 @@ mod restores;
 mod revoke_all;
 mod runtime;
 mod slow_nodes;
-mod suspensions;
 mod write_conditions;
 mod write_isolation;
 mod write_retries;

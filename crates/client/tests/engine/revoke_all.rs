@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use freshledger_client::{Client, Error, RevocationSummary, TargetStatus, Unavailable};
+use freshledger_client::{Client, Error, RevocationSummary, TargetStatus};
 use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, WRITE_CHANGES_MAX};
-use freshledger_protocol::{
-    DocumentChange, FormatVersion, GroupChange, Principal, Role, WriteBody,
-};
+use freshledger_protocol::{DocumentChange, GroupChange, Principal, Role, WriteBody};
 
 use crate::harness::{Harness, Received};
 use crate::ledger::{build_grant, build_id, build_user};
@@ -122,19 +120,6 @@ fn timeout_that_cannot_cover_both_passes_is_refused_before_any_request() {
 }
 
 #[test]
-fn format_version_1_revokes_the_present_grants_and_reports_an_unknown_outcome() {
-    let mut harness = Harness::new(0);
-    harness.ledger = harness.ledger.to_empty(FormatVersion::V1);
-    harness.ledger.write(build_grant(0, 1));
-    let result = start_revoke_all(&mut harness);
-    harness.answer_requests();
-    let shard = build_grant(0, 1).compute_shard(harness.client.manifest().shard_count);
-    let cause = Box::new(Unavailable::OutdatedFormat(shard).into());
-    assert_eq!(result.take(), Some(Err(Error::OutcomeUnknown(cause))));
-    assert_eq!(list_grantees(&mut harness), []);
-}
-
-#[test]
 fn excepted_member_is_kept_even_if_it_has_the_name_of_the_fence() {
     let kept: Vec<Principal> = vec!["service:revoke-all-fence-1".parse().unwrap()];
     let mut harness = Harness::new(0);
@@ -159,8 +144,8 @@ fn each_listing_follows_a_fence_and_no_listed_id_is_read_again() {
     harness.advance_ms(VALIDITY_MS);
     requests.extend(harness.answer_requests());
     let count_writes = |request: &Received| request.list_shard_requests()[0].writes.len();
-    // The base; a fence, a listing and a revocation; the fence's leaf; a fence and a listing.
-    assert_eq!(Vec::from_iter(requests.iter().map(count_writes)), [0, 1, 0, 1, 0, 1, 0]);
+    // The base; a fence, a listing and a revocation; a fence and a listing.
+    assert_eq!(Vec::from_iter(requests.iter().map(count_writes)), [0, 1, 0, 1, 1, 0]);
     assert_eq!(result.take().unwrap().unwrap().revoked_count, 1);
 }
 

@@ -70,19 +70,6 @@ fn narrowing_overtakes_no_write_whose_outcome_it_would_change() {
 }
 
 #[test]
-fn actor_below_format_version_3_fails_no_concurrent_revocation() {
-    // With a cached base, both writes share a request.
-    let mut harness = build_harness();
-    let requests = [build_revocation(0).with_actor(build_user(9)), build_revocation(1)];
-    let results = harness
-        .start_call(async |client| join_all(requests.map(|request| client.write(request))).await);
-    let refusal = Refusal::Invalid("the cell is below format version 3".to_owned());
-    refuse_writes(&mut harness, &refusal, |write| write.actor.is_some());
-    let results = results.take().unwrap();
-    assert!(matches!(results[..], [Err(_), Ok(_)]), "{results:?}");
-}
-
-#[test]
 fn item_whose_read_outlasts_half_of_the_timeout_is_still_sent() {
     let mut harness = Harness::new(0);
     let changes = vec![DocumentChange::Revoke("user:3 ".parse().unwrap())];

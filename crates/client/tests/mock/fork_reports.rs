@@ -69,28 +69,25 @@ async fn report_needs_three_confirmations() {
 
 #[tokio::test]
 async fn report_follows_a_moved_shard() {
-    for is_redirect in [true, false] {
-        let cluster = Cluster::start(2).await;
-        let manifest = cluster.add_cell().await;
-        let shard = manifest.cells[1].shards.iter().next().unwrap();
-        (0..20).for_each(|index| cluster.ledger.lock().write(build_grant(index, 0)));
-        let witness = cluster.create_client();
-        witness.disable_fork_reports();
-        witness.fetch_head(shard).await.unwrap();
-        cluster.ledger.lock().replace_history(0);
-        let evidence = fetch_evidence(&witness, shard).await;
-        cluster.set_handler(move |exchange| match exchange.request {
-            Request::GetManifest => {
-                exchange.send_response(Response::Manifest(manifest.signed().clone()));
-            }
-            _ if exchange.node.0 > 5 => {
-                exchange.send_response(Response::HeadChecked { is_conflict: true });
-            }
-            _ if is_redirect => {
-                exchange.send_refusal(Refusal::ManifestOutdated(manifest.signed().clone().into()));
-            }
-            _ => exchange.send_refusal(Refusal::Invalid("not in this node's cell".to_owned())),
-        });
-        assert_eq!(cluster.create_client().report_fork(&evidence).await, Ok(ForkReport::Fenced));
-    }
+    let cluster = Cluster::start(2).await;
+    let manifest = cluster.add_cell().await;
+    let shard = manifest.cells[1].shards.iter().next().unwrap();
+    (0..20).for_each(|index| cluster.ledger.lock().write(build_grant(index, 0)));
+    let witness = cluster.create_client();
+    witness.disable_fork_reports();
+    witness.fetch_head(shard).await.unwrap();
+    cluster.ledger.lock().replace_history(0);
+    let evidence = fetch_evidence(&witness, shard).await;
+    cluster.set_handler(move |exchange| match exchange.request {
+        Request::GetManifest => {
+            exchange.send_response(Response::Manifest(manifest.signed().clone()));
+        }
+        _ if exchange.node.0 > 5 => {
+            exchange.send_response(Response::HeadChecked { is_conflict: true });
+        }
+        _ => {
+            exchange.send_refusal(Refusal::ManifestOutdated(manifest.signed().clone().into()));
+        }
+    });
+    assert_eq!(cluster.create_client().report_fork(&evidence).await, Ok(ForkReport::Fenced));
 }

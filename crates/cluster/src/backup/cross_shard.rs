@@ -2,12 +2,12 @@
 //!
 //! A backup's heads are not from one instant. One shard can hold an account's deletion while another
 //! lacks the earlier mark, and would allow that account. So a restore gives every shard the highest
-//! filter stage, every mark and notice, and every credential's revocation. None of those widens access.
+//! filter stage, every mark, and every credential's revocation. None of those widens access.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::account_filter::{
-    ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint, SuspensionNotice,
+    ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
 };
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
@@ -19,7 +19,6 @@ use freshledger_protocol::{
 pub(super) struct CrossShardState {
     stage: FilterStage,
     marks: BTreeSet<Fingerprint>,
-    notices: BTreeSet<SuspensionNotice>,
     /// The shards that have revoked each credential.
     revocations: BTreeMap<CredentialId, ShardMask>,
     has_reset: bool,
@@ -46,14 +45,12 @@ impl CrossShardState {
         }
         let account = write.body.find_disabled_account().map(ObjectKey::for_account);
         self.marks.extend(account.as_ref().map(Fingerprint::for_account));
-        self.notices.extend(SuspensionNotice::for_write(&write.body));
         for change in FilterChange::list_changes(&write.body) {
             match change {
                 FilterChange::Raise(_) if leaf.format_version < FormatVersion::V3 => {}
                 FilterChange::Raise(stage) => self.stage = self.stage.max(stage),
-                FilterChange::Identify(_) => {}
+                FilterChange::Identify(_) | FilterChange::Announce(_) => {}
                 FilterChange::Mark(marks) => self.marks.extend(marks),
-                FilterChange::Announce(notices) => self.notices.extend(notices),
                 FilterChange::Permit(digest) => {
                     let account = ObjectKey { kind: ObjectKind::Account, digest };
                     self.marks.insert(Fingerprint::for_account(&account));
@@ -108,7 +105,6 @@ impl CrossShardState {
             changes.push(FilterChange::Raise(self.stage));
             changes.extend(marks.map(|chunk| FilterChange::Mark(chunk.to_vec())));
         }
-        changes.extend(FilterChange::list_announcements(self.notices.iter().copied()));
         let chunks = changes.chunks(WRITE_CHANGES_MAX);
         writes.extend(chunks.map(|it| FilterChange::build_write(shard, shard_count, it)));
         writes

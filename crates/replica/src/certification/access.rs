@@ -32,8 +32,6 @@ pub(crate) trait RaftAccess: LogAccess {
     fn find_sole_pair(&self) -> Option<[NodeId; PEER_QUORUM]>;
     /// Returns a peer that is far slower than the others, if two others answer.
     fn find_dispensable_slow_peer(&self) -> Option<NodeId>;
-    /// Returns whether all peers can decode a paired proposal and a timed one.
-    fn can_exchange_floors(&self) -> bool;
 
     /// Returns the round trip to a delayed member that every quorum needs, or else zero.
     fn get_quorum_delay(&self) -> Duration {

@@ -186,9 +186,7 @@ impl Coordinator {
                 spacing: compute_spacing(context, restores, self.trip_count),
             };
         }
-        // An older client cannot verify a timed certificate, so each kind gets its own round.
-        let is_timed = |request: &mut QueuedRequest| request.is_timed && raft.can_exchange_floors();
-        let timed_batch = batch.extract_if(.., is_timed).collect();
+        let timed_batch = batch.extract_if(.., |request| request.is_timed).collect();
         for (batch, kind) in [(batch, ProposalKind::Plain), (timed_batch, ProposalKind::Timed)] {
             if !batch.is_empty() {
                 let salt = context.derive_round_salt(&self.seed);

@@ -61,12 +61,11 @@ impl FastPeers {
     }
 
     /// Chooses the recipients of a new round.
-    /// `raised_count_min` is `None` if the peers cannot exchange floors.
     pub(super) fn choose_recipients(
         &self,
         now: Duration,
         raft: &impl RaftAccess,
-        raised_count_min: Option<u32>,
+        raised_count_min: u32,
     ) -> Recipients {
         let all = raft.find_dispensable_slow_peer().map_or(Recipients::All, Recipients::AllExcept);
         let fast_pair = self.peers.filter(|pair| {
@@ -76,9 +75,7 @@ impl FastPeers {
                 && now <= self.recorded_at + ROUND_GAP_MAX
         });
         match raft.find_sole_pair().or(fast_pair) {
-            Some(pair)
-                if raised_count_min.is_some_and(|min| self.raised_rounds.count_ones() >= min) =>
-            {
+            Some(pair) if self.raised_rounds.count_ones() >= raised_count_min => {
                 Recipients::ExchangingPair(pair)
             }
             _ => fast_pair.map_or(all, Recipients::Pair),

@@ -89,8 +89,7 @@ impl Round {
         round.remove_finished_waiters();
         let floors = round.pending_shards.iter().map(|shard| *context.history(shard).newest());
         let floors = floors.collect();
-        let raised_count_min =
-            raft.can_exchange_floors().then_some(context.tuning.raised_round_count_min);
+        let raised_count_min = context.tuning.raised_round_count_min;
         let recipients = context.fast_peers.choose_recipients(context.now, raft, raised_count_min);
         context.metrics.exchange_count +=
             u64::from(matches!(recipients, Recipients::ExchangingPair(_)));

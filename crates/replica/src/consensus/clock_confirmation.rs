@@ -26,8 +26,6 @@
 //!   But the write follows only narrowings that had arrived before the answers, like one that was
 //!   appended in time and committed late. A low timestamp only shortens the expiries that derive from it.
 //! - A command that arrives during the pause needs a new request.
-//!
-//! Peers only echo a request, so members of release 0.2.0 answer it too.
 
 use std::collections::BTreeMap;
 

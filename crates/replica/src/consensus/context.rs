@@ -75,11 +75,11 @@ pub(super) struct Context {
 }
 
 impl Context {
-    /// Returns the result of the comparison of clocks, which needs format version 3.
-    pub(super) fn get_clock_status(&self) -> Option<ClockStatus> {
+    /// Returns the result of the comparison of clocks.
+    pub(super) fn get_clock_status(&self) -> ClockStatus {
         let mut status = self.clock.get_status();
         status.accepts_expiries &= self.moves.accepts_timestamp(&self.clock);
-        (self.format_version >= FormatVersion::V3).then_some(status)
+        status
     }
 
     pub(super) fn build_epoch_statement(&self, shard: ShardId, epoch: Epoch) -> EpochStatement {
@@ -88,8 +88,7 @@ impl Context {
 
     /// Returns the timestamp for an entry, if that entry would honor expiries.
     pub(super) fn find_checked_timestamp(&self) -> Option<u64> {
-        self.get_clock_status().filter(|status| status.accepts_expiries)?;
-        self.clock.get_timestamp()
+        self.clock.get_timestamp().filter(|_| self.get_clock_status().accepts_expiries)
     }
 
     /// Returns whether an event at `tick` may have followed the send of a write whose send time still counts.

@@ -53,7 +53,4 @@ pub enum MembershipError {
     /// The next phase of a move of shards cannot begin. A later attempt may succeed.
     #[error("the move of shards cannot continue yet: {0}")]
     MoveNotReady(&'static str),
-    /// Some member could not decode the manifest.
-    #[error("moving shards needs format version 3; upgrade all nodes of the cell")]
-    MoveNeedsUpgrade,
 }

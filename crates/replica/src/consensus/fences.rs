@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{FENCE_WITNESS_COUNT, FormatVersion, NodeId, ShardMask};
+use freshledger_protocol::{FENCE_WITNESS_COUNT, NodeId, ShardMask};
 
 use super::{Consensus, FenceRecord};
 use crate::{BrokenVariant, HeadComparison, HeadConflict, RequestHandle, VerifiedHead};
@@ -58,10 +58,6 @@ impl Consensus {
         }
         if !self.context.cell.shards.contains(shard) {
             return Err(Refusal::Invalid(format!("shard {shard} is not in this node's cell")));
-        }
-        if self.format_version() < FormatVersion::V3 {
-            let reason = "fencing needs format version 3; upgrade all nodes of the cell";
-            return Err(Refusal::Invalid(reason.to_owned()));
         }
         // Until its reset, the state lacks the bound of the discarded history.
         if self.awaits_reset(shard) {

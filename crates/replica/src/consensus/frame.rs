@@ -1,7 +1,5 @@
 //! The peer frame: the sender's incarnation vector and messages for any number of shards.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::schedule::{deserialize_trailer, serialize_trailer};
 use freshledger_protocol::{
@@ -43,13 +41,11 @@ pub(super) enum PeerMessage {
     Manifest(Box<SignedManifest>),
     /// An old member's signature of the statement for the shard's joint configuration.
     EpochStatement(ShardId, Signature),
-    /// Sent only once format version 2 is active.
     SizeReport(Box<SizeReport>),
-    /// Once format version 3 is active, it accompanies each ping, and precedes a write with an expiry.
+    /// It accompanies each ping, and precedes a write with an expiry.
     ReportRequest(ClockReading),
     Report(MemberReport),
-    /// The answer of a node that reports a voucher, or has resets to apply. Release 0.2.0 cannot
-    /// decode it, and so cannot complete that recovery without a reset.
+    /// The answer of a node that reports a voucher, or has resets to apply.
     RecoveryAnswerWithResets(RecoveryNonce, Vec<ReplicaReport>, Vec<RequiredReset>),
 }
 
@@ -102,25 +98,12 @@ pub(super) struct Frame {
     pub(super) manifest: ManifestStamp,
     pub(super) incarnations: IncarnationVector,
     pub(super) messages: Vec<PeerMessage>,
-    /// It has no tag: a frame of version 1 ends after `messages`.
-    #[borsh(serialize_with = "serialize_stamp", deserialize_with = "deserialize_stamp")]
+    /// A frame of version 1 ends after `messages`.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub(super) versions: Option<VersionStamp>,
-    /// The sender's fences, if it has any. They need format version 3.
+    /// The sender's fences, if it has any.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub(super) fenced_shards: Option<ShardMask>,
-}
-
-fn serialize_stamp(stamp: &Option<VersionStamp>, writer: &mut impl io::Write) -> io::Result<()> {
-    stamp.iter().try_for_each(|stamp| stamp.serialize(writer))
-}
-
-fn deserialize_stamp(reader: &mut impl io::Read) -> io::Result<Option<VersionStamp>> {
-    let mut active = [0];
-    if reader.read(&mut active)? == 0 {
-        return Ok(None);
-    }
-    let supported = FormatVersion::deserialize_reader(reader)?;
-    Ok(Some(VersionStamp { active: FormatVersion(active[0]), supported }))
 }
 
 impl Frame {

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{FormatVersion, NodeId, ShardId, ShardMask};
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
 
 use super::Consensus;
 use super::tuning::{HEARTBEAT_TICKS, LEASE_TICKS};
@@ -117,10 +117,6 @@ impl Consensus {
             shards: [ShardLease::default(); _],
         });
         (peer.pong_expiry, peer.eligible_shards) = (pong_expiry, eligible_shards);
-        // Such a cell exchanges no sizes, so its leases prove only contact with a quorum.
-        if self.format_version() < FormatVersion::V2 {
-            self.record_lease_sizes(from, &vec![0; self.context.cell.shards.len()]);
-        }
     }
 
     /// Takes the `applied_sizes` that `from` has reported, one for each shard of the cell.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use freshledger_protocol::{FormatVersion, NodeId, ReplicaState, ShardId, ShardMask};
+use freshledger_protocol::{NodeId, ReplicaState, ShardId, ShardMask};
 use rand::RngExt;
 
 use super::Consensus;
@@ -123,7 +123,7 @@ impl Consensus {
     fn build_replica_report(&self, shard: ShardId) -> ReplicaReport {
         let disk = if self.node_state.damaged_shards.contains(shard) {
             DiskState::Damaged
-        } else if self.accepts_all_losses(shard) && self.format_version() >= FormatVersion::V3 {
+        } else if self.accepts_all_losses(shard) {
             DiskState::Vouched
         } else {
             DiskState::Undamaged
@@ -168,7 +168,6 @@ impl Consensus {
             let accepted_losses = is_vouched.then_some(&accepted_losses[..]);
             if let Some(target) =
                 round.find_target(own_id, report.shard, &self.context.cell, accepted_losses)
-                && (!target.is_lossy || self.can_apply_resets())
             {
                 if target.is_lossy {
                     self.require_reset_after_loss(report.shard);

@@ -1,6 +1,6 @@
-//! The report that each member sends to each peer at least once in a heartbeat interval, from version 3 on.
+//! The report that each member sends to each peer at least once in a heartbeat interval.
 
-use freshledger_protocol::{FormatVersion, NodeId};
+use freshledger_protocol::NodeId;
 
 use super::Consensus;
 use super::clock::ClockReading;
@@ -8,10 +8,8 @@ use super::frame::{MemberReport, PeerMessage};
 
 impl Consensus {
     pub(super) fn request_reports(&mut self) {
-        if self.format_version() >= FormatVersion::V3 {
-            let request = self.context.clock_requests.create_request(self.context.now);
-            self.broadcast(&PeerMessage::ReportRequest(request));
-        }
+        let request = self.context.clock_requests.create_request(self.context.now);
+        self.broadcast(&PeerMessage::ReportRequest(request));
     }
 
     pub(super) fn answer_report_request(&mut self, from: NodeId, requested_at: ClockReading) {

@@ -37,9 +37,7 @@
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{
-    Cell, FormatVersion, Manifest, NodeId, PublicKey, ShardMask, SignedManifest, encode,
-};
+use freshledger_protocol::{Cell, Manifest, NodeId, PublicKey, ShardMask, SignedManifest, encode};
 
 use super::Consensus;
 use super::configuration::Configuration;
@@ -58,9 +56,6 @@ impl Consensus {
     /// membership change that it describes. Repeating the call has no effect.
     pub fn handle_manifest(&mut self, manifest: SignedManifest) -> Result<(), MembershipError> {
         let Some((contents, cell)) = self.open_newer_manifest(&manifest)? else { return Ok(()) };
-        if contents.has_moves() && self.format_version() < FormatVersion::V3 {
-            return Err(MembershipError::MoveNeedsUpgrade);
-        }
         self.check_move_readiness(contents)?;
         let active_count = self.count_active_members(cell);
         if cell.epoch > self.context.cell.epoch && active_count < QUORUM {

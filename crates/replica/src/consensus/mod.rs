@@ -132,7 +132,6 @@ impl Consensus {
             self.record_lease_ping();
             self.compare_delays();
             self.request_reports();
-            self.announce_support();
             self.poll_sources();
             self.exchange_log_roots();
         }
@@ -173,10 +172,9 @@ impl Consensus {
             let retired = self.context.cell.find_member_of_any_epoch(from);
             return retired.map(|_| Vec::new()).ok_or(FrameError::UnknownPeer(from));
         }
-        if let Some(stamp) = frame.versions {
-            self.handle_version_stamp(from, stamp);
-        }
-        if self.is_on_discarded_disk(from, frame.fenced_shards.is_some()) {
+        if !self.admit_version(from, frame.versions)
+            || self.is_on_discarded_disk(from, frame.fenced_shards.is_some())
+        {
             return Ok(Vec::new());
         }
         self.handle_peer_fences(from, frame.fenced_shards);
@@ -456,7 +454,7 @@ impl Consensus {
                 .map(|it| self.replicas.get(it).build_status(self.compute_state_max(it)))
                 .collect(),
             details: StatusDetails {
-                clock: self.context.get_clock_status(),
+                clock: Some(self.context.get_clock_status()),
                 slow_members: self.context.slow_members.list_slow_members(),
                 disk_wait_ms: self.context.delays.get_disk_wait_ms(),
                 fenced_shards: self.get_fenced_shards().iter().collect(),

@@ -24,8 +24,6 @@ struct PeerQueue {
     awaiting_flush: Option<PeerMessage>,
     /// Whether the next flush sends a frame, even one without messages.
     is_frame_due: bool,
-    /// Whether the next flush sends a separate frame with only a [`VersionStamp`].
-    is_stamp_due: bool,
     /// When the last frame was sent.
     sent_at: Duration,
 }
@@ -77,10 +75,6 @@ impl Outbox {
     /// Makes the next flush send a frame to `to`, even one without messages.
     pub(super) fn send_vector(&mut self, to: NodeId) {
         self.queues.entry(to).or_default().is_frame_due = true;
-    }
-
-    pub(super) fn send_version_stamp(&mut self, to: NodeId) {
-        self.queues.entry(to).or_default().is_stamp_due = true;
     }
 
     pub(super) fn release_synced(&mut self, sequence: u64) {
@@ -145,16 +139,12 @@ impl Outbox {
         fenced_shards: Option<ShardMask>,
         outputs: &mut Vec<Output>,
     ) {
-        let stamp = VersionStamp { active, supported: FormatVersion::WITH_RESETS };
-        let encode_frame = |messages: &[PeerMessage], has_stamp| match (has_stamp, fenced_shards) {
-            (true, Some(shards)) => encode(&(manifest, vector, messages, stamp, shards)),
-            (true, None) => encode(&(manifest, vector, messages, stamp)),
-            (false, _) => encode(&(manifest, vector, messages)),
+        let stamp = VersionStamp { active, supported: FormatVersion::V4 };
+        let encode_frame = |messages: &[PeerMessage]| match fenced_shards {
+            Some(shards) => encode(&(manifest, vector, messages, stamp, shards)),
+            None => encode(&(manifest, vector, messages, stamp)),
         };
         for (&to, queue) in &mut self.queues {
-            if std::mem::take(&mut queue.is_stamp_due) {
-                outputs.push(Output::Send { to, frame: encode_frame(&[], true) });
-            }
             if !queue.is_frame_due {
                 continue;
             }
@@ -168,8 +158,7 @@ impl Outbox {
                 };
                 let (messages, rest) =
                     remaining.split_at(remaining.iter().take_while(fits).count());
-                let frame = encode_frame(messages, active > FormatVersion::V1);
-                outputs.push(Output::Send { to, frame });
+                outputs.push(Output::Send { to, frame: encode_frame(messages) });
                 remaining = rest;
             }
             queue.sendable.clear();

@@ -13,9 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{
-    AvoidedShares, FormatVersion, Greeting, NodeId, ShardId, SignedSizes, SizeStatement,
-};
+use freshledger_protocol::{AvoidedShares, Greeting, NodeId, ShardId, SignedSizes, SizeStatement};
 
 use super::Consensus;
 use super::frame::{PeerMessage, SizeReport};
@@ -69,7 +67,7 @@ impl Consensus {
     /// Adds the node's report to the frames that are due. A frame may be lost, so an unchanged
     /// report is repeated once in each tick.
     pub(super) fn attach_size_reports(&mut self) {
-        if self.format_version() < FormatVersion::V2 || !self.context.outbox.has_due_frame() {
+        if !self.context.outbox.has_due_frame() {
             return;
         }
         self.update_own_report();

@@ -22,8 +22,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Command, CredentialId, DiscardedHistory, FormatVersion, Head, RecoveryReset, ReplicaState,
-    RequestId, ShardId, ShardMask, Write, encode,
+    Command, CredentialId, DiscardedHistory, Head, RecoveryReset, ReplicaState, RequestId, ShardId,
+    ShardMask, Write, encode,
 };
 use rand::RngExt;
 
@@ -168,7 +168,6 @@ impl Consensus {
         let shards = self.list_caught_up_shards();
         let mut pending_shards = (self.resets.shards & self.context.cell.shards).iter();
         if shards.is_empty()
-            || !self.can_apply_resets()
             || pending_shards.any(|shard| self.resets.find_uncompared_head(shard).is_some())
         {
             return;
@@ -209,11 +208,6 @@ impl Consensus {
         let base = self.replicas.get(shard).get_applied_head();
         let command = encode_reset_command(&base, self.context.shard_count, resets, padding_index);
         self.propose(shard, command);
-    }
-
-    /// Returns whether no member is known to run a program that would ignore a reset, and so diverge.
-    pub(super) fn can_apply_resets(&self) -> bool {
-        self.format_version() >= FormatVersion::V3 && self.list_outdated_peers().next().is_none()
     }
 
     /// See [`Node::poll_recorded_head`](crate::Node::poll_recorded_head).

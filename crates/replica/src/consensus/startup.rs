@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{
-    Cell, ClusterId, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest, SigningKey,
-    Voucher,
+    Cell, ClusterId, FormatVersion, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest,
+    SigningKey, Voucher,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -157,7 +157,7 @@ impl Startup {
             cell: cell.clone(),
             shard_count: manifest.shard_count,
             is_retired: cell.find_member(self.node).is_none(),
-            format_version: self.wal.format_version,
+            format_version: self.wal.format_version.max(FormatVersion::OLDEST_ACTIVE),
             tuning: self.tuning,
             // Certification publishes values that it derives from the same seed.
             rng: StdRng::from_seed(hash_leaf(&[&b"consensus"[..], &self.seed].concat())),

@@ -54,8 +54,7 @@ impl Consensus {
             self.vouching.survey_ticks.filter(|(_, last_tick)| tick < last_tick + SURVEY_TICKS);
         let first_tick = ongoing.map_or(tick, |(first_tick, _)| first_tick);
         self.vouching.survey_ticks = Some((first_tick, tick));
-        let outdated_peers = self.list_outdated_peers().collect();
-        let mut survey = DiskSurvey { outdated_peers, ..DiskSurvey::default() };
+        let mut survey = DiskSurvey::default();
         let damaged_disks = &mut survey.voucher.damaged_disks;
         if !(self.node_state.damaged_shards & self.replicas.shards()).is_empty() {
             damaged_disks.insert(self.context.node, self.get_incarnation().0);

@@ -48,12 +48,21 @@ impl Backend for NodeBackend {
     }
 
     fn check_write(&self, write: &Write) -> Result<(), Refusal> {
-        if !self.context.shards.has_format_version_3()
-            && write.required_version() >= FormatVersion::V3
-        {
-            self.check_cell_version()?;
+        let get_version = || *self.context.format_version.borrow();
+        if get_version() == FormatVersion::NEWEST || write.required_version() <= get_version() {
+            return Ok(());
         }
-        Ok(())
+        // A node without a lease may have just started, or lost its disk, and so may not know the
+        // cell's version. The core publishes the version before the leases, so it is read again.
+        let has_lease = self.context.hosted_shards.iter().any(|it| self.context.has_lease(it));
+        if !has_lease || write.required_version() <= get_version() {
+            return Err(Refusal::Lagging);
+        }
+        let reason = format!(
+            "the write needs format version {}; run `freshledger cluster upgrade`",
+            write.required_version().0
+        );
+        Err(Refusal::Invalid(reason))
     }
 
     fn check_growth(&self) -> Result<(), Refusal> {
@@ -109,20 +118,6 @@ impl NodeBackend {
     ) -> Self {
         let credential_key = ObjectKey::for_credential(credential.id).to_header_key();
         Self { context, completions, credentials, credential, credential_key }
-    }
-
-    /// Refuses a write of format version 3 unless the cell has that version. A node without a lease
-    /// may have just started, or lost its disk, and so may not know the cell's version.
-    fn check_cell_version(&self) -> Result<(), Refusal> {
-        // Read first, because the core publishes the version before the leases.
-        let has_lease =
-            self.context.hosted_shards.iter().any(|shard| self.context.has_lease(shard));
-        if self.context.shards.has_format_version_3() {
-            return Ok(());
-        }
-        let reason = "a parent, an expiry, a suspension or an actor needs format version 3; \
-            upgrade all nodes of the cell";
-        Err(if has_lease { Refusal::Invalid(reason.to_owned()) } else { Refusal::Lagging })
     }
 
     pub(super) fn submit_disk_proof(

@@ -62,8 +62,6 @@ pub(super) struct StorageContext {
     /// Lets a peer detect that this node restarted between two answers.
     pub(super) process_nonce: u64,
     pub(super) shutdown: CancellationToken,
-    /// Whether the active format version allows packed hashes files.
-    pub(super) may_pack_hashes: AtomicBool,
     pub(super) is_checkpoint_requested: AtomicBool,
     /// The length of the entries applied since the checkpoint thread last looked.
     pub(super) recently_applied_bytes: AtomicU64,
@@ -115,8 +113,7 @@ impl StorageContext {
 
     /// Lets one read of the hashes of `segment` serve a proof. A failure only leaves that slower.
     pub(super) fn pack_hashes(&self, shard: &Shard, segment: u64) {
-        if self.may_pack_hashes.load(Relaxed)
-            && segment < shard.log.size() / SEGMENT_LEAF_COUNT
+        if segment < shard.log.size() / SEGMENT_LEAF_COUNT
             && self.disk_space.can_write(0)
             && let Err(error) = shard.log.pack_hashes(segment)
         {

@@ -43,7 +43,7 @@ use std::time::Duration;
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
 use freshledger_protocol::{
-    FormatVersion, Manifest, NodeId, NodeLocation, NodeRole, PublicKey, ShardId, ShardMask,
+    Manifest, NodeId, NodeLocation, NodeRole, PublicKey, ShardId, ShardMask,
 };
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
@@ -212,7 +212,6 @@ impl Shards {
             runtime: runtime.handle().clone(),
             process_nonce: rand::random(),
             shutdown: Default::default(),
-            may_pack_hashes: Default::default(),
             are_clients_waiting: Default::default(),
             is_checkpoint_requested: Default::default(),
             recently_applied_bytes: Default::default(),
@@ -378,15 +377,6 @@ impl Shards {
             }
             drop(permit);
         });
-    }
-
-    /// Allows the files of `version`, from which the node can no longer be rolled back.
-    pub(crate) fn set_format_version(&self, version: FormatVersion) {
-        self.context.may_pack_hashes.store(version >= FormatVersion::V3, Relaxed);
-    }
-
-    pub(crate) fn has_format_version_3(&self) -> bool {
-        self.context.may_pack_hashes.load(Relaxed)
     }
 
     /// Starts a checkpoint of every shard that has changed, so that the WAL can be truncated.

@@ -184,11 +184,9 @@ impl<'a> Maintenance<'a> {
 
     /// Waits for a checkpoint, before which the segment's hashes may be unwritten.
     fn pack_new_hashes(&mut self) {
-        if self.context.may_pack_hashes.load(Relaxed) {
-            let end = self.shard.store.lock().saved_size / SEGMENT_LEAF_COUNT;
-            let start = std::mem::replace(&mut self.first_unpacked_segment, end);
-            (start..end).for_each(|segment| self.context.pack_hashes(&self.shard, segment));
-        }
+        let end = self.shard.store.lock().saved_size / SEGMENT_LEAF_COUNT;
+        let start = std::mem::replace(&mut self.first_unpacked_segment, end);
+        (start..end).for_each(|segment| self.context.pack_hashes(&self.shard, segment));
     }
 
     /// A restart rebuilds the duplicate window from the leaves before the checkpoint.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshledger_protocol::limits::CLOCK_ERROR_MAX;
-use freshledger_protocol::{DocumentChange, FormatVersion, Outcome, Principal, ReplicaState, Role};
+use freshledger_protocol::{DocumentChange, FormatVersion, Outcome, Principal, Role};
 use freshledger_simulator::workload::build_document_write;
 use freshledger_simulator::{Call, CallId, CallResult, Config, Counter, CrashKind, Fault, World};
 
@@ -187,36 +187,6 @@ fn a_first_attempt_with_an_expiry_does_not_follow_a_revocation_after_its_call() 
     world.run_for(Duration::from_millis(1))?;
     complete_change(&mut world, &[1], build_revocation())?;
     assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)
-}
-
-#[test]
-fn a_cell_upgrades_only_after_its_stopped_member_is_replaced() -> ScriptResult {
-    for (is_replaced, expected) in [(false, ALLOWED), (true, DENIED)] {
-        let mut world =
-            World::new(Config { format_version: FormatVersion::V1, ..Config::default() }, 0)?;
-        // A first start needs all five, and completes log recovery before the first announcement of
-        // support.
-        world.wait_for_replicas(&NODES, "log recovery", |replica| {
-            replica.state > ReplicaState::Recovering
-        })?;
-        world.inject_fault(Fault::Crash(4, CrashKind::Kill))?;
-        world.wait_until_active(&[1, 2, 3, 5])?;
-        complete_change(&mut world, &[1], build_grant())?;
-        world.run_for(Duration::from_secs(1))?;
-        if is_replaced {
-            let successor = world.sign_replacement(4);
-            world.install_manifest(1)?;
-            world.inject_fault(Fault::Start(successor))?;
-            world.wait_until_activated(&[successor])?;
-            world.run_for(Duration::from_secs(1))?;
-            world.complete_call(WRITER, &[1], Call::GetHeads)?;
-        }
-        revoke_after_public_grant_expires(&mut world)?;
-        world.inject_fault(Fault::Resume(5))?;
-        world.run_for(Duration::from_secs(2))?;
-        assert_eq!(run_check(&mut world, &[1])?, expected);
-    }
-    Ok(())
 }
 
 #[test]

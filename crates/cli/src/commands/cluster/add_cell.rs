@@ -43,13 +43,6 @@ pub(super) fn add_cell(arguments: AddCellArguments) -> anyhow::Result<Report> {
     }
     let topology = topology.as_deref().map(Topology::load).transpose()?;
     let topology = topology.map(|it| Topology { allows_other_archive: other_archive, ..it });
-    let manifest = cluster.load_manifest()?;
-    if manifest.moves.is_empty() && cells != Some(manifest.cells.len()) {
-        print_diagnostic(
-            "Warning: clients of release 0.1.0 are refused once the copy begins, and permanently \
-             after the handover. Until the handover, `cluster add-cell --cancel` ends the move.",
-        );
-    }
     let added_cell = cells.map(|cell_count| find_added_cell(&cluster, cell_count)).transpose()?;
     let (index, cell) = match added_cell.flatten() {
         Some(added_cell) => added_cell,

@@ -28,8 +28,6 @@ pub(crate) enum ClusterCommand {
     /// Replace a member with one that has a new key, online; repeat the command to resume
     Replace(replace::ReplaceArguments),
     /// Add five nodes and move a share of the shards to them, online; repeat the command to resume
-    ///
-    /// Clients of release 0.1.0 are refused from then on, so upgrade them first.
     AddCell(add_cell::AddCellArguments),
     /// Add a node that serves a cell's clients without a vote, online
     AddLearner(learners::AddArguments),

@@ -140,9 +140,8 @@ impl HistoryCheck {
         self.is_ahead
     }
 
-    /// Voters of release 0.2.0 send no roots. Beside them, only a certified head shows a difference.
     pub(super) fn is_verified(&self) -> bool {
-        !self.is_ahead && (self.voters.is_empty() || self.verified_index >= self.required_index)
+        !self.is_ahead && self.verified_index >= self.required_index
     }
 
     /// One faulty voter must not stop every learner, so this needs a quorum.

@@ -60,17 +60,15 @@ pub(in crate::consensus) enum LearnerMessage {
         unactivated_shards: ShardMask,
     },
     SourceReport(SourceReport),
-    /// A source member's signature of the statement for the new cell's first epoch.
+    /// A source member's signature of the statement for the new cell's first epoch, after the move.
     SealStatement(ShardId, Signature),
-    /// The applied index and the log root of each active replica of a voter. It has a frame of its own,
-    /// which a node of release 0.2.0 drops.
+    /// The applied index and the log root of each active replica of a voter. It has a frame of its own.
     LogRoots(BTreeMap<ShardId, (u64, RootPrefix)>),
     /// Asks a member to send its log roots to all members. It has a frame of its own too.
     LogRootRequest,
     /// From a fenced voter to a learner, with each report. It has a frame of its own too.
     FencedShards(ShardMask),
-    /// Precedes [`Self::SealStatement`], and replaces it for a shard that has had a reset or lacks one.
-    /// It has a frame of its own too.
+    /// That signature during the move. It has a frame of its own too.
     SealStatementAfterLoss(ShardId, Signature, RecoveredSeal),
     /// Between the members of a new cell: the log roots of the seals that the sender accepts from a source
     /// which has lost three disks. It has a frame of its own too.

@@ -61,9 +61,7 @@ impl Consensus {
                 if has_equal_root != Some(false) {
                     commit_index = commit_index.max(index);
                 }
-                let is_confirmed =
-                    has_equal_root.unwrap_or(!incoming.root_senders.contains(member));
-                report_count += usize::from(is_confirmed);
+                report_count += usize::from(has_equal_root == Some(true));
             }
             if copied_shards.contains(*shard) {
                 replica.commit_copied_entries(commit_index);
@@ -120,7 +118,6 @@ impl Consensus {
                     report.unix_ms,
                     context.now,
                 );
-                incoming.root_senders.record_report(from);
                 for (shard, progress) in &mut incoming.shards {
                     if report.commit_indexes.contains_key(shard) {
                         progress.deferred.record_report(from, report.requested_at, context.now);
@@ -146,7 +143,6 @@ impl Consensus {
                 }
             }
             LearnerMessage::LogRoots(roots) => {
-                incoming.root_senders.record_root(from);
                 for (shard, (root_index, root)) in roots {
                     if shards.contains(shard)
                         && self.replicas.get(shard).is_arriving(&self.context.cell)
@@ -155,16 +151,11 @@ impl Consensus {
                     }
                 }
             }
-            LearnerMessage::SealStatement(shard, signature) if shards.contains(shard) => {
-                // Only a member of release 0.2.0 cannot state its log root.
-                if !incoming.root_senders.contains(&from) {
-                    self.record_seal_statement((from, public_key), shard, signature);
-                }
-            }
+            // Release 0.3.0 sends it beside the next message. Without a log root, it does not count.
+            LearnerMessage::SealStatement(..) => {}
             LearnerMessage::SealStatementAfterLoss(shard, signature, seal)
                 if shards.contains(shard) =>
             {
-                incoming.root_senders.record_root(from);
                 let statement = UnconfirmedStatement { public_key, signature, seal };
                 self.handle_seal_statement((index, from), shard, statement);
             }
@@ -237,13 +228,10 @@ impl Consensus {
         let Some(statements) = self.context.moves.unconfirmed.remove(&shard) else { return };
         let replica = self.replicas.get(shard);
         let (applied_index, log_root) = replica.get_applied_root();
-        let has_applied_resets = !replica.get_resets().ids.is_empty();
         for (signer, statement) in statements {
             let UnconfirmedStatement { public_key, signature, seal } = &statement;
-            let has_resets = has_applied_resets || !seal.resets.is_empty();
             // No leaf lies between the seal and the activation.
-            if truncate_root(&log_root) == seal.log_root && (!has_resets || self.can_apply_resets())
-            {
+            if truncate_root(&log_root) == seal.log_root {
                 self.context.moves.resets.entry(shard).or_default().extend(&seal.resets);
                 self.record_seal_statement((signer, *public_key), shard, *signature);
             } else if applied_index < seal.index {

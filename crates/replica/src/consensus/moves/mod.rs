@@ -12,7 +12,6 @@ mod copying_phase;
 mod deferred_entries;
 mod destination;
 mod lost_activation;
-mod root_senders;
 mod second_seal;
 mod source;
 mod state;

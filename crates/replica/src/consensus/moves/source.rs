@@ -79,8 +79,6 @@ impl Consensus {
         let statement = context.build_epoch_statement(shard, replica.configuration().epoch);
         let own_entry = context.moves.statements.entry(shard).or_default().entry(context.node);
         let signature = *own_entry.or_insert_with(|| context.signing_key.sign(&statement));
-        // A member of release 0.2.0 reads only the plain statement, and cannot apply a reset.
-        let has_plain_statement = resets.is_empty() && replica.get_resets().ids.is_empty();
         let (index, log_root) = replica.get_applied_root();
         let seal = RecoveredSeal { index, log_root: truncate_root(&log_root), resets };
         let outbox = &mut context.learners.outbox;
@@ -89,9 +87,6 @@ impl Consensus {
                 receiver,
                 LearnerMessage::SealStatementAfterLoss(shard, signature, seal.clone()),
             );
-            if has_plain_statement {
-                outbox.send(receiver, LearnerMessage::SealStatement(shard, signature));
-            }
         }
     }
 }

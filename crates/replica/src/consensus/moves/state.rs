@@ -11,7 +11,6 @@ use freshledger_protocol::{
 use super::copying_phase::CopyingWitnesses;
 use super::deferred_entries::DeferredEntries;
 use super::lost_activation::{CompleteMove, list_complete_moves};
-use super::root_senders::RootSenders;
 use super::second_seal::AcceptedSeals;
 use crate::consensus::clock::CellClock;
 use crate::consensus::clock_confirmation::ClockRequestId;
@@ -172,7 +171,6 @@ pub(super) struct IncomingMove {
     pub(super) clock: CellClock,
     /// Each source member's last report, with the tick of its arrival.
     pub(super) reports: BTreeMap<NodeId, (SourceReport, u64)>,
-    pub(super) root_senders: RootSenders,
     /// The index in `source.members` of the member that sends the entries.
     sender_index: usize,
     /// Changes whenever that member must start again at this node's cursors.
@@ -197,7 +195,6 @@ impl IncomingMove {
             shards: shard_move.shards.iter().map(|it| (it, CopyProgress::default())).collect(),
             clock: CellClock::default(),
             reports: BTreeMap::new(),
-            root_senders: RootSenders::default(),
             // Each source member serves one copy, usually within its zone.
             sender_index: members.position(|member| member.id == node).unwrap_or(0),
             stream_id: None,

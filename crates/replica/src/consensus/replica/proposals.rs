@@ -1,6 +1,6 @@
 //! Batches commands into entries on the leader, and forwards them from followers.
 
-use freshledger_protocol::{Command, Epoch, FormatVersion, decode, encode};
+use freshledger_protocol::{Command, Epoch, decode, encode};
 
 use super::Replica;
 use super::contention::{Contention, NextEntry};
@@ -134,7 +134,7 @@ impl Replica {
 
     fn admit_append(&self, context: &mut Context) -> bool {
         self.raft.lead_transferee.is_none()
-            && (context.get_clock_status().is_none() || context.clock.get_timestamp().is_some())
+            && context.clock.get_timestamp().is_some()
             && self.raft.raft_log.last_index() - self.commit_index() < UNCOMMITTED_ENTRIES_MAX
             && !self.is_backlogged(context)
             && self.limiter.get_credit_bytes() > 0
@@ -173,13 +173,12 @@ impl Replica {
         epoch: Option<Epoch>,
     ) {
         let timestamp_ms = context.clock.get_timestamp().unwrap_or(context.now.unix_ms);
-        // `None` below format version 3, which stamps with this node's own clock.
-        let accepts_expiries = context.get_clock_status().map(|status| status.accepts_expiries);
+        let accepts_expiries = context.get_clock_status().accepts_expiries;
         let is_confirmed = self.timers.confirmations.record_entry(context, timestamp_ms);
-        if accepts_expiries != Some(true) || !is_confirmed {
+        if !accepts_expiries || !is_confirmed {
             self.timers.unchecked_clock_tick = context.tick;
         }
-        if accepts_expiries == Some(false) {
+        if !accepts_expiries {
             // Its coordinator proposes such a write again: to the next leader, or once it has expired.
             let dropped =
                 commands.extract_if(.., |command| relies_on_expiry(command, timestamp_ms));
@@ -190,15 +189,12 @@ impl Replica {
         }
         context.pacer.record_append(commands.len());
         self.limiter.record_append(commands.iter().map(|command| command.len() as u64).sum());
-        if context.format_version >= FormatVersion::V3
-            && (self.has_recent_unchecked_entry(context)
-                || self.timers.confirmations.forbids_send_times(context, &commands, timestamp_ms))
+        if self.has_recent_unchecked_entry(context)
+            || self.timers.confirmations.forbids_send_times(context, &commands, timestamp_ms)
         {
             commands.insert(0, encode(&Command::IgnoreSendTimes));
         }
-        if context.format_version > FormatVersion::V1 {
-            commands.insert(0, encode(&Command::Upgrade(context.format_version)));
-        }
+        commands.insert(0, encode(&Command::Upgrade(context.format_version)));
         let data = encode(&EntryData { timestamp_ms, commands }).into();
         let entry = LogEntry { term: self.raft.term, epoch, data };
         let index = self.raft.raft_log.last_index() + 1;

@@ -2,12 +2,11 @@
 
 use freshledger_protocol::limits::WRITE_LIFETIME_MS_MAX;
 use freshledger_protocol::{
-    ClockStatus, Command, CredentialId, DocumentChange, FormatVersion, Identifier, Principal,
-    RequestId, Role, Write, WriteBody, encode,
+    ClockStatus, Command, CredentialId, DocumentChange, Identifier, Principal, RequestId, Role,
+    Write, WriteBody, encode,
 };
 
 use super::cluster::{Cluster, NODES, Route, SHARD};
-use super::upgrade::start_old_cell;
 use crate::consensus::frame::PeerMessage;
 
 const GRANT: DocumentChange = DocumentChange::Grant(Principal::Anyone, Role::Editor);
@@ -21,7 +20,7 @@ fn start_with_offsets(offsets_ms: [i64; 5]) -> Cluster {
 }
 
 fn get_clock(cluster: &Cluster, node: u32) -> ClockStatus {
-    cluster.driver(node).context.get_clock_status().unwrap()
+    cluster.driver(node).context.get_clock_status()
 }
 
 fn list_skewed(cluster: &Cluster, nodes: &[u32]) -> Vec<u32> {
@@ -208,23 +207,4 @@ fn send_times_count_only_650_ms_after_an_election_or_an_entry_with_an_unchecked_
     cluster.wait_until(|cluster| cluster.is_leader(2));
     cluster.run_for_ms(60);
     assert_ignored_for_650_ms(&mut cluster);
-}
-
-#[test]
-fn send_times_count_only_650_ms_after_an_entry_of_version_2() {
-    let mut cluster = start_old_cell(&[5]);
-    cluster.old_version = FormatVersion::V2;
-    cluster.run_for_ms(2_000);
-    cluster.clock_offsets_ms = [-1_000, 0, 0, 0, 0];
-    let (error_ms, _) = order_write(&mut cluster, REVOCATION, 0).unwrap();
-    assert!(error_ms < -900, "version 2 stamps with the leader's clock, not {error_ms} ms off");
-    cluster.clock_offsets_ms = [0; 5];
-    cluster.old_nodes.clear();
-    assert!(cluster.wait_until(|it| it.driver(1).format_version() == FormatVersion::V3) < 300);
-    cluster.run_for_ms(120);
-    for (wait_ms, expected) in [(0, true), (650, false)] {
-        cluster.run_for_ms(wait_ms);
-        order_write(&mut cluster, REVOCATION, 0).unwrap();
-        assert_eq!(cluster.host(1).machines[0].ignores_send_times, expected, "{wait_ms} ms");
-    }
 }

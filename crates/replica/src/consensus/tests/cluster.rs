@@ -46,9 +46,9 @@ pub(super) struct Cluster {
     pub(super) delay_ms: Option<u64>,
     /// The release times of the first frames in `delayed`.
     release_times_ms: Vec<u64>,
-    /// Nodes that act as a program of `old_version`.
+    /// Nodes that act as an older program, whose frames announce `old_support`.
     pub(super) old_nodes: Vec<u32>,
-    pub(super) old_version: FormatVersion,
+    pub(super) old_support: FormatVersion,
     /// Every frame that was sent.
     pub(super) trace: Vec<Vec<u8>>,
 }
@@ -102,7 +102,7 @@ impl Cluster {
             delay_ms: None,
             release_times_ms: Vec::new(),
             old_nodes: Vec::new(),
-            old_version: FormatVersion::V1,
+            old_support: FormatVersion::V4,
             trace: Vec::new(),
         }
     }
@@ -355,11 +355,12 @@ impl Cluster {
         if let Some(stamp) = &mut frame.versions
             && [from, to].iter().any(|node| self.old_nodes.contains(node))
         {
-            // A program of version 1 neither sends nor accepts a stamped frame.
-            if self.old_version == FormatVersion::V1 || stamp.active > self.old_version {
+            if stamp.active > FormatVersion::V3 {
                 return;
             }
-            stamp.supported = self.old_version;
+            if self.old_nodes.contains(&from) {
+                stamp.supported = self.old_support;
+            }
         }
         let queues = [(Route::Deliver, &mut self.in_flight), (Route::Delay, &mut self.delayed)];
         for (route, queue) in queues {

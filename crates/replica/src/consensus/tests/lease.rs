@@ -3,7 +3,6 @@
 use freshledger_protocol::ShardId;
 
 use super::cluster::{Cluster, NODES, Route};
-use super::upgrade::start_old_cell;
 use crate::consensus::frame::PeerMessage;
 
 const LEASE_MS: u64 = 1_000;
@@ -49,14 +48,12 @@ fn a_restarted_member_has_a_lease_within_200_ms_of_becoming_active() {
 
 #[test]
 fn a_minority_loses_its_leases_until_the_partition_heals() {
-    for cluster in [Cluster::start(), start_old_cell(&[5])] {
-        let mut cluster = wait_until_leased(cluster);
-        cluster.partition_network(&[1, 2]);
-        cluster.run_for_ms(LEASE_MS);
-        assert_eq!(list_lease_holders(&cluster), [3, 4, 5]);
-        cluster.heal_network();
-        wait_until_leased(cluster);
-    }
+    let mut cluster = wait_until_leased(Cluster::start());
+    cluster.partition_network(&[1, 2]);
+    cluster.run_for_ms(LEASE_MS);
+    assert_eq!(list_lease_holders(&cluster), [3, 4, 5]);
+    cluster.heal_network();
+    wait_until_leased(cluster);
 }
 
 #[test]

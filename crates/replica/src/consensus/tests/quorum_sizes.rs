@@ -2,9 +2,8 @@
 
 use freshledger_protocol::{Epoch, NodeId, decode, encode};
 
-use super::cluster::{Cluster, NODES};
+use super::cluster::Cluster;
 use super::membership::sign_manifest;
-use super::upgrade::start_old_cell;
 use crate::consensus::Tuning;
 use crate::consensus::frame::PeerMessage;
 
@@ -26,15 +25,6 @@ fn only_replicas_that_are_active_in_the_current_epoch_count() {
     assert_eq!(get_greeting_sizes(&cluster, 1), (0, None));
     cluster.run_for_ms(500);
     assert_eq!(get_greeting_sizes(&cluster, 1), (0, Some(0)));
-}
-
-/// A node of format version 1 cannot decode a frame with a report, and has weaker floors.
-#[test]
-fn a_cell_of_format_version_1_exchanges_no_reports() {
-    let mut cluster = start_old_cell(&[5]);
-    cluster.commit_command(1, "first");
-    cluster.run_for_ms(500);
-    assert_eq!(NODES.map(|node| get_greeting_sizes(&cluster, node)), [(0, None); 5]);
 }
 
 #[test]

@@ -1,8 +1,6 @@
 //! The reset that follows a recovery from three damaged disks.
 
-use freshledger_protocol::{
-    DiscardedHistory, FormatVersion, NodeId, RecoveryReset, ReplicaState, ShardMask,
-};
+use freshledger_protocol::{DiscardedHistory, NodeId, RecoveryReset, ShardMask};
 
 use super::cluster::{Cluster, NODES, SHARD};
 use crate::consensus::frame::PeerMessage;
@@ -94,17 +92,4 @@ fn record_without_a_head_stores_no_bound() {
     cluster.driver_mut(1).require_resets([RequiredReset { shard: SHARD, reset, head: None }]);
     cluster.wait_until(|cluster| count_resets(cluster, 1) == 1);
     assert!(!cluster.host(1).machines[0].resets.discarded.may_contain(&head));
-}
-
-#[test]
-fn lossy_recovery_waits_until_every_member_applies_resets() {
-    let mut cluster = start_with_lost_disks(&LOST_NODES);
-    (cluster.old_nodes, cluster.old_version) = (vec![5], FormatVersion::V3);
-    cluster.vouch_for_nodes(&[4, 5]);
-    cluster.run_for_ms(3_000);
-    assert_eq!(LOST_NODES.map(|node| cluster.get_state(node)), [ReplicaState::Waiting; 3]);
-    assert_eq!(cluster.driver_mut(4).survey_disks().outdated_peers, [NodeId(5)]);
-    cluster.old_nodes.clear();
-    cluster.wait_until_active(&NODES);
-    assert!(count_resets(&cluster, 5) > 0);
 }

@@ -1,20 +1,14 @@
-//! The activation of a format version in a cell that was created with version 1.
+//! The format versions of a cell.
 
 use freshledger_protocol::{FormatVersion, NodeId};
 
 use super::cluster::{Cluster, NODES};
-use crate::RaftIndex;
 use crate::consensus::{FrameError, Tuning};
 
-/// Returns an active cell of version 1 in which only `old_nodes` run the old program.
-pub(super) fn start_old_cell(old_nodes: &[u32]) -> Cluster {
+/// Returns a cell that is not running, and whose WALs have `version`.
+fn format_cell(version: FormatVersion) -> Cluster {
     let mut cluster = Cluster::format(1, Tuning::default());
-    for node in NODES {
-        cluster.host_mut(node).disk.records[0].1[0] = FormatVersion::V1.0;
-    }
-    cluster.old_nodes = old_nodes.to_vec();
-    cluster.start_nodes(&NODES);
-    cluster.wait_until_active(&NODES);
+    NODES.iter().for_each(|&node| cluster.host_mut(node).disk.records[0].1[0] = version.0);
     cluster
 }
 
@@ -33,74 +27,24 @@ fn assert_all_commit_with(cluster: &mut Cluster, command: &str, expected: Format
 }
 
 #[test]
-fn a_cell_upgrades_only_when_all_five_members_support_it() {
-    let mut cluster = start_old_cell(&NODES);
-    for node in NODES {
-        assert_all_commit_with(&mut cluster, &format!("before {node}"), FormatVersion::V1);
-        cluster.kill_nodes(&[node]);
-        cluster.old_nodes.remove(0);
-        cluster.start_nodes(&[node]);
-    }
-    assert_all_commit_with(&mut cluster, "after", FormatVersion::NEWEST);
-}
-
-#[test]
-fn a_cell_stays_at_version_2_until_its_last_member_supports_version_3() {
-    let mut cluster = start_old_cell(&NODES);
-    cluster.old_version = FormatVersion::V2;
-    for node in NODES {
-        assert_all_commit_with(&mut cluster, &format!("before {node}"), FormatVersion::V2);
-        cluster.kill_nodes(&[node]);
-        cluster.old_nodes.remove(0);
-        cluster.start_nodes(&[node]);
-    }
-    assert_all_commit_with(&mut cluster, "after", FormatVersion::V3);
-}
-
-#[test]
-fn the_support_of_a_downgraded_node_expires() {
-    let mut cluster = start_old_cell(&[5]);
-    for old_nodes in [vec![5], vec![4, 5], vec![4]] {
-        let command = format!("{old_nodes:?}");
-        cluster.old_nodes = old_nodes;
-        assert_all_commit_with(&mut cluster, &command, FormatVersion::V1);
+fn a_stopped_cell_of_an_earlier_version_starts_at_version_3() {
+    for version in [FormatVersion::V1, FormatVersion::V2, FormatVersion::V3] {
+        let mut cluster = format_cell(version);
+        cluster.start_nodes(&NODES);
+        assert_eq!(cluster.driver(1).format_version(), FormatVersion::V3);
+        assert_all_commit_with(&mut cluster, "first", FormatVersion::V3);
     }
 }
 
 #[test]
-fn a_new_cell_has_the_newest_version_before_any_frame() {
-    let mut cluster = Cluster::format(1, Tuning::default());
-    cluster.start_nodes(&[1]);
-    assert_eq!(cluster.driver(1).format_version(), FormatVersion::NEWEST);
-}
-
-#[test]
-fn the_version_survives_wal_truncation_and_a_restart_of_only_three_nodes() {
-    let mut cluster = start_old_cell(&[]);
-    assert_all_commit_with(&mut cluster, "first", FormatVersion::NEWEST);
-    NODES.iter().for_each(|&node| cluster.host_mut(node).save_checkpoints());
-    cluster.run_for_ms(100);
-    cluster.kill_nodes(&NODES);
-    cluster.start_nodes(&[1, 2, 3]);
-    assert_eq!(
-        [1, 2, 3].map(|node| cluster.driver(node).format_version()),
-        [FormatVersion::NEWEST; 3]
-    );
-}
-
-#[test]
-fn an_empty_disk_gets_entries_of_the_newest_version_only_under_the_new_program() {
-    let mut cluster = start_old_cell(&[]);
-    assert_all_commit_with(&mut cluster, "first", FormatVersion::NEWEST);
-    cluster.kill_nodes(&[5]);
-    cluster.old_nodes = vec![5];
-    cluster.run_for_ms(100);
-    cluster.restart_wiped(5);
-    cluster.commit_command(1, "second");
-    cluster.run_for_ms(2_000);
-    assert_eq!(cluster.host(5).machines[0].position.index, RaftIndex(0));
-    cluster.old_nodes.clear();
-    assert_all_commit_with(&mut cluster, "third", FormatVersion::NEWEST);
+fn a_peer_from_before_release_0_3_0_is_ignored_until_its_upgrade() {
+    let mut cluster = format_cell(FormatVersion::V3);
+    cluster.start_nodes(&NODES);
+    cluster.wait_until_active(&NODES);
+    (cluster.old_nodes, cluster.old_support) = (vec![5], FormatVersion::V3);
+    cluster.wait_until(|cluster| cluster.driver(1).list_silent_peers().eq([NodeId(5)]));
+    cluster.old_support = FormatVersion::V4;
+    cluster.wait_until(|cluster| cluster.driver(1).list_silent_peers().eq([]));
 }
 
 #[test]

@@ -210,17 +210,13 @@ fn restart_after_large_writes_reads_only_the_leaves_after_the_stored_window() {
 }
 
 #[test]
-fn hashes_are_packed_only_once_the_node_cannot_be_rolled_back() {
+fn hashes_of_a_complete_segment_are_packed() {
     let mut disk = Disk::new();
     disk.settings.scrub_interval_seconds = 1.try_into().unwrap();
     let node = disk.start_node(super::transfer::LARGE_INDEX);
     let read_hashes = || std::fs::read(disk.get_path("log/000000000000.hashes")).unwrap();
-    let plain = read_hashes();
-    node.shards.set_format_version(freshledger_protocol::FormatVersion::V2);
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert!(read_hashes() == plain);
-    node.shards.set_format_version(freshledger_protocol::FormatVersion::V3);
-    wait_until(|| read_hashes() != plain);
+    // Only a packed tile of tier 1 is padded with zeros.
+    wait_until(|| read_hashes().windows(192).any(|bytes| bytes == [0; 192]));
     assert!(node.is_log_complete());
 }
 
