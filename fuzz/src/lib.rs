@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{Cell, Manifest, Member, NodeId, ShardId, Signed, SigningKey};
+use freshledger_protocol::{FormatVersion, Cell, Manifest, Member, NodeId, ShardId, Signed, SigningKey};
 use freshledger_replica::Time;
 use freshledger_replica::consensus::{Startup, Tuning, WalReplay, format_record};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
@@ -82,7 +82,7 @@ pub fn build_startup(node: u8) -> Startup {
     let machine =
         StateMachine::new(StateMachineConfig { root_key, shard, shard_count: 1, window: 1 });
     let mut wal = WalReplay::default();
-    wal.push(1, &format_record(cluster_id, NodeId(node.into()))).unwrap();
+    wal.push(1, &format_record(cluster_id, NodeId(node.into()), FormatVersion::NEWEST)).unwrap();
     Startup {
         node: NodeId(node.into()),
         signing_key: derive_key(node),

@@ -16,7 +16,7 @@ def get_replica_status(cluster, shard, node_id):
     manifest = verify_manifest(read_hex_file(manifest_path, "manifest"), cluster.root_key)
     credential = read_hex_file(cluster.directory / cluster.config["credential_file"], "credential")
     member = next(it for it in get_cell(manifest, shard).members if it.id == node_id)
-    with contextlib.closing(Connection(member, cluster.root_key, credential, 1)) as connection:
+    with contextlib.closing(Connection(member, cluster.root_key, credential)) as connection:
         connection.send_request(messages.StatusRequest())
         status = connection.receive_response()
     assert isinstance(status, messages.NodeStatus)

@@ -267,7 +267,7 @@ def test_node_refuses_other_wire_versions(cluster, client, version):
         connection.send_request(request)
         response = connection.receive_response()
     too_old = "this client is too old for the cluster; upgrade it to the nodes' release"
-    reason = {1: too_old, 2: too_old, 5: "wire_version is 5; expected at most 4"}.get(version)
+    reason = {4: None, 5: "wire_version is 5; expected at most 4"}.get(version, too_old)
     if reason:
         assert response == messages.Refused(0, messages.Invalid(reason))
     else:

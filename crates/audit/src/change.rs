@@ -90,6 +90,10 @@ fn serialize_body<M: SerializeMap>(map: &mut M, body: &WriteBody) -> Result<(), 
             map.serialize_entry("kind", "resume_account")?;
             map.serialize_entry("account", account)
         }
+        WriteBody::ActivateFormat { version, .. } => {
+            map.serialize_entry("kind", "activate_format")?;
+            map.serialize_entry("activated_version", &version.0)
+        }
         WriteBody::RevokeCredential { credential, .. } => {
             map.serialize_entry("kind", "revoke_credential")?;
             map.serialize_entry("revoked_credential", credential)

@@ -77,6 +77,9 @@ fn format_body(body: &WriteBody) -> String {
         WriteBody::DeleteAccount(account) => format!("{}\tdelete-account", quote_id(account)),
         WriteBody::SuspendAccount(account) => format!("{}\tsuspend-account", quote_id(account)),
         WriteBody::ResumeAccount(account) => format!("{}\tresume-account", quote_id(account)),
+        WriteBody::ActivateFormat { version, .. } => {
+            format!("format {}\tactivate-format", version.0)
+        }
         WriteBody::RevokeCredential { credential, .. } => {
             format!("credential {credential}\trevoke-credential")
         }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH, SHARD_COUNT_MAX, WINDOW_DEFAULT};
 use freshledger_protocol::{
-    Cell, CredentialId, CredentialRole, InputError, Manifest, NodeId, PublicKey, ShardId,
-    SignedManifest,
+    Cell, CredentialId, CredentialRole, FormatVersion, InputError, Manifest, NodeId, PublicKey,
+    ShardId, SignedManifest,
 };
 use freshledger_transport::{PrivateKey, TextFile};
 
@@ -18,7 +18,7 @@ use crate::directory::{
 };
 use crate::error::WithPath;
 use crate::hosts::validate_hosts;
-use crate::node_files::{DATA_DIRECTORY, NewNode, format_founding_member};
+use crate::node_files::{DATA_DIRECTORY, NewNode};
 use crate::ports::probe_address;
 use crate::{ClusterDirectory, ClusterError, CredentialRecord, Topology};
 
@@ -135,7 +135,7 @@ impl ClusterDirectory {
                 // The configured path is on another host; the operator copies the directory there.
                 config.data_directory = self.node_directory(node.id).join(DATA_DIRECTORY);
             }
-            format_founding_member(&config)?;
+            freshledger_server::format_node(&config, FormatVersion::NEWEST)?;
         }
         let mut credentials = Vec::new();
         let roles = [CredentialRole::Admin, CredentialRole::Writer, CredentialRole::Reader];

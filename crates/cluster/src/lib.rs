@@ -32,6 +32,7 @@ mod status;
 mod successor;
 mod temporary;
 mod topology;
+mod upgrade;
 mod wait;
 
 pub use address::Address;

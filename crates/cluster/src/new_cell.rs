@@ -5,13 +5,13 @@ use std::fs;
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::CELL_SIZE;
-use freshledger_protocol::{Cell, InputError, Manifest, NodeId, SignedManifest};
+use freshledger_protocol::{Cell, FormatVersion, InputError, Manifest, NodeId, SignedManifest};
 
 use crate::error::WithPath;
 use crate::files::require_empty_directory;
 use crate::hosts::validate_hosts;
 use crate::lifecycle::require_loopback;
-use crate::node_files::{DATA_DIRECTORY, NewNode, format_founding_member};
+use crate::node_files::{DATA_DIRECTORY, NewNode};
 use crate::ports::probe_address;
 use crate::topology::{Placement, count_zone_nodes};
 use crate::{Address, ClusterDirectory, ClusterError, Topology, TopologyNode};
@@ -58,7 +58,8 @@ impl ClusterDirectory {
             if wal_directory.exists() {
                 fs::remove_dir_all(&wal_directory).with_path(&wal_directory)?;
             }
-            format_founding_member(&config)?;
+            // The cell adopts any newer version from its sources.
+            freshledger_server::format_node(&config, FormatVersion::OLDEST_ACTIVE)?;
         }
         Ok(())
     }

@@ -58,11 +58,6 @@ impl NewNode {
     }
 }
 
-/// Formats the data directory of a first member of a cell or a generation.
-pub(crate) fn format_founding_member(config: &NodeConfig) -> Result<(), ClusterError> {
-    Ok(freshledger_server::format_node(config)?)
-}
-
 impl ClusterDirectory {
     /// Gives `nodes` new TLS keys and certificates, and returns the files. A running node reloads
     /// its file when it changes.

@@ -22,7 +22,6 @@ impl ClusterDirectory {
     ) -> Result<(), ClusterError> {
         let _lock = self.lock_subdirectory(crate::directory::NODES_DIRECTORY)?;
         let manifest = self.load_manifest()?;
-        // First, because the voters activate a newer format version without waiting for learners.
         for learner in &self.load_learners()?.learners {
             self.wait_until_serving(&manifest, manifest.get_cell(learner.cell)?, timeout)?;
             restart_node(&learner.into())?;

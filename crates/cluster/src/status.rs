@@ -22,6 +22,8 @@ use crate::{Address, ClusterDirectory, ClusterError};
 pub struct ClusterStatus {
     /// The version of the directory's manifest.
     pub manifest_version: u64,
+    /// The lowest format version that an active node has activated; `None` if no node is active.
+    pub format_version: Option<u8>,
     /// The voters and learners, in ascending order of id.
     pub nodes: Vec<NodeReport>,
     /// The cells.
@@ -252,7 +254,16 @@ impl ClusterDirectory {
         let cells = manifest.cells.iter().enumerate();
         let cells = cells.map(|(index, cell)| build_cell_report(index, cell, &voters)).collect();
         let shard_move = build_move_report(&manifest);
-        Ok(ClusterStatus { manifest_version: manifest.version, nodes, cells, shards, shard_move })
+        let active_nodes = nodes.iter().filter(|node| node.state == NodeState::Active);
+        let format_version = active_nodes.filter_map(|node| node.details.format_version).min();
+        Ok(ClusterStatus {
+            manifest_version: manifest.version,
+            format_version,
+            nodes,
+            cells,
+            shards,
+            shard_move,
+        })
     }
 
     /// Waits until every replica of every member is active.

@@ -14,13 +14,18 @@ impl FormatVersion {
     /// Adds peer messages, a write's send time, the [principal index](crate::principal_index), the
     /// [account filter](crate::account_filter), parents, expiring entries, suspensions and actors.
     pub const V3: Self = Self(3);
-    /// Announced to peers by a program that applies a [reset](crate::RecoveryReset). It is never
-    /// activated, so a ledger without such a recovery stays at [`Self::V3`].
+    /// The first step of an activation: the rules of [`Self::V3`], without programs of release 0.3.0.
+    /// Those announce this number to their peers, but refuse a frame or a WAL that has activated it.
     pub const V4: Self = Self(4);
+    /// A leaf of this version proves that no shard of the cluster serves a program of release 0.3.0:
+    /// each has certified a leaf of [`Self::V4`] or later, or never had an earlier version.
+    pub const V5: Self = Self(5);
+    /// The versions that an activation gives to every shard, one after the other.
+    pub const ACTIVATION_STEPS: [Self; 2] = [Self::V4, Self::V5];
     /// The version of a node with an older or empty WAL. Only stored leaves have earlier ones.
     pub const OLDEST_ACTIVE: Self = Self::V3;
     /// The newest version that this program supports. It supports all earlier ones too.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V5;
 
     /// Returns whether this program implements the version.
     pub fn is_supported(self) -> bool {

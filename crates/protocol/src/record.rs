@@ -24,7 +24,7 @@ pub enum ObjectKind {
     Account,
     /// A credential. Every shard holds a record for each revoked one.
     Credential,
-    /// The shard's own epoch and voters.
+    /// The shard's own epoch and voters, and the activations of its format.
     Membership,
     /// The shard's own [account filter](crate::account_filter).
     AccountFilter,
@@ -74,6 +74,11 @@ impl ObjectKey {
     /// Returns the key of a shard's membership record.
     pub fn for_membership() -> Self {
         Self::new(ObjectKind::Membership, &[])
+    }
+
+    /// Returns the key of the object whose leaves activate a shard's format versions.
+    pub fn for_format() -> Self {
+        Self::new(ObjectKind::Membership, b"format")
     }
 
     /// Returns the key of a shard's account filter.

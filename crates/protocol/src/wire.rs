@@ -21,7 +21,8 @@ use crate::{
 
 /// The version of these messages.
 pub const WIRE_VERSION: u16 = 4;
-/// The version of release 0.3.0. A node sends such a client nothing that a later version adds.
+/// The version of release 0.3.0. A node sends such a client nothing that a later version adds, and
+/// refuses it from [`FormatVersion::V4`](crate::FormatVersion::V4) on.
 pub const WIRE_VERSION_MIN: u16 = 3;
 
 /// The first frame of a connection. Only a refusal answers it.

@@ -55,8 +55,12 @@ impl BorshDeserialize for Write {
 }
 
 impl Write {
-    /// Returns the first format version that has this kind of write. Earlier ones cannot decode it.
+    /// Returns the first format version that has this kind of write. Below it, a node refuses the
+    /// write and a shard adds no leaf for it. This is the only gate that a new kind of write needs.
     pub fn required_version(&self) -> FormatVersion {
+        if let WriteBody::ActivateFormat { version, .. } = self.body {
+            return version;
+        }
         let is_new = |assignment| match assignment {
             Assignment::Entry(_, access) => access.is_some_and(|it| it.expires_at.is_some()),
             Assignment::Parent(_) => true,
@@ -101,6 +105,14 @@ pub enum WriteBody {
     SuspendAccount(Principal),
     /// Ends the suspension of an account.
     ResumeAccount(Principal),
+    /// Adds a leaf of at least `version`, and changes no object. An admin sends each of the
+    /// [steps](FormatVersion::ACTIVATION_STEPS) only once every shard has certified the one before.
+    ActivateFormat {
+        /// The shard that records the step.
+        shard: ShardId,
+        /// The step.
+        version: FormatVersion,
+    },
 }
 
 /// A grant that must exist when a write is applied, because the write may only change its role.
@@ -122,6 +134,7 @@ impl WriteBody {
         let change_count = match self {
             Self::Document { changes, .. } => changes.len(),
             Self::Group { changes, .. } => changes.len(),
+            Self::ActivateFormat { .. } => 0,
             _ => 1,
         };
         (0..change_count).map(move |index| match self {
@@ -132,6 +145,7 @@ impl WriteBody {
             }
             Self::SuspendAccount(_) => Assignment::Status(ObjectStatus::Suspended),
             Self::ResumeAccount(_) => Assignment::Status(ObjectStatus::Active),
+            Self::ActivateFormat { .. } => unreachable!("its change_count is 0"),
         })
     }
 
@@ -176,13 +190,14 @@ impl WriteBody {
             | Self::SuspendAccount(account)
             | Self::ResumeAccount(account) => ObjectKey::for_account(account),
             Self::RevokeCredential { credential, .. } => ObjectKey::for_credential(*credential),
+            Self::ActivateFormat { .. } => ObjectKey::for_format(),
         }
     }
 
     /// Returns the shard that applies this write in a cluster of `shard_count` shards.
     pub fn compute_shard(&self, shard_count: u8) -> ShardId {
         match self {
-            Self::RevokeCredential { shard, .. } => *shard,
+            Self::RevokeCredential { shard, .. } | Self::ActivateFormat { shard, .. } => *shard,
             _ => self.compute_object_key().compute_shard(shard_count),
         }
     }
@@ -201,7 +216,7 @@ impl WriteBody {
     pub fn required_role(&self) -> CredentialRole {
         let is_raise = |change| matches!(change, FilterChange::Raise(_));
         match self {
-            Self::RevokeCredential { .. } => CredentialRole::Admin,
+            Self::RevokeCredential { .. } | Self::ActivateFormat { .. } => CredentialRole::Admin,
             _ if FilterChange::list_changes(self).any(is_raise) => CredentialRole::Admin,
             _ => CredentialRole::Writer,
         }
@@ -222,7 +237,12 @@ impl WriteBody {
             | Self::ResumeAccount(account) => {
                 validate_account(account, "an account must be user:ID or service:ID")?;
             }
-            Self::RevokeCredential { .. } => {}
+            Self::ActivateFormat { version, .. }
+                if !FormatVersion::ACTIVATION_STEPS.contains(version) =>
+            {
+                return Err(InputError::new("version", format!("{} is not 4 or 5", version.0)));
+            }
+            Self::RevokeCredential { .. } | Self::ActivateFormat { .. } => {}
         }
         self.list_assignments().try_for_each(|assignment| self.validate_assignment(assignment))
     }

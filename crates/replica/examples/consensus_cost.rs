@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::state::StateTree;
 use freshledger_protocol::{
-    Cell, Epoch, Head, Manifest, Member, NodeId, ShardId, ShardMask, Signed, SigningKey,
+    Cell, Epoch, FormatVersion, Head, Manifest, Member, NodeId, ShardId, ShardMask, Signed,
+    SigningKey,
 };
 use freshledger_replica::consensus::{Consensus, Startup, Tuning, WalReplay, format_record};
 use freshledger_replica::{Output, RaftPosition, ShardVersion, Time};
@@ -69,7 +70,8 @@ fn start_node(node: u8) -> Consensus {
     }];
     let manifest = Manifest::new(cluster_id, 64, 1, cells);
     let mut wal = WalReplay::default();
-    wal.push(1, &format_record(cluster_id, NodeId(node.into()))).expect("the record is valid");
+    wal.push(1, &format_record(cluster_id, NodeId(node.into()), FormatVersion::NEWEST))
+        .expect("the record is valid");
     let checkpoints = SHARDS.iter().map(|shard| build_version(shard, RaftPosition::default()));
     let startup = Startup {
         node: NodeId(node.into()),

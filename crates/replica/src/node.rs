@@ -244,6 +244,8 @@ impl Node {
     pub fn handle_applied(&mut self, entry: AppliedEntry) {
         self.has_complete_filter = self.has_complete_filter || is_filter_complete(&entry.version);
         dispatch!(&mut self.role, (log, rounds) => {
+            // A checkpoint may outlive all WALs of its cell.
+            log.activate_version(entry.format_version);
             let shard = entry.version.head.shard;
             if log.get_hosted_shards().contains(shard) {
                 log.handle_applied(&entry.version);
@@ -388,12 +390,9 @@ impl Node {
         dispatch!(&self.role, (log, _) => log.status())
     }
 
-    /// Returns the active format version.
+    /// Returns the active format version. No leaf that the node has applied has a higher one.
     pub fn get_format_version(&self) -> FormatVersion {
-        match &self.role {
-            Role::Voter(voter) => voter.consensus.format_version(),
-            Role::Learner(..) => FormatVersion::V3,
-        }
+        dispatch!(&self.role, (log, _) => log.format_version())
     }
 
     /// Returns the shards of a voter whose logs three members contradict. No peer may copy them.

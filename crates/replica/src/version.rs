@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use freshledger_merkle::log::Frontier;
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{AppliedResets, Head, RequestId};
+use freshledger_protocol::{AppliedResets, FormatVersion, Head, RequestId};
 
 /// The index of a Raft entry. An entry yields any number of leaves, so this is never a log size.
 ///
@@ -125,6 +125,8 @@ pub struct WriteResult {
 pub struct AppliedEntry {
     /// The state after the entry.
     pub version: Arc<ShardVersion>,
+    /// The highest version of the entry and of the shard's leaves.
+    pub format_version: FormatVersion,
     /// The results of the entry's writes.
     pub results: Vec<WriteResult>,
 }

@@ -5,6 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::FormatVersion;
 use freshledger_protocol::ShardMask;
 use freshledger_replica::Mark;
 use freshledger_replica::consensus::{StartupError, WalReplay, format_record};
@@ -30,16 +31,16 @@ pub(crate) struct RecoveredWal {
     pub(crate) mark: Option<Mark>,
 }
 
-/// Formats the data directory of a founding member of a new cluster.
+/// Formats the data directory of a founding member of a cell, which starts at `version`.
 ///
 /// Never format any other node. The format asserts that the node has acknowledged nothing, while
 /// an empty directory makes it recover from its peers.
-pub fn format_node(config: &NodeConfig) -> Result<(), NodeError> {
+pub fn format_node(config: &NodeConfig, version: FormatVersion) -> Result<(), NodeError> {
     let _lock = lock_data_directory(config)?;
     let directory = get_wal_directory(config);
     Wal::create(&directory)?;
     let (mut wal, _) = Wal::open(&directory)?;
-    wal.append(&format_record(config.root_public_key.to_cluster_id(), config.id));
+    wal.append(&format_record(config.root_public_key.to_cluster_id(), config.id, version));
     wal.sync()?;
     Ok(())
 }

@@ -28,6 +28,8 @@ pub enum Counter {
     StartWithoutMark,
     /// The operator signed a manifest that replaces a member.
     Replacement,
+    /// A call has activated the newest format version under random faults.
+    FormatActivation,
     /// A successor started from a learner's checkpoints.
     Promotion,
     /// The operator signed the handover of shards to a new cell.

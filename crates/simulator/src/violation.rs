@@ -50,6 +50,9 @@ pub enum Property {
     Agreement,
     /// Evidence fences a shard only if it has lost a certified head, and then for good.
     Fencing,
+    /// No node applies an entry above its format version, and no shard has a leaf of version 5 before
+    /// every shard has certified one of version 4.
+    Activation,
     /// An unaltered response verifies.
     ValidResponse,
     /// Requests end in bounded time, and a healed majority serves.

@@ -272,6 +272,12 @@ class ResumeAccount:
 
 
 @dataclass
+class ActivateFormat:
+    shard: U8
+    version: U8
+
+
+@dataclass
 class Actor:
     principal: Principal
 
@@ -288,7 +294,13 @@ class Write:
     if_version: ExpectedVersion | None
     actor: Annotated[Actor | None, Omissible(b"\x80")]
     body: (
-        DocumentBody | GroupBody | DeleteAccount | RevokeCredential | SuspendAccount | ResumeAccount
+        DocumentBody
+        | GroupBody
+        | DeleteAccount
+        | RevokeCredential
+        | SuspendAccount
+        | ResumeAccount
+        | ActivateFormat
     )
 
 

@@ -87,6 +87,7 @@ mod stored_recoveries;
 mod stray_ids;
 mod support;
 mod targets;
+mod upgrade;
 mod wire_memory;
 mod wire_refusals;
 mod wire_responses;

@@ -119,6 +119,7 @@ fn has_only_packed_pages(cluster: &TestCluster, shard: u8) -> bool {
 
 /// The newest rules hold on every member, and an audit replays the log across their first leaf.
 fn check_upgrade(cluster: &TestCluster) {
+    cluster.run_script("cluster upgrade --dir .");
     let expected = Some(FormatVersion::NEWEST.0.into());
     for node in cluster.list_node_ids().unwrap() {
         wait_until(|| fetch_node_metric(cluster, node, "format_version") == expected);

@@ -7,6 +7,7 @@ mod deletion_order;
 mod entry_sorter;
 mod follow_ups;
 mod forks;
+mod format;
 mod heads;
 mod listings;
 mod move_guard;

@@ -135,7 +135,9 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
         WriteBody::DeleteAccount(account) | WriteBody::SuspendAccount(account) => {
             return Vec::from_iter(StrayId::for_principal(account, || None));
         }
-        WriteBody::RevokeCredential { .. } | WriteBody::ResumeAccount(_) => return Vec::new(),
+        WriteBody::RevokeCredential { .. }
+        | WriteBody::ActivateFormat { .. }
+        | WriteBody::ResumeAccount(_) => return Vec::new(),
     };
     let find_entry =
         |principal| StrayId::for_principal(principal, || Some(body.compute_object_key()));

@@ -3,6 +3,7 @@
 //! A backup's heads are not from one instant. One shard can hold an account's deletion while another
 //! lacks the earlier mark, and would allow that account. So a restore gives every shard the highest
 //! filter stage, every mark, and every credential's revocation. None of those widens access.
+//! Every shard also continues at the highest format version of any.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,11 +23,13 @@ pub(super) struct CrossShardState {
     /// The shards that have revoked each credential.
     revocations: BTreeMap<CredentialId, ShardMask>,
     has_reset: bool,
+    format_version: FormatVersion,
 }
 
 impl CrossShardState {
     /// The order of the leaves does not matter.
     pub(super) fn record_leaf(&mut self, leaf: &Leaf) {
+        self.format_version = self.format_version.max(leaf.format_version);
         let LeafContent::Write {
             credential,
             write,
@@ -57,6 +60,12 @@ impl CrossShardState {
                 }
             }
         }
+    }
+
+    /// Returns the version of the restored cluster. A backup from before an activation keeps serving
+    /// the clients of its time.
+    pub(super) fn get_format_version(&self) -> FormatVersion {
+        self.format_version.max(FormatVersion::OLDEST_ACTIVE)
     }
 
     /// Adds a revocation that no leaf may hold.

@@ -18,7 +18,7 @@ use freshledger_protocol::{
     Cell, Command, DocumentChange, EpochStatement, Head, Principal, RequestId, SigningKey, Write,
     WriteBody,
 };
-use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder};
+use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
 
 use super::narrowings::{ParentCycle, build_narrowing, find_change};
 use super::store::LogPrefix;
@@ -26,7 +26,6 @@ use super::{VerifiedBackup, map_in_parallel};
 use crate::ClusterError;
 use crate::error::WithPath;
 use crate::files::create_private_directory;
-use crate::node_files::format_founding_member;
 
 pub(super) struct Generation<'a> {
     pub(super) backup: &'a VerifiedBackup<'a>,
@@ -52,7 +51,8 @@ impl Generation<'_> {
             copy_directory(source, &member.data_directory).with_path(&member.data_directory)
         })?;
         // A node with a new key has acknowledged nothing, which is what the format asserts.
-        members.iter().try_for_each(format_founding_member)
+        let version = self.backup.cross_shard.get_format_version();
+        Ok(members.iter().try_for_each(|member| format_node(member, version))?)
     }
 
     fn build_shard(&self, head: &Head, directory: &Path) -> Result<(), ClusterError> {
@@ -85,21 +85,28 @@ impl Generation<'_> {
         let Head { shard, mut epoch, .. } = builder.get_head();
         // No cell has checked the clock of this machine, so it must not enter the log.
         let timestamp_ms = shards[shard.index()].last_timestamp_ms.unwrap_or_default();
-        let cluster_id = self.manifest.cluster_id;
+        let (cluster_id, version) = (self.manifest.cluster_id, cross_shard.get_format_version());
         while let Some(next_epoch) = self.manifest.find_next_epoch(shard, epoch) {
             epoch = next_epoch;
             let signature = self.root.sign(&EpochStatement { cluster_id, shard, epoch });
             let signatures = vec![(EpochStatement::ROOT_SIGNER, signature)];
-            builder
-                .append_command(&Command::Epoch(self.manifest.signed().clone()), timestamp_ms)?;
-            builder.append_command(&Command::Activation(epoch, signatures), timestamp_ms)?;
+            builder.append_command(
+                &Command::Epoch(self.manifest.signed().clone()),
+                version,
+                timestamp_ms,
+            )?;
+            builder.append_command(
+                &Command::Activation(epoch, signatures),
+                version,
+                timestamp_ms,
+            )?;
         }
         let (credential, shard_count) =
             (cross_shard.choose_credential(), self.manifest.shard_count);
         let append_write = |builder: &mut ShardBuilder, body| {
             let (request_id, base_size) = (RequestId(rand::random()), builder.get_head().size);
             let write = Write { request_id, base_size, if_version: None, actor: None, body };
-            builder.append_command(&Command::Write(credential, write), timestamp_ms)
+            builder.append_command(&Command::Write(credential, write), version, timestamp_ms)
         };
         let mut writes = cross_shard.list_writes(shard, shard_count);
         if !concurrent_moves.is_empty() || !uncertain_parents.is_empty() {

@@ -9,7 +9,7 @@ mod storage;
 
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, ShardId};
+use freshledger_protocol::{FormatVersion, NodeId, ShardId};
 use freshledger_replica::consensus::format_record;
 
 use self::events::Timer;
@@ -48,7 +48,7 @@ impl<'a> NodeHost<'a> {
             id,
             storage: Storage::new(
                 shards.map(copy_shard).collect(),
-                format_record(deployment.manifest.cluster_id, id),
+                format_record(deployment.manifest.cluster_id, id, FormatVersion::NEWEST),
             ),
             process: None,
             faults: Vec::new(),

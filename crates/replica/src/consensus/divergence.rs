@@ -87,7 +87,7 @@ impl Consensus {
         if self.context.cell.find_member(from).is_none() {
             return Ok(false);
         }
-        match &decode_frame(frame)?[..] {
+        match &decode_frame(frame)?.1[..] {
             [LearnerMessage::LogRootRequest] => {
                 self.root_exchange.end_tick = self.context.tick + EXCHANGE_TICKS;
             }

@@ -285,6 +285,7 @@ impl Consensus {
     /// Queues an encoded command for the leader of `shard`. It is dropped if there is no leader,
     /// if the leader changes, or if the queue is full.
     pub fn propose(&mut self, shard: ShardId, command: Vec<u8>) {
+        self.activate_requested_version(&command);
         self.replicas.get_mut(shard).queue_command(&mut self.context, command);
     }
 

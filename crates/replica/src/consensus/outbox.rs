@@ -139,7 +139,7 @@ impl Outbox {
         fenced_shards: Option<ShardMask>,
         outputs: &mut Vec<Output>,
     ) {
-        let stamp = VersionStamp { active, supported: FormatVersion::V4 };
+        let stamp = VersionStamp { active, supported: FormatVersion::NEWEST };
         let encode_frame = |messages: &[PeerMessage]| match fenced_shards {
             Some(shards) => encode(&(manifest, vector, messages, stamp, shards)),
             None => encode(&(manifest, vector, messages, stamp)),

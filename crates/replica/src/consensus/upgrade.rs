@@ -4,10 +4,13 @@
 //! appends with [`Command::Upgrade`](freshledger_protocol::Command::Upgrade). It adopts a frame's
 //! version before it handles the messages. So whoever holds an entry of a version has activated it, and
 //! a program without that version can obtain the entry neither from a frame nor from a WAL.
+//!
+//! A cell's version rises when a member receives an admin's [`WriteBody::ActivateFormat`]. Learners, and
+//! the destination of a move, adopt the version of the nodes that send them entries.
 
 use std::collections::BTreeMap;
 
-use freshledger_protocol::{FormatVersion, NodeId};
+use freshledger_protocol::{Command, FormatVersion, NodeId, WriteBody, decode};
 
 use super::Consensus;
 use super::frame::VersionStamp;
@@ -37,7 +40,23 @@ impl Consensus {
         true
     }
 
-    fn activate_version(&mut self, version: FormatVersion) {
+    /// Activates the version that `command` asks for, if every other member runs a program that has it.
+    /// Otherwise the command adds no leaf. Safety does not depend on that check: a member that returns
+    /// to an older program only loses messages.
+    pub(super) fn activate_requested_version(&mut self, command: &[u8]) {
+        let is_supported = |member| self.peer_support.get(&member) >= Some(&FormatVersion::V5);
+        if self.format_version() < FormatVersion::NEWEST
+            && (self.format_version() >= FormatVersion::V4
+                || self.list_other_members().all(is_supported))
+            && let Ok(Command::Write(_, write)) = decode(command)
+            && let WriteBody::ActivateFormat { version, .. } = write.body
+            && version.is_supported()
+        {
+            self.activate_version(version);
+        }
+    }
+
+    pub(crate) fn activate_version(&mut self, version: FormatVersion) {
         if version > self.format_version() {
             tracing::info!(format_version = version.0, "activated a newer format version");
             self.context.format_version = version;

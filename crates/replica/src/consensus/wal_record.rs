@@ -79,10 +79,9 @@ impl WalRecord {
 
 /// Returns the first WAL record of a founding member. Only the explicit format at cluster creation
 /// may write it: it asserts that the node has never acknowledged anything.
-pub fn format_record(cluster_id: ClusterId, node: NodeId) -> Vec<u8> {
+pub fn format_record(cluster_id: ClusterId, node: NodeId, version: FormatVersion) -> Vec<u8> {
     let state = NodeState::new(cluster_id, node);
-    WalRecord { is_base: true, node_state: Some(state), ..WalRecord::default() }
-        .encode(FormatVersion::NEWEST)
+    WalRecord { is_base: true, node_state: Some(state), ..WalRecord::default() }.encode(version)
 }
 
 /// A WAL record that cannot be replayed.

@@ -214,7 +214,7 @@ impl StateMachine {
     }
 
     fn finish_batch(&mut self, batch: Batch, position: RaftPosition) -> AppliedEntry {
-        let Batch { editor, epoch, is_activated, resets, results, .. } = batch;
+        let Batch { editor, epoch, is_activated, resets, format_version, results, .. } = batch;
         let size = self.frontier.size();
         self.version = Arc::new(if size == self.version.head.size {
             ShardVersion { position, ..ShardVersion::clone(&self.version) }
@@ -225,6 +225,6 @@ impl StateMachine {
             let frontier = Some(Arc::new(self.frontier.clone()));
             ShardVersion { position, head, frontier, state, is_activated, resets }
         });
-        AppliedEntry { version: Arc::clone(&self.version), results }
+        AppliedEntry { version: Arc::clone(&self.version), format_version, results }
     }
 }

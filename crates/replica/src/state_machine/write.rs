@@ -22,7 +22,9 @@ impl StateMachine {
         timestamp_ms: u64,
     ) -> Result<Option<LeafContent>, PageError> {
         let shard = match write.body {
-            WriteBody::RevokeCredential { shard, .. } => shard,
+            WriteBody::RevokeCredential { shard, .. } | WriteBody::ActivateFormat { shard, .. } => {
+                shard
+            }
             _ => object.compute_shard(self.config.shard_count),
         };
         if shard != self.config.shard || write.body.validate().is_err()

@@ -8,7 +8,7 @@ use freshledger_merkle::state::{Key, PageAccess};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{
-    Credential, CredentialRole, FormatVersion, NodeStatus, ObjectKey, ShardId, ShardMask, Write,
+    Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask, Write,
 };
 use freshledger_replica::ShardVersion;
 use freshledger_replica::prover::{ProveError, prove_shard};
@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use super::credentials::Credentials;
+use super::wire_versions::check_write_version;
 use crate::context::NodeContext;
 use crate::events::{CompletionSender, Event};
 use crate::evidence::check_evidence;
@@ -48,21 +49,13 @@ impl Backend for NodeBackend {
     }
 
     fn check_write(&self, write: &Write) -> Result<(), Refusal> {
-        let get_version = || *self.context.format_version.borrow();
-        if get_version() == FormatVersion::NEWEST || write.required_version() <= get_version() {
-            return Ok(());
-        }
+        let check = || check_write_version(write, *self.context.format_version.borrow());
         // A node without a lease may have just started, or lost its disk, and so may not know the
         // cell's version. The core publishes the version before the leases, so it is read again.
-        let has_lease = self.context.hosted_shards.iter().any(|it| self.context.has_lease(it));
-        if !has_lease || write.required_version() <= get_version() {
-            return Err(Refusal::Lagging);
-        }
-        let reason = format!(
-            "the write needs format version {}; run `freshledger cluster upgrade`",
-            write.required_version().0
-        );
-        Err(Refusal::Invalid(reason))
+        check().or_else(|_| {
+            let has_lease = self.context.hosted_shards.iter().any(|it| self.context.has_lease(it));
+            if has_lease { check() } else { Err(Refusal::Lagging) }
+        })
     }
 
     fn check_growth(&self) -> Result<(), Refusal> {

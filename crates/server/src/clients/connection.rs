@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::compact::ResponseEncoder;
 use freshledger_protocol::limits::REQUEST_BYTES_MAX;
-use freshledger_protocol::wire::{Hello, Refusal, RequestFrame, Response, ResponseFrame};
+use freshledger_protocol::wire::{
+    Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
+};
 use freshledger_protocol::{ShardMask, decode};
 use freshledger_service::{Action, AdmittedCall, Completion, Session};
 use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
@@ -22,7 +24,9 @@ use tokio::time::{Sleep, sleep, timeout};
 use super::backend::NodeBackend;
 use super::credentials::Credentials;
 use super::handshake::{HANDSHAKE_TIMEOUT, accept_handshake};
-use super::wire_versions::{check_hello_version, check_request_version};
+use super::wire_versions::{
+    build_outdated_client_refusal, check_request_version, check_wire_version, wait_until_outdated,
+};
 use crate::context::NodeContext;
 use crate::events::{CompletionSender, Event};
 use crate::listener::EvictionEntry;
@@ -98,6 +102,9 @@ impl SessionDriver<'_> {
             while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
                 self.session.handle_completion(now, &*self.backend, completion);
             }
+            // After the completions, so that no certified state of a newer format is answered.
+            check_wire_version(self.session.wire_version(), &self.backend.context.format_version)
+                .map_err(CloseReason::Refused)?;
             let mut has_input = false;
             if !self.is_blocked
                 && let Poll::Ready(frame) =
@@ -214,7 +221,7 @@ impl Connection {
         let Some(hello) = hello.map_err(|elapsed| CloseReason::Io(elapsed.into()))?? else {
             return Ok(());
         };
-        let hello = decode_hello(hello)?;
+        let hello = decode_hello(hello, context)?;
         let credential =
             credentials.authenticate(hello.credential).map_err(CloseReason::Refused)?;
         self.reader.set_limit(REQUEST_BYTES_MAX);
@@ -242,7 +249,14 @@ impl Connection {
             driver.session.adopt_call(Instant::now(), call);
         }
         let mut timer = pin!(sleep(Duration::ZERO));
-        poll_fn(|context| driver.poll_session(timer.as_mut(), context)).await
+        tokio::select! {
+            result = poll_fn(|context| driver.poll_session(timer.as_mut(), context)) => result,
+            () = wait_until_outdated(hello.wire_version, &context.format_version),
+                if hello.wire_version < WIRE_VERSION =>
+            {
+                Err(CloseReason::Refused(build_outdated_client_refusal()))
+            }
+        }
     }
 
     async fn refuse(&mut self, refusal: Refusal) -> io::Result<()> {
@@ -259,9 +273,10 @@ impl Connection {
 }
 
 /// Reads the version first, because the rest of another version's hello may have any layout.
-fn decode_hello(frame: &[u8]) -> Result<Hello, CloseReason> {
+fn decode_hello(frame: &[u8], context: &NodeContext) -> Result<Hello, CloseReason> {
     if let Some(bytes) = frame.first_chunk() {
-        check_hello_version(u16::from_le_bytes(*bytes)).map_err(CloseReason::Refused)?;
+        check_wire_version(u16::from_le_bytes(*bytes), &context.format_version)
+            .map_err(CloseReason::Refused)?;
     }
     Ok(decode(frame).map_err(FrameError::from)?)
 }

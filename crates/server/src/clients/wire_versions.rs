@@ -1,24 +1,80 @@
-//! The wire versions that a node serves.
+//! The clients and the writes that a node serves at its active format version.
 
 use freshledger_protocol::wire::{Refusal, Request, WIRE_VERSION, WIRE_VERSION_MIN};
+use freshledger_protocol::{FormatVersion, Write, WriteBody};
+use tokio::sync::watch;
 
-/// Refuses the hello of a newer client. Clients recognize this reason by its first two words.
-pub(super) fn check_hello_version(wire_version: u16) -> Result<(), Refusal> {
-    if wire_version > WIRE_VERSION {
-        let reason = format!("wire_version is {wire_version}; expected at most {WIRE_VERSION}");
-        return Err(Refusal::Invalid(reason));
-    }
-    Ok(())
+/// Clients take a reason that starts with `wire_version is` for an outdated node, so this differs.
+pub(super) fn build_outdated_client_refusal() -> Refusal {
+    let reason = "this client is too old for the cluster; upgrade it to the nodes' release";
+    Refusal::Invalid(reason.to_owned())
 }
 
-/// Refuses the connection of an older client. Its hello alone does not identify it, because release
-/// 0.3.0 states version 1 or 2 on a connection for a single query.
+fn is_client_outdated(wire_version: u16, active: FormatVersion) -> bool {
+    wire_version < WIRE_VERSION && active >= FormatVersion::V4
+}
+
+/// Refuses a client of a newer `wire_version`, and one that would misread the leaves of `active`.
+pub(super) fn check_wire_version(
+    wire_version: u16,
+    active: &watch::Sender<FormatVersion>,
+) -> Result<(), Refusal> {
+    if wire_version == WIRE_VERSION {
+        Ok(())
+    } else if wire_version > WIRE_VERSION {
+        let reason = format!("wire_version is {wire_version}; expected at most {WIRE_VERSION}");
+        Err(Refusal::Invalid(reason))
+    } else if is_client_outdated(wire_version, *active.borrow()) {
+        Err(build_outdated_client_refusal())
+    } else {
+        Ok(())
+    }
+}
+
+/// Returns once [`check_wire_version`] refuses the accepted `wire_version`.
+pub(super) async fn wait_until_outdated(wire_version: u16, active: &watch::Sender<FormatVersion>) {
+    let mut receiver = active.subscribe();
+    let result = receiver.wait_for(|active| is_client_outdated(wire_version, *active)).await;
+    drop(result.expect("the sender outlives this call"));
+}
+
+/// Refuses a client from before [`WIRE_VERSION_MIN`] at any format version. Its hello alone does not
+/// identify it, because release 0.3.0 states version 1 or 2 on a connection for a single query.
 pub(super) fn check_request_version(wire_version: u16, request: &Request) -> Result<(), Refusal> {
     if wire_version < WIRE_VERSION_MIN
         && matches!(request, Request::Certified(_) | Request::FollowUp(_))
     {
-        let reason = "this client is too old for the cluster; upgrade it to the nodes' release";
-        return Err(Refusal::Invalid(reason.to_owned()));
+        return Err(build_outdated_client_refusal());
     }
     Ok(())
+}
+
+/// Refuses a `write` for which a shard at the version `active` would add no leaf.
+pub(super) fn check_write_version(write: &Write, active: FormatVersion) -> Result<(), Refusal> {
+    if active == FormatVersion::NEWEST
+        || write.required_version() <= active
+        || matches!(write.body, WriteBody::ActivateFormat { .. })
+    {
+        return Ok(());
+    }
+    let required = write.required_version().0;
+    let reason = format!("the write needs format version {required}; run `cluster upgrade`");
+    Err(Refusal::Invalid(reason))
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::RequestId;
+
+    use super::*;
+
+    #[test]
+    fn write_is_refused_below_its_required_version() {
+        let body = WriteBody::SuspendAccount("user:ann".parse().unwrap());
+        let request_id = RequestId([0; 16]);
+        let write = Write { request_id, base_size: 0, if_version: None, actor: None, body };
+        let refusal = check_write_version(&write, FormatVersion::V2).unwrap_err().to_string();
+        assert!(refusal.contains("needs format version 3; run `cluster upgrade`"), "{refusal}");
+        assert_eq!(check_write_version(&write, FormatVersion::V3), Ok(()));
+    }
 }

@@ -110,13 +110,14 @@ impl ShardBuilder {
         self.machine.set_root_key(root_key);
     }
 
-    /// Executes `command` under the newest format version, and fails unless it adds a leaf.
+    /// Executes `command` under `version`, and fails unless it adds a leaf.
     pub fn append_command(
         &mut self,
         command: &Command,
+        version: FormatVersion,
         timestamp_ms: u64,
     ) -> Result<(), ShardBuildError> {
-        let commands = vec![encode(&Command::Upgrade(FormatVersion::NEWEST)), encode(command)];
+        let commands = vec![encode(&Command::Upgrade(version)), encode(command)];
         let data = encode(&EntryData { timestamp_ms, commands }).into();
         let entry = CommittedEntry { position: INITIAL_POSITION, data };
         let (index, mut added) = (self.get_head().size, None);

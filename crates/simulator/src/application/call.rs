@@ -42,6 +42,8 @@ pub enum Call {
     RevokeAll(Revocation),
     /// [`Client::activate_account_filter`].
     ActivateFilter,
+    /// [`Client::activate_format`].
+    ActivateFormat,
 }
 
 /// The arguments of [`Call::RevokeAll`].
@@ -90,6 +92,7 @@ impl Call {
     pub(super) fn may_send(&self, body: &WriteBody) -> bool {
         match self {
             Self::RevokeAll(revocation) => revocation.may_send(body),
+            Self::ActivateFormat => matches!(body, WriteBody::ActivateFormat { .. }),
             _ if FilterChange::list_changes(body).next().is_some() => {
                 let needs_permit = |body: &WriteBody| body.find_disabled_account().is_some();
                 *self == Self::ActivateFilter || self.list_bodies().iter().any(needs_permit)
@@ -102,7 +105,7 @@ impl Call {
 /// How a call ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum CallResult {
-    /// Every head, read or membership is proven, every grant is revoked, or the filter is complete.
+    /// Every head, read or membership is proven, every grant is revoked, or the activation is complete.
     Proven,
     /// The check's decision.
     Decided(Decision),
@@ -193,6 +196,9 @@ impl LiveCall {
                 Call::ActivateFilter => {
                     let result = client.with_deadline(deadline).activate_account_filter().await;
                     CallOutput::Activation(result.map(drop))
+                }
+                Call::ActivateFormat => {
+                    CallOutput::Activation(client.with_deadline(deadline).activate_format().await)
                 }
                 Call::AwaitedWrite(bodies) => {
                     let client = client.with_first_attempt_expiry();

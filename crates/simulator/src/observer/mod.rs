@@ -10,6 +10,7 @@ mod chains;
 mod clock_errors;
 mod deadlines;
 mod decision;
+mod formats;
 mod history;
 mod instants;
 mod losses;
@@ -28,8 +29,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
-    Certificate, CredentialId, EntryPosition, Head, Leaf, LeafContent, NodeId, Nonce, Outcome,
-    Read, Rejection, ShardId, decode,
+    Certificate, CredentialId, EntryPosition, FormatVersion, Head, Leaf, LeafContent, NodeId,
+    Nonce, Outcome, Read, Rejection, ShardId, decode,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
@@ -40,6 +41,7 @@ use self::call_conditions::CallConditions;
 pub(crate) use self::call_conditions::{CallEnd, find_listed_link};
 pub(crate) use self::chains::{find_new_parent, remove_hints};
 use self::deadlines::Deadlines;
+pub(crate) use self::formats::check_entry_versions;
 use self::history::ShardHistory;
 use self::true_leaf::LoggedWrite;
 pub(crate) use self::wall_clocks::CheckTimes;
@@ -60,6 +62,7 @@ pub(crate) struct Observer {
     pub(crate) statistics: Statistics,
     pub(crate) deadlines: Deadlines,
     window: u64,
+    first_format_version: FormatVersion,
     now: Timestamp,
     shards: Vec<ShardHistory>,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
@@ -77,6 +80,7 @@ impl Observer {
             statistics: Statistics::default(),
             deadlines: Deadlines::default(),
             window: config.window,
+            first_format_version: config.format_version,
             now: Timestamp(0),
             shards: (0..config.shard_count).map(|_| ShardHistory::default()).collect(),
             leaders: BTreeMap::new(),
@@ -160,6 +164,7 @@ impl Observer {
         let mut logged_count = 0;
         for bytes in &leaves[history.leaves.len()..] {
             let leaf: Leaf = decode(bytes).expect("the state machine encoded the leaf");
+            self.check_leaf_version(&leaf)?;
             self.deadlines.record_leaf(now, &leaf);
             // No client has issued a reset.
             let is_reset = matches!(

@@ -108,6 +108,16 @@ impl Object {
             }
             WriteBody::SuspendAccount(_) => object.set_status(ObjectStatus::Suspended),
             WriteBody::ResumeAccount(_) => object.set_status(ObjectStatus::Active),
+            WriteBody::ActivateFormat { .. } => {
+                return Effect {
+                    object_key: body.compute_object_key(),
+                    positions: Vec::new(),
+                    is_widening: false,
+                    is_removal: false,
+                    is_narrowing: false,
+                    object,
+                };
+            }
         };
         let [old, new] = [self, &object].map(|it| it.entries.get(&position));
         let is_lowering = old.zip(new).is_some_and(|(old, new)| old.exceeds_entry(new));

@@ -37,6 +37,7 @@ fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
     for counter in [FloorExchange, ForgedFloors, RaisedSignatureForFaultyCoordinator] {
         assert!(total.get_count(counter) >= 50, "too few of {counter:?}:\n{total}");
     }
+    assert!(total.get_count(FormatActivation) >= 5, "too few activations:\n{total}");
     assert!(total.get_count(RepeatedCertification) >= 10, "too few overtaken heads:\n{total}");
 }
 

@@ -157,7 +157,7 @@ fn filter_leaves_are_unchanged_group_writes_whose_version_decides_a_replay() {
     });
     assert_eq!(
         Vec::from_iter(summaries),
-        [(1, false), (1, true), (3, false), (3, false), (3, false)]
+        [(1, false), (1, true), (5, false), (5, false), (5, false)]
     );
     let (root_key, window) = (get_root_key(), ledger.manifest.window);
     for batch_length in [1, leaves.len()] {

@@ -9,6 +9,7 @@ mod replace;
 mod restart;
 mod start;
 mod status;
+mod upgrade;
 
 use clap::Subcommand;
 use freshledger_cluster::ClusterDirectory;
@@ -35,6 +36,10 @@ pub(crate) enum ClusterCommand {
     RemoveLearner(learners::RemoveArguments),
     /// Restart the nodes one at a time
     Restart(restart::RestartArguments),
+    /// Activate the newest format once all nodes run this release; repeat the command to resume
+    ///
+    /// It cannot be undone. Clients of release 0.3.0 are refused from then on, so upgrade them first.
+    Upgrade(upgrade::UpgradeArguments),
     /// Give nodes new TLS keys and certificates, which they reload without a restart
     RenewCertificates(certificates::RenewArguments),
     /// Let checks prove an account's status beside the document; repeat the command to resume
@@ -59,6 +64,7 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
         ClusterCommand::AddLearner(arguments) => learners::add_learner(arguments),
         ClusterCommand::RemoveLearner(arguments) => learners::remove_learner(&arguments),
         ClusterCommand::Restart(arguments) => restart::run_restart(&arguments),
+        ClusterCommand::Upgrade(arguments) => upgrade::run_upgrade(&arguments),
         ClusterCommand::RenewCertificates(arguments) => {
             certificates::renew_certificates(&arguments)
         }

@@ -2,7 +2,9 @@
 
 use freshledger_cluster::{CellReport, ClusterStatus, MoveReport, NodeReport, NodeState};
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM};
-use freshledger_protocol::{ClockStatus, NodeRole, ShardId, SlowCause, SlowMember, StatusDetails};
+use freshledger_protocol::{
+    ClockStatus, FormatVersion, NodeRole, ShardId, SlowCause, SlowMember, StatusDetails,
+};
 
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, format_value};
@@ -35,6 +37,7 @@ fn format_status(status: &ClusterStatus) -> String {
     let mut cells: Vec<_> =
         problems.chain(fences).flatten().chain(status.cells.iter().map(describe_cell)).collect();
     cells.extend(describe_older_manifests(status));
+    cells.extend(status.format_version.and_then(describe_format));
     cells.extend(status.shard_move.as_ref().map(describe_move));
     let leader_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     let leaf_count: Option<u64> = status.shards.iter().map(|shard| shard.size).sum();
@@ -54,6 +57,16 @@ fn format_versions(details: &StatusDetails) -> String {
     };
     let active = details.format_version.map_or("?".to_owned(), format_value);
     format!("{}\t{active} of {supported}", release.escape_debug())
+}
+
+/// Returns a line for a cluster that has not activated the newest format version.
+fn describe_format(active: u8) -> Option<String> {
+    let newest = FormatVersion::NEWEST.0;
+    (active < newest).then(|| {
+        format!(
+            "format version {newest} is not active; once all nodes and clients are upgraded, run `cluster upgrade`"
+        )
+    })
 }
 
 /// Returns a line for a node whose clock is skewed, or that is active and cannot check expiries.

@@ -53,8 +53,10 @@ pub(crate) struct Follower {
     outbox: LearnerOutbox,
     /// From the delegate.
     sizes: GreetingSizes,
-    /// The WAL's only record, until it is written. It keeps any other node from using the directory.
-    owner_record: Option<Output>,
+    /// Whether the WAL lacks its owner or `format_version`, which keep other nodes and older programs out.
+    is_record_due: bool,
+    next_wal_sequence: u64,
+    format_version: FormatVersion,
     is_manifest_dirty: bool,
     /// Whether every shard had a lease at the last heartbeat.
     is_serving: bool,
@@ -99,11 +101,9 @@ impl Follower {
             feed: Feed::default(),
             outbox: LearnerOutbox::default(),
             sizes: GreetingSizes::default(),
-            owner_record: startup.wal.node_state.is_none().then(|| Output::Persist {
-                sequence: startup.next_wal_sequence,
-                record: format_record(manifest.cluster_id, node),
-                mark: Mark::default(),
-            }),
+            format_version: startup.wal.format_version.max(FormatVersion::OLDEST_ACTIVE),
+            next_wal_sequence: startup.next_wal_sequence,
+            is_record_due: startup.wal.node_state.is_none(),
             is_manifest_dirty: false,
             is_serving: false,
             has_new_shares: false,
@@ -197,7 +197,11 @@ impl Follower {
         frame: &[u8],
     ) -> Result<Vec<DelegationReply>, FrameError> {
         let mut replies = Vec::new();
-        for message in decode_frame(frame)? {
+        let (version, messages) = decode_frame(frame)?;
+        if self.cell.find_member(from).is_some() || from == self.sources.source {
+            self.activate_version(version);
+        }
+        for message in messages {
             let is_voter = self.cell.find_member(from).is_some();
             match message {
                 LearnerMessage::ListVersion(version) => {
@@ -251,6 +255,16 @@ impl Follower {
             }
         }
         Ok(replies)
+    }
+
+    pub(crate) fn format_version(&self) -> FormatVersion {
+        self.format_version
+    }
+
+    pub(crate) fn activate_version(&mut self, version: FormatVersion) {
+        if version > self.format_version {
+            (self.format_version, self.is_record_due) = (version, true);
+        }
     }
 
     fn handle_report(&mut self, from: NodeId, report: VoterReport) {
@@ -365,7 +379,13 @@ impl Follower {
     }
 
     pub(crate) fn flush(&mut self, outputs: &mut Vec<Output>) {
-        outputs.extend(self.owner_record.take());
+        if std::mem::take(&mut self.is_record_due) {
+            let record =
+                format_record(self.root_key.to_cluster_id(), self.node, self.format_version);
+            let sequence = self.next_wal_sequence;
+            self.next_wal_sequence += 1;
+            outputs.push(Output::Persist { sequence, record, mark: Mark::default() });
+        }
         outputs.extend(self.roster.poll_output());
         if std::mem::take(&mut self.is_manifest_dirty) {
             outputs.push(Output::StoreManifest(Box::new(self.manifest.clone())));
@@ -375,7 +395,7 @@ impl Follower {
             let shard = &shards[&id];
             (!shard.has_diverged).then(|| (&shard.log, shard.get_cursor().last_index))
         });
-        outbox.emit_frames(FormatVersion::V3, outputs);
+        outbox.emit_frames(self.format_version, outputs);
         outputs
             .extend(shards.values_mut().filter_map(|it| it.poll_output(sources.delegate, *tick)));
     }
@@ -445,7 +465,7 @@ impl Follower {
                     .copied()
                     .filter(|it| self.is_fenced(*it))
                     .collect(),
-                ..StatusDetails::new(FormatVersion::V3)
+                ..StatusDetails::new(self.format_version)
             },
         }
     }

@@ -173,13 +173,17 @@ pub fn is_learner_frame(frame: &[u8]) -> bool {
     frame.starts_with(&FRAME_PREFIX)
 }
 
-pub(in crate::consensus) fn decode_frame(frame: &[u8]) -> Result<Vec<LearnerMessage>, FrameError> {
+/// Returns the sender's active version, and its messages.
+pub(in crate::consensus) fn decode_frame(
+    frame: &[u8],
+) -> Result<(FormatVersion, Vec<LearnerMessage>), FrameError> {
     if let Some(&version) = frame.get(FRAME_PREFIX.len())
         && !FormatVersion(version).is_supported()
     {
         return Err(FrameError::UnsupportedVersion(version));
     }
-    Ok(decode::<([u8; 8], FormatVersion, _)>(frame)?.2)
+    let (_, version, messages): ([u8; 8], _, _) = decode(frame)?;
+    Ok((version, messages))
 }
 
 /// The messages of the next flush, by receiver.

@@ -123,7 +123,11 @@ impl Consensus {
         frame: &[u8],
     ) -> Result<Vec<DelegatedRound>, FrameError> {
         let (mut rounds, mut sender_version) = (Vec::new(), None);
-        for message in decode_frame(frame)? {
+        let (version, messages) = decode_frame(frame)?;
+        if self.context.moves.is_source_member(from) {
+            self.activate_version(version);
+        }
+        for message in messages {
             if self.context.moves.is_partner(from) {
                 self.handle_move_message(from, message, &mut sender_version)?;
                 continue;

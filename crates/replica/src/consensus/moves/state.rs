@@ -94,6 +94,11 @@ impl Moves {
         self.partners.contains(&node)
     }
 
+    /// Returns whether `node` is a member of a cell whose shards are arriving.
+    pub(in crate::consensus) fn is_source_member(&self, node: NodeId) -> bool {
+        self.incoming.iter().any(|it| it.source.find_member(node).is_some())
+    }
+
     /// Returns the epoch that this source's seals begin.
     pub(in crate::consensus) fn find_seal_epoch(&self) -> Option<Epoch> {
         self.outgoing.map(|(_, epoch)| epoch)

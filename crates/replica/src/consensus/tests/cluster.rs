@@ -85,7 +85,8 @@ impl Cluster {
         let manifest = build_manifest(shard_count);
         let format_host = |node| {
             let mut disk = Disk::new(shard_count);
-            disk.records.push_back((1, format_record(manifest.cluster_id, NodeId(node))));
+            let record = format_record(manifest.cluster_id, NodeId(node), FormatVersion::NEWEST);
+            disk.records.push_back((1, record));
             Host::new(disk, None)
         };
         Self {

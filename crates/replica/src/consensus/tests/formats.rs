@@ -1,6 +1,6 @@
 //! Rejection of malformed frames, WAL records and data directories.
 
-use freshledger_protocol::{ClusterId, NodeId, ShardId, Signature, encode};
+use freshledger_protocol::{ClusterId, FormatVersion, NodeId, ShardId, Signature, encode};
 
 use super::cluster::{Cluster, SHARD, derive_key};
 use crate::consensus::frame::{Frame, PeerMessage};
@@ -91,13 +91,13 @@ fn a_heartbeat_commit_beyond_the_log_is_ignored() {
 
 #[test]
 fn truncated_records_and_other_format_versions_are_rejected() {
-    let mut record = format_record(ClusterId([1; 32]), NodeId(1));
+    let mut record = format_record(ClusterId([1; 32]), NodeId(1), FormatVersion::NEWEST);
     for length in 0..record.len() {
         let result = WalReplay::default().push(7, &record[..length]);
         assert!(matches!(result, Err(WalError::Malformed(7, _))));
     }
-    record[0] = 4;
-    assert_eq!(WalReplay::default().push(7, &record), Err(WalError::UnsupportedVersion(7, 4)));
+    record[0] = 6;
+    assert_eq!(WalReplay::default().push(7, &record), Err(WalError::UnsupportedVersion(7, 6)));
 }
 
 #[test]
@@ -106,7 +106,10 @@ fn a_node_refuses_another_nodes_directory_or_key() {
     let mut startup = cluster.build_startup(1);
     startup.wal = cluster.host(2).disk.replay_wal();
     assert_eq!(Consensus::new(startup.clone()).err(), Some(StartupError::WrongNode(NodeId(2))));
-    startup.wal.push(2, &format_record(ClusterId([1; 32]), NodeId(1))).unwrap();
+    startup
+        .wal
+        .push(2, &format_record(ClusterId([1; 32]), NodeId(1), FormatVersion::NEWEST))
+        .unwrap();
     assert_eq!(Consensus::new(startup.clone()).err(), Some(StartupError::WrongCluster));
     (startup.wal, startup.signing_key) = (WalReplay::default(), derive_key(2));
     assert_eq!(Consensus::new(startup).err(), Some(StartupError::NotMember(NodeId(1))));

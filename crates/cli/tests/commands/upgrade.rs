@@ -1,0 +1,149 @@
+//! `cluster upgrade`.
+
+use std::fs;
+
+use freshledger_cluster::InitOptions;
+use freshledger_protocol::wire::{Hello, Refusal, Request, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::{FormatVersion, NodeId, RequestId, ShardId, Write, WriteBody};
+use freshledger_server::{format_node, get_wal_directory};
+use freshledger_transport::append_frame;
+
+use crate::backup::{lose_all_disks, restore_and_start};
+use crate::raw_connection::{NODE, RawConnection, build_request, load_credential};
+use crate::support::{TestCluster, copy_directory, list_field};
+
+const UPGRADE: &str = "cluster upgrade --dir .";
+const LEARNER: NodeId = NodeId(6);
+const SHARD: ShardId = ShardId(0);
+
+/// Starts a cluster of two shards on disks as release 0.3.0 formats them.
+fn start_old_cluster(node_count: usize) -> TestCluster {
+    let cluster =
+        TestCluster::create(InitOptions { node_count, shard_count: 2, ..Default::default() });
+    for node in cluster.list_node_ids().unwrap() {
+        let config = cluster.load_node_config(node).unwrap();
+        fs::remove_dir_all(get_wal_directory(&config)).unwrap();
+        format_node(&config, FormatVersion::V3).unwrap();
+    }
+    cluster.run_script("cluster up --dir .; grant plan user:ann editor");
+    cluster
+}
+
+async fn open_connection(cluster: &TestCluster, node: NodeId, wire_version: u16) -> RawConnection {
+    let mut connection = RawConnection::connect(cluster, node).await.unwrap();
+    let (mut bytes, credential) = (Vec::new(), load_credential(cluster, "reader"));
+    append_frame(&mut bytes, &Hello { wire_version, credential });
+    connection.send_bytes(&bytes).await;
+    connection
+}
+
+async fn expect_closure_as_outdated(mut connection: RawConnection) {
+    let ResponseFrame { id, response, .. } = connection.read_response().await.unwrap();
+    let Response::Refused(_, Refusal::Invalid(reason)) = response else { panic!("{response:?}") };
+    assert!(id == 0 && reason.contains("this client is too old"), "{id}: {reason}");
+    assert_eq!(connection.read_response().await, None);
+}
+
+#[track_caller]
+fn assert_version(cluster: &TestCluster, expected: u8) {
+    let status = cluster.read_status();
+    assert_eq!(status["format_version"], expected, "{status}");
+    let versions = list_field(&status["nodes"], "format_version");
+    assert!(versions.iter().all(|version| **version == expected), "{versions:?}");
+}
+
+#[tokio::test]
+async fn upgrade_needs_every_node_and_then_closes_the_connections_of_older_clients() {
+    let cluster = start_old_cluster(5);
+    cluster.run_script("cluster add-learner --dir . --cell 0");
+    for node in [NodeId(2), LEARNER] {
+        cluster.kill_node(node).unwrap();
+    }
+    let refusal = cluster.run_json(UPGRADE).expect_error(3, "node 2 is stopped; node 6 is stopped");
+    refusal.expect_error(3, "needs every node");
+    cluster.run_script("cluster up --dir .");
+    assert_version(&cluster, 3);
+    let text = cluster.run_command("cluster status --dir .").expect_code(0).stdout;
+    assert!(text.contains("run `cluster upgrade`"), "{text}");
+
+    let mut connections = Vec::new();
+    for node in [NODE, LEARNER] {
+        let mut connection = open_connection(&cluster, node, 3).await;
+        connection.fetch_answer(ShardRequest::new(SHARD, 0)).await;
+        connections.push(connection);
+    }
+    for wire_version in [1, 2] {
+        // Release 0.3.0 sends its single queries in these versions.
+        let mut connection = open_connection(&cluster, NODE, wire_version).await;
+        let response = connection.run_request(Request::GetManifest).await;
+        assert!(matches!(response, Response::Manifest(_)), "{response:?}");
+        connection.send_request(build_request(vec![ShardRequest::new(SHARD, 0)])).await;
+        expect_closure_as_outdated(connection).await;
+    }
+
+    assert_eq!(cluster.run_under_load(UPGRADE).await["format_version"], 5);
+    assert_version(&cluster, 5);
+    for connection in connections {
+        expect_closure_as_outdated(connection).await;
+    }
+    cluster.simulate_power_loss();
+    cluster.run_script("cluster up --dir .; audit");
+    for (node, wire_version) in [(NODE, 1), (NODE, 3), (LEARNER, 3)] {
+        expect_closure_as_outdated(open_connection(&cluster, node, wire_version).await).await;
+    }
+    assert_eq!(cluster.check_access("plan user:ann"), "editor");
+}
+
+#[tokio::test]
+async fn interrupted_upgrade_is_resumed_without_a_member_and_a_repetition_adds_no_leaf() {
+    let cluster = start_old_cluster(10);
+    let body = WriteBody::ActivateFormat { shard: SHARD, version: FormatVersion::V4 };
+    let request_id = RequestId([1; 16]);
+    let write = Write { request_id, base_size: 0, if_version: None, actor: None, body };
+    let request = ShardRequest { writes: vec![write], ..ShardRequest::new(SHARD, 0) };
+    let mut writer = RawConnection::open(&cluster, NODE, "writer").await;
+    let response = writer.run_request(build_request(vec![request.clone()])).await;
+    assert!(matches!(response, Response::Refused(_, Refusal::Unauthorized(_))), "{response:?}");
+    RawConnection::open(&cluster, NODE, "admin").await.fetch_answer(request).await;
+    let client = cluster.open_client().await;
+    let fetch_versions = async || {
+        let mut versions = Vec::new();
+        for shard in [0, 1].map(ShardId) {
+            versions.push(client.fetch_format_version(shard).await.unwrap().unwrap().0);
+        }
+        versions
+    };
+    assert_eq!(fetch_versions().await, [4, 3]);
+
+    cluster.kill_node(NodeId(5)).unwrap();
+    cluster.run_script(&format!("{UPGRADE}; {UPGRADE}"));
+    assert_eq!(fetch_versions().await, [5, 5]);
+    let changes = cluster.run_command("changes --all --json --timeout 2m").expect_code(0).stdout;
+    assert_eq!(changes.matches("activate_format").count(), 4, "{changes}");
+}
+
+#[test]
+fn restored_cluster_has_the_version_of_its_backup() {
+    let cluster = start_old_cluster(5);
+    let [backup, old_backup] = ["backup", "old-backup"].map(|name| cluster.path().join(name));
+    cluster.run_script("cluster backup --dir . --to backup");
+    copy_directory(&backup, &old_backup);
+    cluster.run_script(&format!("{UPGRADE}; cluster backup --dir . --to backup"));
+    for expected in [5, 3] {
+        lose_all_disks(&cluster);
+        restore_and_start(&cluster);
+        assert_version(&cluster, expected);
+        copy_directory(&old_backup, &backup);
+    }
+    cluster.run_script(&format!("{UPGRADE}; audit"));
+    assert_version(&cluster, 5);
+}
+
+#[test]
+fn added_cell_has_the_version_of_the_cluster() {
+    for (script, expected) in [("heads", 3), (UPGRADE, 5)] {
+        let cluster = start_old_cluster(5);
+        cluster.run_script(&format!("{script}; cluster add-cell --dir ."));
+        assert_version(&cluster, expected);
+    }
+}

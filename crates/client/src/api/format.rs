@@ -1,0 +1,45 @@
+//! The activation of the newest format version.
+
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{CredentialRole, FormatVersion, LeafRead, ShardId, WriteBody};
+use futures_util::future::try_join_all;
+
+use crate::{Client, Error};
+
+impl Client {
+    /// Returns the certified version of the newest leaf of `shard`, or `None` if its log is empty.
+    /// [`FormatVersion::V5`] on any shard proves that every shard refuses clients of release 0.3.0.
+    pub async fn fetch_format_version(
+        &self,
+        shard: ShardId,
+    ) -> Result<Option<FormatVersion>, Error> {
+        let context = self.begin_call();
+        let request = ShardRequest::new(context.validate_shard(shard)?, 0);
+        let size = context.certify_request(request).await?.head.size;
+        let Some(start) = size.checked_sub(1) else { return Ok(None) };
+        let page = context.read_leaves(shard, LeafRead::Range { start, count: 1 }).await?;
+        let leaf = page.leaves.first().map(|leaf| leaf.decode().map_err(Error::InvalidProof));
+        Ok(leaf.transpose()?.map(|leaf| leaf.format_version))
+    }
+
+    /// Activates [`FormatVersion::NEWEST`] on every shard. Needs an admin.
+    ///
+    /// From then on, nodes and clients of release 0.3.0 are refused. It cannot be undone. It times out
+    /// for a cell with a member of that release. Each of its steps has the client's timeout. After an
+    /// error, call it again.
+    pub async fn activate_format(&self) -> Result<(), Error> {
+        self.begin_call().state.check_role(CredentialRole::Admin)?;
+        let shards = self.manifest().shards();
+        let versions =
+            try_join_all(shards.iter().map(|shard| self.fetch_format_version(shard))).await?;
+        for version in FormatVersion::ACTIVATION_STEPS {
+            let outdated = shards.iter().zip(&versions).filter(|(_, it)| **it < Some(version));
+            let writes =
+                outdated.map(|(shard, _)| WriteBody::ActivateFormat { shard, version }.into());
+            // A shard adds the leaf of such a write only at its version, so a receipt certifies the step.
+            let results = self.write_many(writes.collect()).await;
+            results.into_iter().try_for_each(|result| result.map(drop))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! The activation of the newest format version.
+
+use std::time::Duration;
+
+use freshledger_protocol::FormatVersion;
+
+use crate::directory::NODES_DIRECTORY;
+use crate::wait::{block_on, wait_until_resolved};
+use crate::{ClusterDirectory, ClusterError, NodeReport, NodeState};
+
+impl ClusterDirectory {
+    /// Calls [`Client::activate_format`](freshledger_client::Client::activate_format), unless a voter or a
+    /// learner may lack that version. It returns once every node that serves has adopted it.
+    pub fn activate_format(&self, timeout: Duration) -> Result<(), ClusterError> {
+        // No node is added meanwhile.
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let (manifest, nodes) = (self.load_manifest()?, self.list_node_ids()?);
+        let reports = self.query_nodes(&manifest, &nodes)?;
+        self.require_newest_manifest(&manifest, &reports)?;
+        require_support(&reports)?;
+        let client = self.create_admin_client(&manifest, timeout)?;
+        block_on(async || client.activate_format().await)?;
+        // A node that has yet to hear of it would refuse the writes of the new format.
+        wait_until_resolved(timeout, || {
+            let is_behind = |node: &&NodeReport| {
+                node.state == NodeState::Active
+                    && node.details.format_version < Some(FormatVersion::NEWEST.0)
+            };
+            let reports = self.query_nodes(&manifest, &nodes)?;
+            let node = reports.iter().find(is_behind);
+            Ok(node.map(|node| format!("node {} has not adopted the format version", node.id)))
+        })
+    }
+}
+
+/// Fails unless every node reports the newest version as supported. A cell that has begun the activation
+/// passed this check, and already excludes older programs, so a repetition needs only its majority.
+fn require_support(reports: &[NodeReport]) -> Result<(), ClusterError> {
+    let has_begun = |cell| {
+        let mut nodes = reports.iter().filter(|node| node.cell == cell);
+        nodes.any(|node| node.details.format_version >= Some(FormatVersion::V4.0))
+    };
+    let describe_lack = |node: &NodeReport| match &node.details.release {
+        _ if has_begun(node.cell) => None,
+        None => Some(node.describe_state()),
+        Some(release) => (node.details.supported_format_version < Some(FormatVersion::NEWEST.0))
+            .then(|| format!("node {} runs release {}", node.id, release.escape_debug())),
+    };
+    let reasons = Vec::from_iter(reports.iter().filter_map(describe_lack));
+    if reasons.is_empty() {
+        return Ok(());
+    }
+    let reason = format!(
+        "format version {} needs every node to answer with this release: {}; restart or replace them",
+        FormatVersion::NEWEST.0,
+        reasons.join("; ")
+    );
+    Err(ClusterError::Unavailable { reason })
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::{NodeId, NodeRole, StatusDetails};
+
+    use super::*;
+
+    /// The `versions` are the active and the supported one, if the node answers.
+    fn build_report(id: u32, cell: usize, versions: Option<[u8; 2]>) -> NodeReport {
+        NodeReport {
+            id: NodeId(id),
+            role: NodeRole::Voter,
+            cell,
+            zone: String::new(),
+            pid: None,
+            address: String::new(),
+            state: versions.map_or(NodeState::Unreachable, |_| NodeState::Active),
+            detail: None,
+            waiting_for: Vec::new(),
+            manifest_version: None,
+            has_older_manifest: false,
+            missing_segment_count: None,
+            slow: None,
+            details: StatusDetails {
+                release: versions.map(|[_, supported]| format!("0.{supported}.0")),
+                format_version: versions.map(|[active, _]| active),
+                supported_format_version: versions.map(|[_, supported]| supported),
+                ..StatusDetails::default()
+            },
+            config: Default::default(),
+            data_directory: None,
+            runtime_directory: None,
+            metrics_address: None,
+            replicas: Vec::new(),
+            is_copying: false,
+            credential_refusal: None,
+        }
+    }
+
+    #[test]
+    fn only_older_and_silent_nodes_of_cells_before_the_activation_are_named() {
+        let reports = [
+            build_report(1, 0, Some([4, 5])),
+            build_report(2, 0, None),
+            build_report(3, 1, Some([3, 5])),
+            build_report(4, 1, Some([3, 3])),
+            build_report(5, 1, None),
+        ];
+        require_support(&reports[..3]).unwrap();
+        let error = require_support(&reports).unwrap_err().to_string();
+        assert!(error.contains(": node 4 runs release 0.3.0; node 5 is unreachable;"), "{error}");
+    }
+}
