@@ -5,16 +5,14 @@ Usage: PYTHONPATH=tests/python FRESHLEDGER_PROGRAM=OLD_PROGRAM \\
 
 Each program needs its `freshledger-fault-test` beside it. Each records and checks a history across
 the upgrade. The old CLI and one old agent are checked at every stage.
-A node of each release rebuilds from peers of the other. Finally the old clients meet the account
-filter, in the upgraded cluster and in a new one.
-
-The checker of release 0.1.0 lacks rule 4. For its history, set OLD_CHECKER to a program of format
-version 2.
+A node of each release rebuilds from peers of the other. Finally `cluster upgrade` runs under the
+new release's load, and the old programs must be refused.
 """
 
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -28,7 +26,6 @@ from local_agent import JSON_HEADERS, Agent, build_evaluation, build_grant, buil
 from local_cluster import PROGRAM, start_cluster, start_process, wait_until
 
 NEW_PROGRAM = sys.argv[1]
-OLD_CHECKER = os.environ.get("OLD_CHECKER", PROGRAM)
 LOAD_DURATION = sys.argv[2] if len(sys.argv) > 2 else "120s"
 WRITE_RATE = int(sys.argv[3]) if len(sys.argv) > 3 else 2_000
 RATE_OPTIONS = ("--write-rate", WRITE_RATE, "--read-rate", 2 * WRITE_RATE)
@@ -53,7 +50,7 @@ def post_request(agent, path, expected_status=200, **fields):
         return json.load(response)
 
 
-def check_old_endpoints(agent, name, has_filter=False):
+def check_old_endpoints(agent, name):
     def post(path, **fields):
         return post_request(agent, f"/v1/{path}", **fields)
 
@@ -72,12 +69,7 @@ def check_old_endpoints(agent, name, has_filter=False):
         assert post(path, **fields)["changed"]
         assert post("checks", checks=[check])["results"][0]["decision"] == expected
     assert post("group/check", **membership)["member"]
-    if has_filter:
-        assert "upgrade" in str(post("delete-account", expected_status=503, principal=user))
-        assert post("account-status", principal=user)["status"] == "active"
-        run_command(NEW_PROGRAM, f"delete-account {user}")
-    else:
-        assert post("delete-account", principal=user)["changed"]
+    assert post("delete-account", principal=user)["changed"]
     assert post("account-status", principal=user)["status"] == "deleted"
     assert not post("group/check", **membership)["member"]
     batch = {"evaluations": [build_evaluation(name, name)]}
@@ -119,7 +111,7 @@ def check_decision(arguments, expected):
         assert json.loads(verified).get("decision") == expected, (program, verified)
 
 
-def check_old_commands(name, node, has_filter=False):
+def check_old_commands(name, node):
     run_command(PROGRAM, "heads --save cursor.json")
     Path("table.csv").write_text(f"document,principal,role\n{name},service:{name},viewer\n")
     for write, expected in [
@@ -133,12 +125,7 @@ def check_old_commands(name, node, has_filter=False):
         (f"delete-account user:{name}", "denied"),
         ("import table.csv", "denied"),
     ]:
-        if has_filter and write.startswith("delete-account"):
-            assert "upgrade" in run_command(PROGRAM, write, 3)
-            check_decision(f"{name} user:{name}", "allowed")
-            run_command(NEW_PROGRAM, write)
-        else:
-            run_command(PROGRAM, f"{write} --node {node}")
+        run_command(PROGRAM, f"{write} --node {node}")
         check_decision(f"{name} user:{name} --node {node}", expected)
     check_decision(f"{name} anyone", "denied")
     run_command(PROGRAM, f"group check group:{name} user:{name}", 1)
@@ -194,14 +181,6 @@ def check_new_commands(deleted_names):
         agent.stop()
 
 
-def check_old_clients_with_filter(cluster):
-    check_old_commands("filter", 1, has_filter=True)
-    with start_agent(cluster.config_path) as agent:
-        check_old_endpoints(agent, "agent-filter", has_filter=True)
-    check_old_credential_commands(cluster.directory)
-    run_command(PROGRAM, f"cluster status --dir {cluster.directory}")
-
-
 def start_recorder(cluster, program, history):
     options = ("--config", cluster.config_path, "--output", history, *LOAD_OPTIONS)
     return start_process(f"{program}-fault-test", "record", *options)
@@ -226,10 +205,39 @@ def run_upgrade(cluster, agent):
             check_old_endpoints(agent, f"agent-{node}")
             for coordinator in [1, 5]:
                 check_old_commands(f"stage-{node}-{coordinator}", coordinator)
+            if node < 5:
+                refusal = run_command(NEW_PROGRAM, f"cluster upgrade --dir {cluster.directory}", 3)
+                assert re.findall(r"node (\d) runs", refusal) == list("12345"[node:]), refusal
             print(f"{node} upgraded", flush=True)
         assert recorder.poll() is None, "the load ended before the upgrade"
         print(f"old agent: {agent_load.result()} writes")
         assert [recorder.wait(), new_recorder.wait()] == [0, 0]
+
+
+def run_activation(cluster, agent):
+    """The old `agent` has an open connection. Ends with node 5 stopped."""
+    check = {"document": "plan", "principal": "anyone"}
+    post_request(agent, "/v1/check", **check)
+    with start_recorder(cluster, NEW_PROGRAM, "activation-history") as recorder:
+        time.sleep(5)
+        started_at = time.monotonic()
+        run_command(NEW_PROGRAM, f"cluster upgrade --dir {cluster.directory}")
+        print(f"activated in {time.monotonic() - started_at:.2f} s", flush=True)
+        assert "too old" in str(post_request(agent, "/v1/check", 503, **check))
+        assert "too old" in run_command(PROGRAM, "check plan anyone", 3)
+        assert recorder.poll() is None, "the load ended before the activation"
+        assert recorder.wait() == 0
+    check_history(cluster, NEW_PROGRAM, "activation-history")
+    pid = cluster.list_nodes()[4]["pid"]
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not Path(f"/proc/{pid}/exe").exists())
+    output = run_command(PROGRAM, f"node --config {cluster.directory}/nodes/5/node.toml", None)
+    print("old node:", output)
+
+
+def check_history(cluster, program, history):
+    options = ("--config", str(cluster.config_path), "--history", history)
+    subprocess.run([f"{program}-fault-test", "check", *options], check=True)
 
 
 with start_cluster() as cluster, contextlib.chdir(cluster.directory.parent):
@@ -250,18 +258,14 @@ with start_cluster() as cluster, contextlib.chdir(cluster.directory.parent):
     new_check = json.loads(run_command(NEW_PROGRAM, "check plan anyone --save-proof new.json"))
     for arguments in [f"verify new.json --nonce {new_check['nonce']}", "audit"]:
         print(f"old {arguments.split()[0]}:", run_command(PROGRAM, arguments, None)[:600])
-    for program, history in [(OLD_CHECKER, "old-history"), (NEW_PROGRAM, "new-history")]:
-        options = ("--config", str(cluster.config_path), "--history", history)
-        subprocess.run([f"{program}-fault-test", "check", *options], check=True)
-    run_command(NEW_PROGRAM, f"cluster activate-filter --dir {cluster.directory}")
-    check_old_clients_with_filter(cluster)
-    check_new_commands([*names, "filter", "agent-filter"])
+    for program, history in [(PROGRAM, "old-history"), (NEW_PROGRAM, "new-history")]:
+        check_history(cluster, program, history)
+    check_old_credential_commands(cluster.directory)
+    run_command(PROGRAM, f"cluster status --dir {cluster.directory}")
+    with start_agent(cluster.config_path, timeout="5s") as agent:
+        local_cluster.PROGRAM = NEW_PROGRAM
+        run_activation(cluster, agent)
+    check_new_commands(names)
+    run_command(NEW_PROGRAM, f"verify old.json --nonce {old_check['nonce']}")
     run_command(NEW_PROGRAM, "audit --state audit")
-    print("upgraded cluster: passed", flush=True)
-
-local_cluster.PROGRAM = NEW_PROGRAM
-with start_cluster() as cluster, contextlib.chdir(cluster.directory.parent):
-    os.environ["FRESHLEDGER_CONFIG"] = str(cluster.config_path)
-    run_command(PROGRAM, "grant plan anyone viewer")
-    check_old_clients_with_filter(cluster)
-    print("new cluster: passed")
+    print("passed")

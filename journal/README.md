@@ -40,6 +40,7 @@ An entry whose decision was replaced says so below its title.
 - [write-conditions](write-conditions.md): every path that repeats a write, the lifetime of an attempt, and `revoke-all`.
 - [send-time](send-time.md): a grant to a busy document in one request, by default.
 - [cell-time](cell-time.md): stamping leaves with the median of the members' clocks, and handing over after a skew.
+- [format-5](format-5.md): one activation in two steps, the gate for new records, and the end of programs before 0.3.0.
 - [rolling-upgrade](rolling-upgrade.md): activating a format version without a new kind of leaf.
 - [raft-driver](raft-driver.md): the Raft library, and 64 groups on one thread.
 - [single-election](single-election.md): why a failover under load took two elections.

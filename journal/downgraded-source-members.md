@@ -1,5 +1,7 @@
 # Source members that returned to 0.2.0 blocked a handover
 
+Replaced by [format-5](format-5.md), which ends the support for programs before release 0.3.0.
+
 Found by an independent model. It was a regression from the [comparison of roots](diverged-source.md).
 
 ## How it showed

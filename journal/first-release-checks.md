@@ -1,5 +1,7 @@
 # A client of the first release that allowed a deleted account
 
+Replaced by [format-5](format-5.md), which ends the support for programs before release 0.3.0.
+
 Found by an independent model.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # An older client's checks that fail together
 
+Replaced by [format-5](format-5.md), which ends the support for programs before release 0.3.0.
+
 Found by an independent model. **It is not fixed.**
 
 While one caller of a format 2 agent checked a document with a parent, 8 to 9% of the other callers' checks on that shard were told to upgrade. No answer is wrong.

@@ -1,5 +1,7 @@
 # A shard with a reset was handed over to a node of release 0.2.0
 
+Replaced by [format-5](format-5.md), which ends the support for programs before release 0.3.0.
+
 Found by an independent model. It was a regression from [two](source-lost-in-handover.md) [fixes](diverged-source.md) of moves.
 
 ## How it showed

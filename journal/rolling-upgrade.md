@@ -1,5 +1,7 @@
 # Activating a format version
 
+Replaced by [format-5](format-5.md), which ends the support for programs before release 0.3.0.
+
 ## Problem
 
 The [rule for expired writes](write-expiry.md) changes outcomes, so replicas that apply it at different leaves diverge. Release 0.1.0 has no

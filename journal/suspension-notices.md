@@ -1,5 +1,7 @@
 # A client of format version 1 and suspensions
 
+Replaced by [format-5](format-5.md), which ends the support for programs before release 0.3.0.
+
 ## Problem
 A client of `3582383` must never allow what a suspension denies. It cannot decode a suspended account. But it reads the account once, in parallel with the document, and does not order the two reads.
 [A review](format-3-review.md) noted that it could miss a suspension, and the manual said so. The result is worse than a stale answer:
@@ -9,7 +11,7 @@ A client of `3582383` must never allow what a suspension denies. It cannot decod
 | begins | the account is read, it is suspended, it gets a grant, the document is read |
 | ends | the document is read, the grant is revoked, the account is resumed, it is read |
 
-In both, the account has access at no instant. [A script](../experiments/suspension_race.py) pauses the document's node to produce the first order. Against `368ab8d`,
+In both, the account has access at no instant. A script (`experiments/suspension_race.py` at ab8da137) pauses the document's node to produce the first order. Against `368ab8d`,
 the released program printed `allowed as owner`. `dddd2cd` read the account again, and was told to upgrade.
 
 ## Options

@@ -63,7 +63,6 @@ fn members_that_hear_no_peer_are_not_ready_and_block_a_restart() {
     cluster.start_stopped_nodes().unwrap();
     drop(forwarding);
 
-    // This signal also exists on nodes of release 0.2.0, which an upgrade restarts.
     wait_until(|| {
         cluster.get_status().unwrap().nodes[3].replicas.iter().any(|it| it.leader.is_none())
     });

@@ -1,0 +1,68 @@
+# Format 5 and its activation
+
+## Problem
+
+The next records (nested groups, blocks, deletions without marks, configurations in the log) are unsafe beside release 0.3.0. Its client would
+ignore a block. Its client of *another cell* would trust that cell's account filter, and allow an account that was deleted without marks.
+So a shard may take such a record only once **every** shard has stopped serving that release. Earlier versions were activated by each cell
+for itself, as soon as its five members supported them, which can express neither that nor an operator's decision about clients.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A field of the root-signed manifest | It needs the root key, competes with replacements and moves for the next manifest, and changes every saved proof. The state machine cannot see a manifest, so the leaves need a version anyway. |
+| A state record with the stages *activated* and *complete*, like the account filter | A new cluster would need two leaves on each shard before its first write, or the record outside its log. Each new write would need a second gate beside its version. |
+| **Two versions in the leaves** | Chosen. No new state, and a new cluster just formats its WALs at the last one. |
+
+None was measured, because none is on a hot path. An activated node pays one comparison for each proposal and each poll of a connection.
+
+## Design
+
+`Client::activate_format` writes `ActivateFormat { shard, version: 4 }` to every shard, waits for all receipts, and repeats that with version 5.
+It skips a shard whose newest leaf has the version, so it is idempotent and needs no progress file. Release 0.3.0 announces the number 4 to
+its peers but accepts only frames and WALs up to 3, so 4 was free as a first step that shuts it out.
+
+1. A voter that is given such a write raises its own version, if the last frames of all other members support 5. Its frames then carry the version,
+   and each receiver adopts it before it handles their messages. Learners and a move's destination adopt it from the nodes that send them entries,
+   and every node from its state machine, in case all WALs were lost. So **a node that holds a leaf of a version has activated it**.
+2. The core publishes its version before the outputs of the same flush. A connection checks it after taking the core's results, and before building a response.
+   So no node answers a client of wire version 3 from a state with a leaf of version 4.
+3. Once a shard has certified such a leaf, R1 puts it into every later answer. So that shard serves no older client again, not even through a lagging or partitioned node.
+4. The first leaf of version 5 follows all those certificates. **Any leaf of version 5 therefore proves that all shards have left release 0.3.0.** A cell knows it
+   from its own log, and a client from a receipt or `Client::fetch_format_version`. As with the filter's stages, the order of the steps is the admin's statement.
+
+| Case | Version |
+| --- | --- |
+| `cluster init` | 5 |
+| empty disk, successor, learner, added cell | 3, and then that of the first frame from a member or a source. It can certify nothing before that. |
+| snapshot | It is requested only after such a frame. |
+| restore | The highest of any leaf in the backup, on all shards. A backup from before the activation gives 3, so a recovery does not lock out a fleet that was restored with it. |
+| a cell whose five disks are all rolled back to before the activation | 3, which is outside the fault model. `cluster status` shows it, and `cluster upgrade` repairs it. |
+
+## How to add a record under format 5
+
+Format 5 is unreleased, so its rules may change freely until a fixture of it is committed. Versions 1 to 4 may not: a leaf of version 4 is decided exactly like one of version 3.
+
+1. Append the variant to `WriteBody`, `DocumentChange` or `GroupChange`, and **return `FormatVersion::V5` for it from `Write::required_version`**. That is the gate. Below version 5, a node
+   refuses the write with "run `cluster upgrade`", a shard adds no leaf for it, and the client keeps it out of other writes' requests. The simulator's observer checks it.
+2. Put a changed rule for an existing write, or a new state record, under `batch.format_version >= FormatVersion::V5`. It must depend on the leaf's version alone, because
+   audits replay leaves. A rule that must hold on all shards *before* any new record exists belongs to the leaf of `ActivateFormat { version: 4 }`, which a new cluster lacks.
+3. Send a new peer message, or a new field of the WAL, only if `Consensus::format_version() >= FormatVersion::V4`. Send a new response only if `Session::wire_version() >= 4`.
+4. Put a backfill after the steps in `ClusterDirectory::activate_format`, and any refusal (a move in progress, a fence) beside `require_support`.
+5. A restore appends its leaves under the restored version. If the record spans shards, complete it in `backup/cross_shard.rs`.
+6. Extend `docs/reference/formats.md`, the Python verifier, the fault test's checker and the simulator's reference. A test that needs an older cluster can use `start_old_cluster`
+   in the CLI's `upgrade.rs`, or `Config::format_version` in the simulator. A quarter of the random seeds start at version 3, and activate under faults.
+
+A `checker` credential cannot read leaves, and a head holds no version. A check that must know the version at its head needs a state record, which step 2 can add.
+
+## The end of programs before 0.3.0
+
+A node now starts at version 3 on any older data, so consensus has no conditions on versions. Only the state machine keeps the rules of versions 1 and 2, and the suspension notices,
+because stored leaves replay under them.
+
+- **Wrong guess: a `Hello` identifies an old client.** Release 0.3.0 states version 1 or 2 on every connection for a single query: the search for a manifest, `cluster status`, a fork report.
+  Refusing those would have broken it during a rolling upgrade. So they are refused at their first certified request, which a client sends with its `Hello`.
+- Clients and learners of 0.2.0 have the same versions as those of 0.3.0. No node can tell them apart, so they work until the activation.
+- A peer has no `Hello`. Its frames are ignored unless they announce 4 or more. A node of 0.3.0 with an empty disk announces nothing until it hears a peer, so it can cause one warning.
+- Older clients read a reason that starts with `wire_version is` as "upgrade the nodes", so the refusal of an old client has other words.
