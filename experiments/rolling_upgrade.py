@@ -195,6 +195,7 @@ def run_upgrade(cluster, agent):
             print("new check:", run_command(NEW_PROGRAM, "check plan anyone", None), end="")
             restart_node(cluster, node, NEW_PROGRAM)
             if node == 1:
+                restart_node(cluster, 1, PROGRAM)
                 restart_node(cluster, 1, NEW_PROGRAM, is_disk_emptied=True)
             if node == 3:
                 new_recorder = stack.enter_context(

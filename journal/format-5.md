@@ -23,12 +23,12 @@ None was measured, because none is on a hot path. An activated node pays one com
 It skips a shard whose newest leaf has the version, so it is idempotent and needs no progress file. Release 0.3.0 announces the number 4 to
 its peers but accepts only frames and WALs up to 3, so 4 was free as a first step that shuts it out.
 
-1. A voter that is given such a write raises its own version, if the last frames of all other members support 5. Its frames then carry the version,
+1. A voter that is given such a write raises its own version by one, if the last frames of all other members support 5. Its frames then carry the version,
    and each receiver adopts it before it handles their messages. Learners and a move's destination adopt it from the nodes that send them entries,
    and every node from its state machine, in case all WALs were lost. So **a node that holds a leaf of a version has activated it**.
 2. The core publishes its version before the outputs of the same flush. A connection checks it after taking the core's results, and before building a response.
    So no node answers a client of wire version 3 from a state with a leaf of version 4.
-3. Once a shard has certified such a leaf, R1 puts it into every later answer. So that shard serves no older client again, not even through a lagging or partitioned node.
+3. Once a shard has certified such a leaf, R1 puts it into every later answer. So no correct node serves that shard to an older client again, even if it lags or is partitioned.
 4. The first leaf of version 5 follows all those certificates. **Any leaf of version 5 therefore proves that all shards have left release 0.3.0.** A cell knows it
    from its own log, and a client from a receipt or `Client::fetch_format_version`. As with the filter's stages, the order of the steps is the admin's statement.
 
@@ -42,12 +42,13 @@ its peers but accepts only frames and WALs up to 3, so 4 was free as a first ste
 
 ## How to add a record under format 5
 
-Format 5 is unreleased, so its rules may change freely until a fixture of it is committed. Versions 1 to 4 may not: a leaf of version 4 is decided exactly like one of version 3.
+Format 5 is unreleased, so its rules may change freely until a fixture of it is committed. So may those of leaves of version 4, which today equal those of version 3.
 
 1. Append the variant to `WriteBody`, `DocumentChange` or `GroupChange`, and **return `FormatVersion::V5` for it from `Write::required_version`**. That is the gate. Below version 5, a node
    refuses the write with "run `cluster upgrade`", a shard adds no leaf for it, and the client keeps it out of other writes' requests. The simulator's observer checks it.
 2. Put a changed rule for an existing write, or a new state record, under `batch.format_version >= FormatVersion::V5`. It must depend on the leaf's version alone, because
-   audits replay leaves. A rule that must hold on all shards *before* any new record exists belongs to the leaf of `ActivateFormat { version: 4 }`, which a new cluster lacks.
+   audits replay leaves. A rule that must hold on all shards *before* any new record exists belongs to every leaf of version 4 or later. A shard can reach
+   that version without an `ActivateFormat` leaf: through another shard of its cell, a restore, or `cluster init`.
 3. Send a new peer message, or a new field of the WAL, only if `Consensus::format_version() >= FormatVersion::V4`. Send a new response only if `Session::wire_version() >= 4`.
 4. Put a backfill after the steps in `ClusterDirectory::activate_format`, and any refusal (a move in progress, a fence) beside `require_support`.
 5. A restore appends its leaves under the restored version. If the record spans shards, complete it in `backup/cross_shard.rs`.
@@ -55,6 +56,14 @@ Format 5 is unreleased, so its rules may change freely until a fixture of it is 
    in the CLI's `upgrade.rs`, or `Config::format_version` in the simulator. A quarter of the random seeds start at version 3, and activate under faults.
 
 A `checker` credential cannot read leaves, and a head holds no version. A check that must know the version at its head needs a state record, which step 2 can add.
+
+**Deletions without marks need more than this gate.** Version 4 leaves each filter complete, and a restore raises it again. A learner that lies, or a cell that is vouched for on disks from before the
+activation, could still prove an absent mark to a client of 0.3.0. So each filter must first become incomplete, as [design-hierarchies](design-hierarchies.md) describes.
+
+## Review
+
+An independent model read the first implementation, and found that a *revoked* admin credential could activate a version: a node raised it before the shard rejected the write. A node now
+looks the credential up in its applied state, under a lease. It also found that one write could jump from version 3 to 5, and the limit above.
 
 ## The end of programs before 0.3.0
 

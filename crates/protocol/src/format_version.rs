@@ -17,8 +17,8 @@ impl FormatVersion {
     /// The first step of an activation: the rules of [`Self::V3`], without programs of release 0.3.0.
     /// Those announce this number to their peers, but refuse a frame or a WAL that has activated it.
     pub const V4: Self = Self(4);
-    /// A leaf of this version proves that no shard of the cluster serves a program of release 0.3.0:
-    /// each has certified a leaf of [`Self::V4`] or later, or never had an earlier version.
+    /// A leaf of this version proves that every shard has certified a leaf of [`Self::V4`] or later, or
+    /// never had an earlier version. So no correct node serves a program of release 0.3.0.
     pub const V5: Self = Self(5);
     /// The versions that an activation gives to every shard, one after the other.
     pub const ACTIVATION_STEPS: [Self; 2] = [Self::V4, Self::V5];

@@ -56,7 +56,7 @@ impl BorshDeserialize for Write {
 
 impl Write {
     /// Returns the first format version that has this kind of write. Below it, a node refuses the
-    /// write and a shard adds no leaf for it. This is the only gate that a new kind of write needs.
+    /// write and a shard adds no leaf for it.
     pub fn required_version(&self) -> FormatVersion {
         if let WriteBody::ActivateFormat { version, .. } = self.body {
             return version;

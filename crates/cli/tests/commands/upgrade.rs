@@ -101,9 +101,14 @@ async fn interrupted_upgrade_is_resumed_without_a_member_and_a_repetition_adds_n
     let request_id = RequestId([1; 16]);
     let write = Write { request_id, base_size: 0, if_version: None, actor: None, body };
     let request = ShardRequest { writes: vec![write], ..ShardRequest::new(SHARD, 0) };
-    let mut writer = RawConnection::open(&cluster, NODE, "writer").await;
-    let response = writer.run_request(build_request(vec![request.clone()])).await;
-    assert!(matches!(response, Response::Refused(_, Refusal::Unauthorized(_))), "{response:?}");
+    cluster.run_command("credential issue leaked --role admin --dir .").expect_code(0);
+    cluster.run_script("credential revoke leaked --dir .; heads --node 1");
+    for name in ["writer", "leaked"] {
+        let mut connection = RawConnection::open(&cluster, NODE, name).await;
+        let response = connection.run_request(build_request(vec![request.clone()])).await;
+        assert!(matches!(response, Response::Refused(_, Refusal::Unauthorized(_))), "{response:?}");
+    }
+    assert_version(&cluster, 3);
     RawConnection::open(&cluster, NODE, "admin").await.fetch_answer(request).await;
     let client = cluster.open_client().await;
     let fetch_versions = async || {

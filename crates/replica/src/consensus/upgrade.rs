@@ -40,9 +40,9 @@ impl Consensus {
         true
     }
 
-    /// Activates the version that `command` asks for, if every other member runs a program that has it.
-    /// Otherwise the command adds no leaf. Safety does not depend on that check: a member that returns
-    /// to an older program only loses messages.
+    /// Activates the version that `command` asks for, if that is the next one and every other member runs
+    /// a program that has it. Otherwise the command adds no leaf. Safety does not depend on the members'
+    /// announcements: one that returns to an older program only loses messages.
     pub(super) fn activate_requested_version(&mut self, command: &[u8]) {
         let is_supported = |member| self.peer_support.get(&member) >= Some(&FormatVersion::V5);
         if self.format_version() < FormatVersion::NEWEST
@@ -50,7 +50,7 @@ impl Consensus {
                 || self.list_other_members().all(is_supported))
             && let Ok(Command::Write(_, write)) = decode(command)
             && let WriteBody::ActivateFormat { version, .. } = write.body
-            && version.is_supported()
+            && version.0 == self.format_version().0 + 1
         {
             self.activate_version(version);
         }

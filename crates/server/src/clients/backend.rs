@@ -8,13 +8,13 @@ use freshledger_merkle::state::{Key, PageAccess};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{
-    Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask, Write,
+    Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask, Write, WriteBody,
 };
 use freshledger_replica::ShardVersion;
 use freshledger_replica::prover::{ProveError, prove_shard};
 use freshledger_service::{Answer, AnswerJob, Backend, BatchId, Completion, Query, StageTimes};
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 
 use super::credentials::Credentials;
 use super::wire_versions::check_write_version;
@@ -49,6 +49,9 @@ impl Backend for NodeBackend {
     }
 
     fn check_write(&self, write: &Write) -> Result<(), Refusal> {
+        if let WriteBody::ActivateFormat { shard, .. } = write.body {
+            return self.authorize_activation(shard);
+        }
         let check = || check_write_version(write, *self.context.format_version.borrow());
         // A node without a lease may have just started, or lost its disk, and so may not know the
         // cell's version. The core publishes the version before the leases, so it is read again.
@@ -111,6 +114,16 @@ impl NodeBackend {
     ) -> Self {
         let credential_key = ObjectKey::for_credential(credential.id).to_header_key();
         Self { context, completions, credentials, credential, credential_key }
+    }
+
+    /// A node activates a version before `shard` could reject the write of a revoked credential. This
+    /// may wait for one page, which only an admin's activation causes.
+    fn authorize_activation(&self, shard: ShardId) -> Result<(), Refusal> {
+        // Read first, so that the credential is checked in a state that the lease covers.
+        let has_lease = self.context.has_lease(shard);
+        let unread_shards =
+            block_in_place(|| self.authorize_in_shards(shard.into(), PageAccess::Load))?;
+        if has_lease && unread_shards.is_empty() { Ok(()) } else { Err(Refusal::Lagging) }
     }
 
     pub(super) fn submit_disk_proof(

@@ -1,7 +1,7 @@
 //! The clients and the writes that a node serves at its active format version.
 
 use freshledger_protocol::wire::{Refusal, Request, WIRE_VERSION, WIRE_VERSION_MIN};
-use freshledger_protocol::{FormatVersion, Write, WriteBody};
+use freshledger_protocol::{FormatVersion, Write};
 use tokio::sync::watch;
 
 /// Clients take a reason that starts with `wire_version is` for an outdated node, so this differs.
@@ -51,10 +51,7 @@ pub(super) fn check_request_version(wire_version: u16, request: &Request) -> Res
 
 /// Refuses a `write` for which a shard at the version `active` would add no leaf.
 pub(super) fn check_write_version(write: &Write, active: FormatVersion) -> Result<(), Refusal> {
-    if active == FormatVersion::NEWEST
-        || write.required_version() <= active
-        || matches!(write.body, WriteBody::ActivateFormat { .. })
-    {
+    if active == FormatVersion::NEWEST || write.required_version() <= active {
         return Ok(());
     }
     let required = write.required_version().0;
@@ -64,7 +61,7 @@ pub(super) fn check_write_version(write: &Write, active: FormatVersion) -> Resul
 
 #[cfg(test)]
 mod tests {
-    use freshledger_protocol::RequestId;
+    use freshledger_protocol::{RequestId, WriteBody};
 
     use super::*;
 

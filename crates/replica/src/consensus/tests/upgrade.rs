@@ -71,6 +71,8 @@ fn a_request_activates_its_version_only_once_all_five_members_support_it() {
     assert_all_commit_with(&mut cluster, "one old member", FormatVersion::V3);
     cluster.old_nodes.clear();
     assert_all_commit_with(&mut cluster, "no request", FormatVersion::V3);
+    request_version(&mut cluster, 3, FormatVersion::V5);
+    assert_all_commit_with(&mut cluster, "skipped step", FormatVersion::V3);
     for version in FormatVersion::ACTIVATION_STEPS {
         request_version(&mut cluster, 3, version);
         assert_all_commit_with(&mut cluster, &format!("{version:?}"), version);
