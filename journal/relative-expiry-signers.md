@@ -1,5 +1,7 @@
 # A fast writer and one fast node prolonged a relative expiry
 
+Signers no longer state the median: see [corrected-clocks](corrected-clocks.md).
+
 Found by an independent model, on real processes whose clocks a preloaded library shifted.
 
 ## How it showed

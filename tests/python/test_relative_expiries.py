@@ -3,12 +3,14 @@
 import os
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from cluster_operator import start_operator
+from local_agent import build_grant, build_write, start_agent
 from local_cluster import PROGRAM, REPOSITORY, wait_until
 
 DAY_MS = 86_400_000
@@ -64,7 +66,7 @@ def run_grant(config_path, *options, **environment):
 def assert_right_expiry(operator, started_at):
     (entry,) = operator.cluster.run_client("acl", "plan")["entries"]
     counted_from = datetime.fromisoformat(entry["expires_at"]) - DURATION
-    # A slow node states a time that is as old as its samples of its peers' clocks.
+    # The cell's time is as old as the leader's samples of its peers' clocks.
     assert started_at - timedelta(minutes=10) <= counted_from <= datetime.now(UTC), entry
 
 
@@ -82,6 +84,35 @@ def test_two_slow_nodes_do_not_shorten_a_grant(operator, clock):
         started_at = datetime.now(UTC)
         run_grant(operator.cluster.config_path, "--node", str(node_id))
         assert_right_expiry(operator, started_at)
+
+
+def test_two_slow_nodes_do_not_shorten_the_grants_of_a_batch(operator, clock):
+    restart_with_wrong_clocks(operator, clock, -DAY_MS)
+    operator.stop_nodes([5])
+    documents = ["plan", "notes", "budget"]
+    writes = [build_write(it, build_grant("user:ann") | {"expires_at": "1h"}) for it in documents]
+    started_at = datetime.now(UTC)
+    with start_agent(operator.cluster.config_path) as agent:
+        agent.post("/v1/writes", writes=writes)
+        rejected = [it for it in agent.post("/v1/changes", all=True) if "rejection" in it]
+    assert_right_expiry(operator, started_at)
+    assert [it["document"] for it in rejected] == ["clock-probe-1"]
+
+
+def test_corrected_clocks_take_effect_at_once(operator, clock):
+    node_ids = [1, 2, 3, 4, 5]
+    operator.stop_nodes(node_ids)
+    operator.start_nodes(node_ids, **clock.environment)
+    operator.run_command("cluster", "up")
+    run_grant(operator.cluster.config_path)
+    with start_agent(operator.cluster.config_path) as agent:
+        for _ in range(3):
+            clock.set_offset(DAY_MS)
+            # The nodes read each other's clocks every 50 ms.
+            time.sleep(1)
+            assert agent.get_decision("plan", "user:ann") == "denied"
+            clock.set_offset(0)
+            assert agent.get_decision("plan", "user:ann") == "allowed"
 
 
 def test_clock_that_is_set_back_after_parsing_does_not_prolong_a_grant(operator, clock):

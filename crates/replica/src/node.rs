@@ -93,7 +93,7 @@ impl Node {
         match &mut self.role {
             Role::Voter(Voter { consensus, certification, .. }) => {
                 consensus.handle_time(now);
-                certification.handle_time(Time { unix_ms: consensus.get_signer_time_ms(), ..now });
+                certification.handle_time(now);
             }
             Role::Learner(follower, coordinator) => {
                 follower.handle_time(now);

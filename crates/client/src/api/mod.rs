@@ -15,6 +15,7 @@ mod nodes;
 mod parents;
 mod proofs;
 mod reads;
+mod relative_expiries;
 mod restore;
 mod revoke_all;
 mod stray_ids;

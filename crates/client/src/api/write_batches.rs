@@ -86,13 +86,22 @@ impl<'a> WritePipeline<'a> {
         requests: &mut [WriteRequest],
     ) -> (BTreeMap<usize, Error>, BTreeSet<usize>) {
         let context = self.halve_timeout();
+        let mut start_times = BTreeMap::new();
+        let compute_shard = |it: &WriteRequest| it.body().compute_shard(context.state.shard_count);
+        for request in requests.iter().filter(|request| request.has_relative_expiry()) {
+            start_times.entry(compute_shard(request)).or_insert_with(|| {
+                self.with_context(context).read_start_time(compute_key(request)).boxed().shared()
+            });
+        }
+        let start_times = &start_times;
         let reading_requests = requests.iter_mut().enumerate().filter(|(_, request)| {
             request.has_relative_expiry() || self.find_stray_ids(request).is_some()
         });
         let preparations = reading_requests.map(|(index, request)| async move {
             let preparation = async {
                 if request.has_relative_expiry() {
-                    context.correct_relative_expiries(request).await?;
+                    let start_time = start_times[&compute_shard(request)].clone().await?;
+                    request.limit_relative_expiries(start_time);
                 }
                 context.check_stray_ids(self.find_stray_ids(request).unwrap_or_default()).await
             };

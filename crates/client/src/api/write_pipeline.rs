@@ -63,6 +63,10 @@ impl<'a> WritePipeline<'a> {
         Self { has_exact_ids: true, ..self }
     }
 
+    pub(super) fn with_context(self, context: CallContext<'a>) -> Self {
+        Self { context, ..self }
+    }
+
     pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
         let search = self.prepare_retry_search(&request);
         self.resolve_refusal(search, self.send_one(request).await).await
@@ -87,7 +91,8 @@ impl<'a> WritePipeline<'a> {
     async fn send_one(self, mut request: WriteRequest) -> Result<Receipt, Error> {
         let shard = self.validate_write(&request)?;
         if request.has_relative_expiry() {
-            Box::pin(self.context.correct_relative_expiries(&mut request)).await?;
+            let object = request.body().compute_object_key();
+            request.limit_relative_expiries(Box::pin(self.read_start_time(object)).await?);
         }
         if let Some(stray_ids) = self.find_stray_ids(&request) {
             // Boxed, so that this rare path does not enlarge the future of every write.
@@ -260,13 +265,13 @@ impl<'a> WritePipeline<'a> {
     fn with_class_of(self, chunk: &[PendingWrite]) -> Self {
         let is_narrowing = chunk.iter().all(|pending| pending.body().is_only_narrowing());
         let class = if is_narrowing { Class::Narrowing } else { Class::Write };
-        Self { context: self.context.with_class(class), ..self }
+        self.with_context(self.context.with_class(class))
     }
 
     /// Performs one attempt of each write of `chunk`. Returns their proofs, and whether the base
     /// was recent. `fresh_size` is from a head that was certified for this attempt. No write of
     /// `chunk` was rejected after `rejected_by`.
-    async fn send_chunk(
+    pub(super) async fn send_chunk(
         self,
         shard: ShardId,
         chunk: &mut [PendingWrite],

@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
-use freshledger_protocol::{FormatVersion, MovePhase, Read, ShardId, UnixTime};
-use freshledger_verifier::{AttemptBase, TimeSample, WriteReceipt, WriteRequest};
+use freshledger_protocol::{FormatVersion, MovePhase, ShardId, UnixTime};
+use freshledger_verifier::{AttemptBase, TimeSample, WriteReceipt};
 
 use super::write_pipeline::{ProofResult, WritePipeline, find_receipt};
+use crate::Unavailable;
 use crate::call::CallContext;
 use crate::clock_reading::ClockReading;
 use crate::job::SendCheck;
-use crate::{Error, Unavailable};
 
 /// The timestamp of a leaf whose write was sent and proven within `attempt`.
 #[derive(Clone)]
@@ -141,24 +141,5 @@ impl WritePipeline<'_> {
         let [time_sample, cell_sample] =
             [time_sample, cell_sample].map(|sample| sample.map(|it| it.to_sample(now)));
         (AttemptBase { size, is_recent, time_sample, cell_sample }, now)
-    }
-}
-
-impl CallContext<'_> {
-    /// Limits the relative expiries of `request` by the earliest signer's clock, since this host's
-    /// and two signers' may all be fast. A clock that is behind only ends access early.
-    pub(super) async fn correct_relative_expiries(
-        self,
-        request: &mut WriteRequest,
-    ) -> Result<(), Error> {
-        let started_at = self.runtime.get_time();
-        let read = Read::Time { object: request.body().compute_object_key() };
-        if let Some(signers_time) = self.read_one(read).await?.get_earliest_signer_time() {
-            let (now, duration) =
-                (self.runtime.get_unix_time(), self.runtime.get_time() - started_at);
-            self.state.clock_alert.compare_clocks(signers_time, now, duration);
-            request.limit_relative_expiries(signers_time);
-        }
-        Ok(())
     }
 }

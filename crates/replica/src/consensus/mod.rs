@@ -392,16 +392,6 @@ impl Consensus {
         self.replicas.find(shard)?.leader()
     }
 
-    /// Returns the time that the node states in a timed round: its own clock, or a time that three
-    /// clocks have reached if its own is provably behind. Relative expiries count from the earliest
-    /// signer's time, so a slow clock would shorten them.
-    pub(crate) fn get_signer_time_ms(&self) -> u64 {
-        let Context { clock, now, .. } = &self.context;
-        // Only a node that accepts expiries may have a timestamp above that time.
-        let reached_ms = clock.get_timestamp().filter(|_| !clock.get_status().accepts_expiries);
-        now.unix_ms.max(reached_ms.unwrap_or_default())
-    }
-
     /// Returns the present round trip to the fastest peer.
     pub fn get_peer_round_trip(&self) -> Duration {
         self.context.detector.get_round_trip(self.context.now.monotonic)

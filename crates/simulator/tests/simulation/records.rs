@@ -123,6 +123,25 @@ fn any_one_right_clock_of_four_ends_an_expired_grant() -> ScriptResult {
 }
 
 #[test]
+fn a_grant_is_valid_as_soon_as_fast_clocks_are_corrected() -> ScriptResult {
+    const HOUR_MS: i64 = 3_600_000;
+    for fast_nodes in [&NODES[..], &NODES[2..]] {
+        let mut world = start_with_grant(Config::default())?;
+        let grant =
+            DocumentChange::GrantUntil(build_user(0), Role::Editor, UnixTime(HOUR_MS as u64));
+        complete_change(&mut world, &[1], build_write(grant))?;
+        for (offset_ms, expected) in [(2 * HOUR_MS, DENIED), (0, ALLOWED)] {
+            world.run_for(Duration::from_secs(1))?;
+            for node in fast_nodes {
+                world.inject_fault(Fault::SetClockOffset(*node, offset_ms))?;
+            }
+            assert_eq!(run_check(&mut world, &[1])?, expected);
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn an_account_that_was_suspended_before_the_activation_follows_each_later_change() -> ScriptResult {
     let mut world = start_with_four_shards()?;
     let grant = build_document_write(0, DocumentChange::Grant(build_user(0), Role::Editor));
