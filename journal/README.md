@@ -34,6 +34,7 @@ An entry whose decision was replaced says so below its title.
 - [suspension-notices](suspension-notices.md): a released client allowed a suspended account, and how its nodes prevent that.
 - [ancestor-hints](ancestor-hints.md): an ordinary check reads a whole chain in one step; the least work with folders.
 - [final-deletions](final-deletions.md): no move revives a document whose folder is deleted, and the design for the race that remains.
+- [corrected-clocks](corrected-clocks.md): signers state their own clocks, and a writer takes the median for a duration from a leaf.
 - [signers-time](signers-time.md): expiries without a second signature, and without a cost for ledgers that have none.
 - [duplicate-window](duplicate-window.md): remembering request ids and written keys in bounded memory.
 - [write-expiry](write-expiry.md): rejecting a late grant after a narrowing of another key.
@@ -142,6 +143,7 @@ The earlier designs:
 - [import-records](import-records.md): parents, expiries and statuses in `import` and `reconcile`.
 - [audit](audit.md): complete results, and locating a tampered leaf.
 - [background-proofs](background-proofs.md): reconciliations that yield to checks, and the check of their results.
+- [reconcile-covered-position](reconcile-covered-position.md): a cursor that hides no change after any number of incomplete lists.
 - [reconcile-cost](reconcile-cost.md): an index of groups and accounts by version, against scans of the log and of the headers.
 - [cursor-safety](cursor-safety.md): when a cursor may advance.
 - [unknown-targets](unknown-targets.md): how a write knows that its target was unknown, and how ids are printed.

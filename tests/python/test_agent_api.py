@@ -331,7 +331,8 @@ def test_reconcile_of_a_wrong_list_keeps_the_cursor(agent, document):
         result = agent.post("/v1/reconcile", documents=documents, since=since, assume_complete=True)
         assert "cursor_not_advanced" not in result
         lines = agent.post("/v1/changes", since=result["cursor"])
-        assert [line["kind"] for line in lines] == ["cursor"]
+        assert [line.get("document") for line in lines] == [document, None]
+        assert result["cursor"]["heads"] != since["heads"]
         assert list_changed(result) == [document]
 
 

@@ -10,8 +10,10 @@ import pytest
 from independent_verifier.borsh import U32, encode_value
 from independent_verifier.primitives import VerificationError
 from independent_verifier.saved_heads import _parse_saved_heads, verify_saved_heads
-from local_agent import Agent, build_grant, build_write, start_agent
+from local_agent import Agent, start_agent
 from local_cluster import Cluster, start_cluster
+
+CURSOR_OBJECTS_MAX = 65_536
 
 
 @pytest.fixture(scope="module")
@@ -125,15 +127,22 @@ def test_cursor_of_truncated_principals_hides_no_change(agent: Agent, document: 
         cursor = result["cursor"]
 
 
-def test_changes_that_exceed_the_cursor_are_listed_twice(agent: Agent, document: str) -> None:
-    documents = [f"{document}-{index}" for index in range(2_100)]
-    cursor = agent.post("/v1/heads")["cursor"]
-    agent.post("/v1/writes", writes=[build_write(it, build_grant("user:ann")) for it in documents])
-    for expected in (documents, documents[2_048:], []):
-        result = agent.post("/v1/reconcile", documents=documents, since=cursor)
-        assert result["changed"] == expected
-        cursor = result["cursor"]
-        assert len(cursor.get("previous", "")) < 34 << 10
+def test_changes_that_exceed_the_cursor_are_listed_again(tmp_path: Path) -> None:
+    documents = [f"plan-{index}" for index in range(CURSOR_OBJECTS_MAX + 50)]
+    import_path = tmp_path / "grants.csv"
+    rows = "".join(f"{name},user:ann,viewer\n" for name in documents)
+    import_path.write_text(f"document,principal,role\n{rows}")
+    steps = [(False, len(documents)), (False, 50), (True, 50), (False, 0)]
+    with start_cluster(shard_count=1) as cluster, start_agent(cluster.config_path) as agent:
+        cursor = agent.post("/v1/heads")["cursor"]
+        cluster.run_client("import", import_path)
+        for assume_complete, expected_count in steps:
+            body = {"documents": documents, "since": cursor, "assume_complete": assume_complete}
+            # An encoded body skips the slow validation against the schema.
+            result = agent.send_request("POST", "/v1/reconcile", json.dumps(body)).body
+            assert len(result["changed"]) == expected_count
+            cursor = result["cursor"]
+            assert len(cursor.get("previous", "")) < 16 * CURSOR_OBJECTS_MAX + 1_024
 
 
 def test_previous_cursor_is_covered_by_the_checksum_and_the_version(

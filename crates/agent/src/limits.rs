@@ -15,6 +15,8 @@ pub(crate) const UNMETERED_BODY_BYTES: usize = 4 << 10;
 pub(crate) const BODY_SEPARATORS_MAX: usize = 2_000_000;
 /// The same for a cursor, which has under 1,000.
 pub(crate) const CURSOR_SEPARATORS_MAX: usize = 10_000;
+/// Reported objects in the cursor of `/v1/reconcile`. Their 1 MiB leaves room for the next list.
+pub(crate) const CURSOR_OBJECTS_MAX: usize = 65_536;
 /// Larger bodies are parsed one at a time.
 pub(crate) const PARALLEL_BODY_BYTES_MAX: usize = 64 << 10;
 /// Bytes of a message that may quote the body.

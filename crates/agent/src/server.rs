@@ -83,7 +83,6 @@ impl Agent {
             readiness: Readiness::new(options.fork_handler),
             metrics: Metrics::new(),
             restore: Restore::new(&client),
-            split_lists: Default::default(),
             client,
             root_key: options.root_key,
             public_url: options.public_url,

@@ -1,12 +1,14 @@
 //! The changes after a cursor.
 //!
 //! They are complete because the feed reads every leaf index from the cursor's size up to the size
-//! of a fresh head, which is proven to extend the cursor.
+//! of a fresh head, which is proven to extend the cursor. The cursor of a reconciliation covers its
+//! last leaves only for some objects, so the feed begins before those, and returns the others' changes.
 
-use freshledger_client::{Client, Error, SavedHeads};
+use freshledger_client::{CertifiedHead, Client, Error, SavedHeads};
+use freshledger_protocol::ObjectKind;
 
 use crate::range_reader::{RangeReader, Reservation};
-use crate::{Change, list_leaf_ranges};
+use crate::{Change, get_cursor_size, list_uncovered_ranges};
 
 /// The leaves that a [`ChangeFeed`] returns. It verifies all of them in either case.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -57,7 +59,7 @@ impl ChangeFeed {
 
     fn begin_pass(&mut self) {
         self.is_caught_up = false;
-        for (shard, range) in list_leaf_ranges(&self.cursor, &self.target) {
+        for (shard, range) in list_uncovered_ranges(&self.cursor, &self.target) {
             self.reader.add_range(shard, range);
         }
     }
@@ -84,14 +86,36 @@ impl ChangeFeed {
             return Ok(None);
         };
         let head = self.target.get_head(shard).expect("the range came from this head");
-        if changes.last().is_some_and(|change| change.index + 1 == head.size) {
-            let heads = self.cursor.heads().iter().chain([head]).cloned();
-            self.cursor = SavedHeads::new(self.target.manifest().clone(), heads);
+        let is_last_page = changes.last().is_some_and(|change| change.index + 1 == head.size);
+        let cursor_size = get_cursor_size(&self.cursor, shard);
+        changes.retain(|change| change.index >= cursor_size || self.is_unreported(change));
+        if is_last_page {
+            self.cursor = self.build_advanced_cursor(head);
         }
         if self.filter == ChangeFilter::Effective {
             changes.retain(|change| change.get_effective_write().is_some());
         }
         Ok(Some(changes))
+    }
+
+    /// Returns whether the reconciliation that returned the cursor has left out `change`, which is
+    /// below the cursor's head.
+    fn is_unreported(&self, change: &Change) -> bool {
+        self.cursor.get_previous().zip(change.get_effective_write()).is_some_and(
+            |(previous, body)| {
+                let object = body.compute_object_key();
+                let needs_listing = object.kind == ObjectKind::Document
+                    || previous.has_principal_list && body.to_principal().is_some();
+                needs_listing && !previous.is_reported(&object)
+            },
+        )
+    }
+
+    fn build_advanced_cursor(&self, head: &CertifiedHead) -> SavedHeads {
+        let mut previous = self.cursor.get_previous().cloned();
+        previous.iter_mut().for_each(|previous| previous.cover_head(head));
+        let heads = self.cursor.heads().iter().chain([head]).cloned();
+        SavedHeads::new(self.target.manifest().clone(), heads).with_previous(previous)
     }
 
     /// Returns a cursor that covers only changes which were returned. Save it after handling them.

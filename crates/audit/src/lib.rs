@@ -43,3 +43,13 @@ fn list_leaf_ranges(
         target.heads().iter().map(|it| (it.shard, get_cursor_size(cursor, it.shard)..it.size));
     ranges.filter(|(_, range)| !range.is_empty())
 }
+
+/// Like [`list_leaf_ranges`], with the leaves that `cursor` covers only for some objects.
+fn list_uncovered_ranges(
+    cursor: &SavedHeads,
+    target: &SavedHeads,
+) -> impl Iterator<Item = (ShardId, Range<u64>)> {
+    let ranges =
+        target.heads().iter().map(|it| (it.shard, cursor.get_covered_size(it.shard)..it.size));
+    ranges.filter(|(_, range)| !range.is_empty())
+}

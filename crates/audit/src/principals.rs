@@ -8,13 +8,16 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use freshledger_client::{Client, Error, ProvenRead, SavedHeads};
+use freshledger_proof::state::EMPTY_ROOT;
 use freshledger_protocol::{
     InputError, ObjectKey, ObjectStatus, Principal, ShardId, principal_index,
 };
 use serde::Serialize;
 
 use crate::resumption::{read_headers, read_with_resumption};
-use crate::{Change, RangeReader, Reconciliation, get_cursor_size};
+use crate::{
+    Change, RangeReader, Reconciliation, get_cursor_size, list_leaf_ranges, list_uncovered_ranges,
+};
 
 /// A node schedules a page by its limit, and most answers are short.
 const FIRST_PAGE_ENTRIES: u32 = 64;
@@ -45,12 +48,6 @@ impl PrincipalChanges {
         self.resumed_accounts.extend(page.resumed_accounts);
     }
 
-    pub(crate) fn list_objects(&self) -> impl Iterator<Item = ObjectKey> {
-        let Self { changed_groups, deleted_accounts, suspended_accounts, resumed_accounts } = self;
-        let lists = [changed_groups, deleted_accounts, suspended_accounts, resumed_accounts];
-        lists.into_iter().flatten().filter_map(find_object)
-    }
-
     fn add_principal(&mut self, principal: Principal, status: ObjectStatus) {
         let list = match status {
             _ if !principal.is_account() => &mut self.changed_groups,
@@ -74,18 +71,25 @@ pub(crate) struct PrincipalReader {
     /// Leaves that may name a changed group or account.
     leaves: RangeReader,
     reported: HashSet<ObjectKey>,
+    /// The headers of the newest batch of `listed`.
+    listed_headers: Vec<ProvenRead>,
 }
 
 impl PrincipalReader {
-    /// Finds all groups and accounts that changed between `cursor` and `target`, or later.
+    /// Finds all groups and accounts that changed between `cursor` and `target`, or later. After a
+    /// reconciliation with a list of principals, it includes those that the list lacked.
     pub(crate) fn for_all(client: &Client, cursor: &SavedHeads, target: &SavedHeads) -> Self {
         // A shard without a write has no index, and the role checker cannot read its other leaves.
-        let is_changed = |shard| {
-            let [before, after] = [cursor, target].map(|it| Some(it.get_head(shard)?.state_root));
+        let has_skipped = cursor.get_previous().is_some_and(|it| it.has_principal_list);
+        let is_changed = |(shard, range): &(ShardId, Range<u64>)| {
+            let [before, after] = [cursor, target].map(|it| Some(it.get_head(*shard)?.state_root));
             before != after
+                || range.start < get_cursor_size(cursor, *shard) && after != Some(EMPTY_ROOT)
         };
-        let ranges = crate::list_leaf_ranges(cursor, target);
-        let unread_versions = ranges.filter(|(shard, _)| is_changed(*shard)).collect();
+        let unread_versions = match has_skipped {
+            true => list_uncovered_ranges(cursor, target).filter(is_changed).collect(),
+            false => list_leaf_ranges(cursor, target).filter(is_changed).collect(),
+        };
         Self { unread_versions, ..Self::new(client, cursor) }
     }
 
@@ -113,7 +117,13 @@ impl PrincipalReader {
             page_entries: FIRST_PAGE_ENTRIES,
             leaves: RangeReader::new(client),
             reported: HashSet::new(),
+            listed_headers: Vec::new(),
         }
+    }
+
+    /// Returns the headers that the last call of [`Self::read_changes`] has compared with the cursor.
+    pub(crate) fn take_listed_headers(&mut self) -> Vec<ProvenRead> {
+        std::mem::take(&mut self.listed_headers)
     }
 
     /// Returns the next changes, which may be none, or `None` after the last.
@@ -222,10 +232,10 @@ impl PrincipalReader {
             is_skipped || read.version() >= Some(get_cursor_size(&self.cursor, read.shard()))
         };
         let batch = self.listed.split_off(start).into_iter().zip(&headers).rev();
-        Ok(batch
-            .filter(|(_, read)| is_changed(read))
-            .map(|(it, read)| (it, read.status()))
-            .collect())
+        let changed = batch.filter(|(_, read)| is_changed(read));
+        let changed = changed.map(|(it, read)| (it, read.status())).collect();
+        self.listed_headers = headers;
+        Ok(changed)
     }
 }
 

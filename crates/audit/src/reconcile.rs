@@ -4,8 +4,9 @@
 //! header of every document and of its ancestors, and a range of the principal index for groups and
 //! accounts. A move changes a version, so a chain without a newer version is the cursor's chain.
 //!
-//! A list may be truncated, or be one part of several. So the returned cursor retains its
-//! [`PreviousCursor`], and the next reconciliation reports the changes that this one did not.
+//! A list may be truncated, or be one part of several. So the returned cursor has a
+//! [`PreviousCursor`]: its heads count only for the listed objects, and every other object keeps the
+//! position of the last complete list, however many reconciliations lack it.
 
 use std::collections::{HashMap, HashSet};
 
@@ -22,7 +23,7 @@ use crate::ancestors::{Ancestors, is_truncated};
 use crate::list_evidence::{IncompleteReconciliation, ListEvidence};
 use crate::principals::{PrincipalChanges, PrincipalReader};
 use crate::resumption::{build_bulk_client, fetch_heads_with_resumption, read_headers};
-use crate::{Change, get_cursor_size, list_leaf_ranges};
+use crate::{Change, get_cursor_size, list_uncovered_ranges};
 
 const CONCURRENT_HISTORIES_MAX: usize = 256;
 
@@ -35,7 +36,7 @@ pub struct DocumentChanges {
     pub trashed: Vec<Identifier>,
     /// Active documents that changed in any way after the cursor, and trashed ones whose ACL did.
     /// A move counts as a change of the ACL, and an ancestor's change counts for its descendants.
-    /// It includes the changes that the reconciliation which returned the cursor did not report.
+    /// It includes the changes that earlier reconciliations did not report, because their lists lacked them.
     /// It is `None` without a cursor.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changed: Option<Vec<Identifier>>,
@@ -72,8 +73,8 @@ impl Reconciliation {
         let start = since.cloned().unwrap_or_else(|| SavedHeads::new(client.manifest(), []));
         // Not with bulk priority: other reconciliations must not make the ledger seem unavailable.
         let target = fetch_heads_with_resumption(client, &start).await?;
-        let has_advanced = list_leaf_ranges(&start, &target).next().is_some();
-        let target = target.with_previous(since.filter(|_| has_advanced).map(PreviousCursor::new));
+        let has_leaves = list_uncovered_ranges(&start, &target).next().is_some();
+        let target = target.with_previous(since.filter(|_| has_leaves).map(PreviousCursor::new));
         let client = build_bulk_client(client);
         Ok(Self {
             principals: PrincipalReader::for_all(&client, &start, &target),
@@ -88,14 +89,19 @@ impl Reconciliation {
     }
 
     /// States that the lists name every document of the backup, each by its id in the ledger. The
-    /// cursor then also advances if a list is empty or holds unknown ids. Before
+    /// cursor then also advances if a list is empty or holds unknown ids, and no longer retains the
+    /// changes that precede the backup's cursor for unlisted objects. Before
     /// [`Self::read_principal_changes`], it also saves the search of the log that unknown ids cause.
     pub fn assume_complete_list(&mut self) {
         self.list.is_assumed_complete = true;
+        // Not the new heads: another part of the list may have been read before them.
+        if let Some(previous) = self.target.get_previous_mut() {
+            self.start.heads().iter().for_each(|head| previous.cover_head(head));
+        }
     }
 
     /// Makes [`Self::read_principal_changes`] begin anew, and report only these groups and accounts.
-    /// The cursor then skips the changes of all others. Fails for any other kind of principal.
+    /// The cursor retains the changes of all others. Fails for any other kind of principal.
     pub fn limit_principals(&mut self, principals: Vec<Principal>) -> Result<(), Error> {
         let is_empty = principals.is_empty();
         self.principals = PrincipalReader::for_list(&self.client, &self.start, principals)?;
@@ -110,11 +116,6 @@ impl Reconciliation {
     /// one that the reconciliation began with, unless [`Self::check_completeness`] succeeds.
     pub fn cursor(&self) -> &SavedHeads {
         if self.check_completeness().is_ok() { &self.target } else { &self.start }
-    }
-
-    /// Returns the fresh heads that precede all reads. Unlike [`Self::cursor`], they are not safe to adopt.
-    pub fn get_initial_heads(&self) -> &SavedHeads {
-        &self.target
     }
 
     /// Like [`Client::flush`], with this reconciliation's timeout. A flush needs the cluster if another
@@ -194,11 +195,8 @@ impl Reconciliation {
                 || status == ObjectStatus::Active && chain.iter().any(|it| it.status() != status);
             if is_uncertain || chain.iter().any(|it| self.is_after_cursor(it, it.version())) {
                 self.list.changed_documents.insert(*read.read().object());
-                // No cursor hides a deletion.
-                if status != ObjectStatus::Deleted {
-                    self.record_reported(read.read().object());
-                }
             }
+            chain.iter().for_each(|it| self.record_reported(read.read().object(), it));
             match status {
                 ObjectStatus::Deleted => changes.deleted.push(document.clone()),
                 ObjectStatus::Trashed => changes.trashed.push(document.clone()),
@@ -215,8 +213,11 @@ impl Reconciliation {
         Ok(changed)
     }
 
-    fn record_reported(&mut self, object: &ObjectKey) {
-        if let Some(previous) = self.target.get_previous_mut() {
+    /// Makes the cursor cover `object` up to its heads, if it would otherwise report `header` again.
+    fn record_reported(&mut self, object: &ObjectKey, header: &ProvenRead) {
+        if let Some(previous) = self.target.get_previous_mut()
+            && header.version() >= Some(previous.get_size(header.shard()))
+        {
             previous.record_reported(object);
         }
     }
@@ -232,9 +233,9 @@ impl Reconciliation {
             return Err(InputError::new("since", "groups and accounts need a cursor").into());
         }
         let changes = self.principals.read_changes().await?;
+        let headers = self.principals.take_listed_headers();
         if self.target.get_previous().is_some_and(|previous| previous.has_principal_list) {
-            let objects = changes.iter().flat_map(PrincipalChanges::list_objects);
-            objects.for_each(|object| self.record_reported(&object));
+            headers.iter().for_each(|header| self.record_reported(header.read().object(), header));
         }
         if changes.is_none() {
             self.list.search_unlisted_document(&self.client, &self.start, &self.target).await?;
@@ -244,8 +245,8 @@ impl Reconciliation {
     }
 }
 
-/// Returns those of `documents` that changed after the previous cursor, and that the
-/// reconciliation from there did not report.
+/// Returns those of `documents` that the reconciliation which returned `cursor` did not report, and
+/// that changed after the position which it covers for every object.
 async fn select_skipped_documents(
     client: &Client,
     cursor: &SavedHeads,

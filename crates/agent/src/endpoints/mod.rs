@@ -13,7 +13,6 @@ pub(crate) mod reads;
 pub(crate) mod restore;
 pub(crate) mod revoke_all;
 pub(crate) mod shard_probes;
-mod split_lists;
 mod state;
 mod write_inputs;
 pub(crate) mod writes;

@@ -9,6 +9,7 @@ use super::State;
 use super::cursor::Cursor;
 use super::principal_lists::PrincipalLists;
 use crate::input::{Document, Grantee};
+use crate::limits::CURSOR_OBJECTS_MAX;
 use crate::response::{ApiResult, build_success};
 
 #[derive(Deserialize)]
@@ -62,9 +63,6 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
     let (client, head_fetch) = state.restore.begin_head_fetch();
     let mut reconciliation = Reconciliation::begin(client, since.as_ref()).await?;
     drop(head_fetch);
-    if let Some(since) = since.as_ref().filter(|_| input.documents_only) {
-        state.split_lists.record_later_part(since, reconciliation.get_initial_heads());
-    }
     if input.assume_complete {
         reconciliation.assume_complete_list();
     }
@@ -78,14 +76,16 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
         cursor: None,
         cursor_not_advanced: None,
     };
-    // A later request gets no cursor, because it would skip changes to the earlier ones' documents.
-    if let Some(since) = since.as_ref().filter(|_| !input.documents_only) {
+    if since.is_some() && !input.documents_only {
         let mut principals = PrincipalLists::new(&state.read_memory);
         while let Some(page) = reconciliation.read_principal_changes().await? {
             principals.append_page(&page)?;
         }
-        output.cursor =
-            Some((&state.split_lists.limit_cursor(since, reconciliation.cursor())).into());
+        let mut cursor = reconciliation.cursor().clone();
+        if let Some(previous) = cursor.get_previous_mut() {
+            previous.limit_reported(CURSOR_OBJECTS_MAX);
+        }
+        output.cursor = Some((&cursor).into());
         output.cursor_not_advanced =
             reconciliation.check_completeness().err().map(|cause| cause.to_string());
         return principals.build_response(&output);

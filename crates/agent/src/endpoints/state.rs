@@ -8,7 +8,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::split_lists::SplitLists;
 use crate::access::AccessControl;
 use crate::check_limiter::CheckLimiter;
 use crate::error::ApiError;
@@ -29,7 +28,6 @@ pub(crate) struct State {
     pub(crate) readiness: Readiness,
     pub(crate) metrics: Metrics,
     pub(crate) restore: Restore,
-    pub(crate) split_lists: SplitLists,
     pub(crate) body_budget: BodyBudget,
     pub(crate) check_limiter: CheckLimiter,
     pub(crate) check_budget: CheckBudget,

@@ -83,7 +83,9 @@ fn wrong_list_saves_no_cursor() {
         assert_eq!(output.expect_error(2, cause).expect_json(2)["error"], "bad_input");
         assert_eq!(cluster.read_file("cursor"), cursor);
         cluster.run_successfully("reconcile ids --since cursor --save next --assume-complete");
-        assert_eq!(cluster.run_json("changes --since next").expect_code(0).stdout, "");
+        assert_eq!(cluster.run_successfully("changes --since next")["document"], "007");
+        let heads = |name| serde_json::from_str::<serde_json::Value>(&cluster.read_file(name));
+        assert_ne!(heads("next").unwrap()["heads"], heads("cursor").unwrap()["heads"]);
     }
     // A ledger can also hold the documents of other applications, and a list can have a header.
     for (ids, expected) in [("same", json!([])), ("id\n007\nsame", json!(["007"]))] {

@@ -67,6 +67,12 @@ impl SavedHeads {
         self.previous.as_mut()
     }
 
+    /// Returns the number of leaves of `shard` that this cursor covers for every object.
+    pub fn get_covered_size(&self, shard: ShardId) -> u64 {
+        let size = self.get_head(shard).map_or(0, |head| head.size);
+        self.previous.as_ref().map_or(size, |previous| size.min(previous.get_size(shard)))
+    }
+
     /// Replaces the manifest if `manifest` has a higher version.
     #[must_use]
     pub fn with_newer_manifest(mut self, manifest: &TrustedManifest) -> Self {

@@ -1,7 +1,7 @@
-//! What the cursor of a reconciliation retains of the cursor from which that began.
+//! What the cursor of a reconciliation covers only for some objects.
 //!
-//! A reconciliation cannot tell whether its list was complete. So the next one also reports the
-//! changes between the two cursors, except those of the objects that were reported already.
+//! A reconciliation cannot tell whether its list was complete. So its cursor covers the changes up to
+//! its heads only for the objects that it reported, and retains an older position for all others.
 
 use std::collections::BTreeSet;
 
@@ -9,44 +9,50 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{ObjectKey, ShardId};
 
 use super::SavedHeads;
+use crate::CertifiedHead;
 
-/// Bounds a cursor's growth at 32 KiB of hex. Each further changed object is reported twice.
-const REPORTED_OBJECTS_MAX: usize = 2_048;
-
-/// The start of the reconciliation that returned a cursor, and the objects that it reported.
+/// The last position that a cursor covers for every object, and the objects that changed after it
+/// and are covered up to the cursor's heads.
 ///
 /// No signature covers it. Whatever it holds, it only adds to the changes that follow the heads.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PreviousCursor {
     /// The log size of each shard, indexed by shard.
     sizes: Vec<u64>,
-    /// Whether that reconciliation reported only the groups and accounts of a list.
+    /// Whether the reconciliation reported only the groups and accounts of a list. If not, all of
+    /// them are covered up to the heads.
     pub has_principal_list: bool,
     /// The first bytes of the digest of each reported object.
     reported_objects: BTreeSet<[u8; 8]>,
 }
 
 impl PreviousCursor {
-    /// Retains the sizes of `since`, with no reported object.
+    /// Retains what `since` covers for every object, with no reported object.
     pub fn new(since: &SavedHeads) -> Self {
         let shards = (0..since.manifest().shard_count).map(ShardId);
-        let sizes = shards.map(|shard| since.get_head(shard).map_or(0, |head| head.size));
-        Self {
-            sizes: sizes.collect(),
-            has_principal_list: false,
-            reported_objects: BTreeSet::new(),
-        }
+        let sizes = shards.map(|shard| since.get_covered_size(shard)).collect();
+        Self { sizes, has_principal_list: false, reported_objects: BTreeSet::new() }
     }
 
-    /// Returns the index of the first leaf of `shard` after the previous cursor.
+    /// Records that the changes of all objects in the shard of `head` were reported up to it.
+    pub fn cover_head(&mut self, head: &CertifiedHead) {
+        self.sizes.get_mut(usize::from(head.shard.0)).into_iter().for_each(|it| *it = head.size);
+    }
+
+    /// Returns the index of the first leaf of `shard` that is not covered for every object.
     pub fn get_size(&self, shard: ShardId) -> u64 {
         self.sizes.get(usize::from(shard.0)).copied().unwrap_or(0)
     }
 
-    /// Records that the changes of `object` were reported, unless the set is full.
+    /// Records that the changes of `object` were reported.
     pub fn record_reported(&mut self, object: &ObjectKey) {
-        if self.reported_objects.len() < REPORTED_OBJECTS_MAX {
-            self.reported_objects.insert(get_digest_prefix(object));
+        self.reported_objects.insert(get_digest_prefix(object));
+    }
+
+    /// Forgets the reported objects beyond `count_max`, which the next reconciliation reports again.
+    pub fn limit_reported(&mut self, count_max: usize) {
+        if let Some(&first_excess) = self.reported_objects.iter().nth(count_max) {
+            self.reported_objects.split_off(&first_excess);
         }
     }
 
