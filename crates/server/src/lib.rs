@@ -14,6 +14,7 @@ mod error;
 mod events;
 mod evidence;
 mod fence_file;
+mod host_share;
 mod installation;
 mod learner_store;
 mod listener;

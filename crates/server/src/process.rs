@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::schedule::ITEM_COST;
-use freshledger_protocol::{FormatVersion, NodeRole, Voucher};
+use freshledger_protocol::{FormatVersion, NodeId, NodeRole, Voucher};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, StartupError, Tuning};
 use freshledger_replica::{Node, ShardVersion};
@@ -23,6 +23,7 @@ use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
 use crate::events::{CoreHandle, Event};
 use crate::fence_file::FenceFile;
+use crate::host_share::HostShare;
 use crate::learner_store::LearnerStore;
 use crate::listener::bind_listener;
 use crate::logging::install_logging;
@@ -238,6 +239,7 @@ fn open_context(
         spare_count_max: connections_max / 2,
         waiting_call_count_max: connections_max / 3,
     });
+    let host_share = find_host_share(config.id, &dialer.manifests, &dialer.learners);
     let context = NodeContext {
         service: Arc::new(service),
         cell_index: dialer.cell_index,
@@ -250,8 +252,8 @@ fn open_context(
         format_version: tokio::sync::watch::Sender::new(FormatVersion::OLDEST_ACTIVE),
         greeting: Default::default(),
         pauses: Default::default(),
-        bulk_provers: BulkProvers::start()?,
-        disk_readers: Default::default(),
+        bulk_provers: BulkProvers::start(host_share.get_core_count())?,
+        disk_readers: DiskReaders::new(host_share),
         lease_expiries: [None; _].into(),
         core: core.clone(),
         shards,
@@ -273,6 +275,10 @@ fn compute_connections_max(config: &NodeConfig, dialer: &PeerDialer) -> Result<u
     Ok(config.clients.connections_max.map_or(usize::MAX, NonZeroUsize::get).min(free_file_count))
 }
 
+fn find_host_share(node: NodeId, manifests: &ManifestStore, learners: &LearnerStore) -> HostShare {
+    HostShare::new(node, &manifests.get_newest().contents, &learners.list_learners())
+}
+
 fn start_client_runtime(
     config: &NodeConfig,
     context: &Arc<NodeContext>,
@@ -280,14 +286,15 @@ fn start_client_runtime(
 ) -> Result<Runtime, NodeError> {
     let client_listener = bind_listener("listen_address", config.listen_address)?;
     let metrics_listener = bind_listener("metrics_listen_address", config.metrics_listen_address)?;
-    let default_thread_count =
-        std::thread::available_parallelism()?.get().min(CLIENT_THREAD_COUNT_DEFAULT_MAX);
+    let default_thread_count = find_host_share(config.id, &context.manifests, &context.learners)
+        .get_core_count()
+        .min(CLIENT_THREAD_COUNT_DEFAULT_MAX);
     let thread_count = config.clients.thread_count.map_or(default_thread_count, NonZeroUsize::get);
     let niceness = rustix::process::getpriority_process(None).map_err(io::Error::from)?
         + CLIENT_THREAD_NICENESS;
     let runtime = Builder::new_multi_thread()
         .worker_threads(thread_count)
-        .max_blocking_threads(DiskReaders::THREAD_COUNT_MAX + QUERY_THREAD_COUNT)
+        .max_blocking_threads(context.disk_readers.get_thread_count_max() + QUERY_THREAD_COUNT)
         .thread_name("clients")
         .event_interval(CLIENT_EVENT_INTERVAL)
         // On Linux this sets the calling thread's priority, and lowering it needs no privilege.

@@ -327,3 +327,22 @@ fn start_waits_for_a_port_that_is_released_late() {
     });
     cluster.start_node(node).unwrap();
 }
+
+#[test]
+fn cells_of_one_host_divide_its_cores() {
+    let options = InitOptions { node_count: 10, shard_count: 2, ..InitOptions::default() };
+    let cluster = TestCluster::start_with_options(options);
+    let host_core_count = std::thread::available_parallelism().unwrap().get();
+    let core_count = host_core_count.div_ceil(2).max(2).min(host_core_count);
+    for process_id in list_field(&cluster.read_status()["nodes"], "pid") {
+        let count_threads = |name: &str| {
+            let tasks = fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
+            let names = tasks.flat_map(|task| fs::read_to_string(task?.path().join("comm")));
+            names.filter(|actual| actual.trim_end() == name).count()
+        };
+        // A thread gets its name only once it runs.
+        wait_until(|| {
+            ["apply", "bulk"].map(count_threads) == [core_count.min(8), core_count.div_ceil(2)]
+        });
+    }
+}

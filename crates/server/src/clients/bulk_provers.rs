@@ -18,10 +18,10 @@ pub(crate) struct BulkProvers(mpsc::Sender<Task>);
 
 impl BulkProvers {
     /// Starts a thread for every two cores, which leaves the others free for latency-sensitive work.
-    pub(crate) fn start() -> io::Result<Self> {
+    pub(crate) fn start(core_count: usize) -> io::Result<Self> {
         let (sender, receiver) = mpsc::channel::<Task>();
         let receiver = Arc::new(Mutex::new(receiver));
-        for _ in 0..std::thread::available_parallelism()?.get().div_ceil(2) {
+        for _ in 0..core_count.div_ceil(2) {
             let receiver = Arc::clone(&receiver);
             std::thread::Builder::new().name("bulk".to_owned()).spawn(move || {
                 // Only Linux has a niceness for each thread.
@@ -62,7 +62,7 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
     async fn proof_continues_on_a_disk_reader_with_the_priority_of_the_runtime() {
         let ((sender, receiver), readers) = (mpsc::channel(), ReaderPool::new(1));
-        let provers = BulkProvers::start().unwrap();
+        let provers = BulkProvers::start(2).unwrap();
         let send_niceness = move || sender.send(getpriority_process(None)).unwrap();
         provers.submit_proof(|| Some(move || readers.submit_task(Class::Bulk, send_niceness)));
         assert_eq!(receiver.recv(), Ok(getpriority_process(None)));
@@ -71,7 +71,7 @@ mod tests {
     #[tokio::test]
     async fn proof_runs_at_the_lowest_priority() {
         let (sender, receiver) = mpsc::channel();
-        let provers = BulkProvers::start().unwrap();
+        let provers = BulkProvers::start(2).unwrap();
         provers.submit_proof(move || {
             sender.send(getpriority_process(None)).unwrap();
             None::<fn()>

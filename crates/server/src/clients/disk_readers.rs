@@ -11,6 +11,7 @@ use freshledger_merkle::state::QueuedRead;
 use freshledger_protocol::schedule::{Class, PerClass};
 
 use super::reader_pool::ReaderPool;
+use crate::host_share::HostShare;
 
 /// Threads that wait for cold pages and segments.
 const PROOF_THREAD_COUNT: usize = 64;
@@ -30,19 +31,19 @@ pub(crate) struct DiskReaders {
     remaining_tick_count: AtomicU8,
 }
 
-impl Default for DiskReaders {
-    fn default() -> Self {
+impl DiskReaders {
+    pub(crate) fn new(host_share: HostShare) -> Self {
         Self {
-            proofs: ReaderPool::new(PROOF_THREAD_COUNT),
-            read_ahead: ReaderPool::new(READ_AHEAD_THREAD_COUNT),
+            proofs: ReaderPool::new(host_share.divide_threads(PROOF_THREAD_COUNT)),
+            read_ahead: ReaderPool::new(host_share.divide_threads(READ_AHEAD_THREAD_COUNT)),
             remaining_tick_count: AtomicU8::new(0),
         }
     }
-}
 
-impl DiskReaders {
-    /// The most blocking threads that they take from the runtime.
-    pub(crate) const THREAD_COUNT_MAX: usize = PROOF_THREAD_COUNT + READ_AHEAD_THREAD_COUNT;
+    /// Returns the most blocking threads that they take from the runtime.
+    pub(crate) fn get_thread_count_max(&self) -> usize {
+        self.proofs.thread_count_max + self.read_ahead.thread_count_max
+    }
 
     pub(super) fn submit_proof(&self, class: Class, prove: impl FnOnce() + Send + 'static) {
         self.record_miss();
@@ -83,7 +84,8 @@ mod tests {
 
     #[tokio::test]
     async fn missing_pages_are_searched_only_for_some_ticks_after_a_miss() {
-        let (readers, mut search_count) = (DiskReaders::default(), 0);
+        let host_share = HostShare::from_addresses(freshledger_protocol::NodeId(1), &[]);
+        let (readers, mut search_count) = (DiskReaders::new(host_share), 0);
         for tick in 0..4 * READ_AHEAD_TICK_COUNT {
             if tick == READ_AHEAD_TICK_COUNT {
                 readers.submit_proof(Class::Read, || {});

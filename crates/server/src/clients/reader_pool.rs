@@ -18,7 +18,7 @@ struct State {
 /// Borrows its threads from the runtime. Each stays until the queue is empty.
 pub(super) struct ReaderPool {
     state: Arc<Mutex<State>>,
-    thread_count_max: usize,
+    pub(super) thread_count_max: usize,
 }
 
 impl ReaderPool {

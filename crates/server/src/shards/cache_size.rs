@@ -1,31 +1,22 @@
 //! The default size of the page cache.
 
-use freshledger_protocol::NodeId;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+use crate::host_share::HostShare;
 
 /// A node's memory that depends on neither the cache nor the records; see
 /// `docs/guide/deployment.md`.
 const FIXED_BYTES: u64 = 2 << 30;
 const CACHE_BYTES_MIN: u64 = 256 << 20;
 
-/// Returns the cache size of a node, which shares this machine with all nodes of the same host.
-pub(super) fn choose_cache_bytes(config: &super::ShardsConfig) -> u64 {
-    let members = config.manifest.members().map(|it| (it.id, it.peer_address.as_str()));
-    let learners = config.learners.iter().map(|it| (it.id, it.peer_address.as_str()));
-    let members = Vec::from_iter(members.chain(learners));
-    compute_cache_bytes(read_memory_limit().unwrap_or(0), &members, config.node)
+pub(super) fn choose_cache_bytes(host_share: HostShare) -> u64 {
+    compute_cache_bytes(read_memory_limit().unwrap_or(0), host_share)
 }
 
 /// The rest is for the branches, the page handles, the allocator and the kernel's page cache.
-fn compute_cache_bytes(memory_bytes: u64, members: &[(NodeId, &str)], node: NodeId) -> u64 {
-    let own = members.iter().find(|(id, _)| *id == node);
-    let node_count = own
-        .map_or(1, |own| members.iter().filter(|member| get_host(member) == get_host(own)).count());
-    ((memory_bytes / node_count as u64).saturating_sub(FIXED_BYTES) * 2 / 3).max(CACHE_BYTES_MIN)
-}
-
-fn get_host<'a>((_, peer_address): &(NodeId, &'a str)) -> Option<&'a str> {
-    peer_address.rsplit_once(':').map(|(host, _)| host)
+fn compute_cache_bytes(memory_bytes: u64, host_share: HostShare) -> u64 {
+    let available_bytes = host_share.divide_memory(memory_bytes).saturating_sub(FIXED_BYTES);
+    (available_bytes * 2 / 3).max(CACHE_BYTES_MIN)
 }
 
 /// Returns the limit of this process's cgroup, or the machine's memory if that is lower.
@@ -43,6 +34,7 @@ fn read_memory_limit() -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use freshledger_protocol::NodeId;
 
     use super::*;
 
@@ -53,7 +45,8 @@ mod tests {
         for (memory_gib, node, expected_mib) in
             [(32, 1, 20_480), (32, 2, 9_557), (4, 1, 1_365), (4, 3, 256), (4, 9, 1_365)]
         {
-            let actual = compute_cache_bytes(memory_gib << 30, &members, NodeId(node));
+            let host_share = HostShare::from_addresses(NodeId(node), &members);
+            let actual = compute_cache_bytes(memory_gib << 30, host_share);
             assert_eq!(actual >> 20, expected_mib);
         }
     }

@@ -70,6 +70,7 @@ pub use self::shard_builder::{ShardBuildError, ShardBuilder};
 use self::shard_set::ShardSet;
 use self::transfer::SnapshotRequest;
 pub(crate) use self::transfer::{ConnectFuture, PeerConnector, TransferStream};
+use crate::host_share::HostShare;
 
 /// Snapshots that are received at a time. Each thread often waits for its source or for an fsync;
 /// the rate limit bounds their CPU use.
@@ -189,7 +190,8 @@ impl Shards {
         builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("transfer").enable_all();
         let runtime = builder.build().map_err(ShardError::Thread)?;
         let mut archive = NodeArchive::open(&config, runtime.handle().clone())?;
-        let choose_default = || cache_size::choose_cache_bytes(&config);
+        let host_share = HostShare::new(config.node, config.manifest, config.learners);
+        let choose_default = || cache_size::choose_cache_bytes(host_share);
         let cache =
             PageCache::new(settings.cache_mib.map_or_else(choose_default, convert_mib_to_bytes));
         let shards = shard::open_shards(&config, &archive.objects, &cache)?;
@@ -223,13 +225,15 @@ impl Shards {
             counters: StorageCounters::default(),
         };
         let versions = context.shards.iter().map(|shard| shard.get_version()).collect();
-        Ok((Self::start_threads(context, runtime, config.data_directory.to_owned())?, versions))
+        let data_directory = config.data_directory.to_owned();
+        Ok((Self::start_threads(context, runtime, data_directory, host_share)?, versions))
     }
 
     fn start_threads(
         context: StorageContext,
         runtime: tokio::runtime::Runtime,
         data_directory: PathBuf,
+        host_share: HostShare,
     ) -> Result<Self, ShardError> {
         let (deletions, released_shards) = unbounded_channel();
         let mut shards = Self {
@@ -249,7 +253,7 @@ impl Shards {
         })?;
         first_check.recv_timeout(FIRST_ARCHIVE_CHECK_TIMEOUT).unwrap_or(Ok(()))?;
         drop(first_check);
-        for _ in 0..shards.context.settings.get_apply_thread_count() {
+        for _ in 0..shards.context.settings.get_apply_thread_count(host_share.get_core_count()) {
             let pool = shards.pool.clone();
             shards.spawn_thread("apply", move |context| {
                 pool.run_worker(context);

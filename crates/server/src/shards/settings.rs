@@ -93,8 +93,7 @@ impl StorageSettings {
         self.get_scrub_interval().min(FIRST_SCRUB_DELAY_MAX)
     }
 
-    pub(super) fn get_apply_thread_count(&self) -> usize {
-        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    pub(super) fn get_apply_thread_count(&self, core_count: usize) -> usize {
         self.apply_thread_count
             .map_or(core_count.min(APPLY_THREAD_COUNT_DEFAULT_MAX), NonZeroUsize::get)
     }
