@@ -211,3 +211,13 @@ So the failure needs a stall, and the new result does not depend on a chosen see
 
 That model changed two tests itself. `128a82b` raises two exact counts of leaves by a suspension's notice; that test had failed since `8d35e4f`.
 `d0c460a` waits for an archive's first identity, after one failure at a load average of 850 that was not reproduced.
+
+## Two agent tests that had been loosened for busy hosts
+
+| Test | Original | As loosened | What stands now |
+| --- | --- | --- | --- |
+| `test_checks_leave_the_restore_class` | The second pass of four calls causes only reads. | Any number of passes, one for each retry at any time, could contain any class. | One pass again. It may count one restore request for each request that the agent abandoned *during the restore*, because a node counts a request when it answers, and one refusal for each retry. Without a retry this is the original assertion. |
+| `test_full_batches_that_wait_for_a_stopped_cell_block_no_other` | Each of 500 batches gets any response within 10 s. | Each succeeds within 120 s. | The same, and no stalled batch has been answered afterwards. The agent's timeout is an hour. The two sibling tests assert that too. |
+
+The 10 s stay removed, because they assert a speed. They stood for "did not wait until a stalled batch released its memory", which the order of the responses now shows on any host.
+A bypass that took between 10 and 120 s for another reason would pass.

@@ -2,12 +2,18 @@
 
 import contextlib
 import json
+import select
 from concurrent.futures import ThreadPoolExecutor
 
 from independent_verifier import keys
 from local_agent import start_agent
 from test_agent_deadlines import find_documents, pause_second_cell
 from test_agent_memory import send_request
+
+
+def assert_unanswered(connections):
+    """Other batches were then answered beside these, and not after a timeout or an eviction."""
+    assert select.select([it.sock for it in connections], [], [], 0)[0] == []
 
 
 def test_listing_for_a_stopped_cell_fails_no_other(cluster, manifest, config_path, document):
@@ -37,15 +43,16 @@ def test_batches_that_wait_for_a_stopped_cell_block_no_other(cluster, manifest, 
         for cell in manifest.cells
     )
     with contextlib.ExitStack() as stack:
-        agent = stack.enter_context(start_agent(config_path, timeout="10m"))
+        agent = stack.enter_context(start_agent(config_path, timeout="1h"))
         # This uses up the restore class, whose batches wait for the heads of all cells.
         agent.post("/v1/checks", checks=[local] * 10_000)
         stack.enter_context(pause_second_cell(cluster))
-        for checks in [[local] * 255 + [remote]] * 32 + [[local, remote] * 5_000] * 8:
-            send_request(stack, agent, "/v1/checks", {"checks": checks})
+        batches = [[local] * 255 + [remote]] * 32 + [[local, remote] * 5_000] * 8
+        connections = [send_request(stack, agent, "/v1/checks", {"checks": it}) for it in batches]
         # The first attempts may overtake those batches. Each fails after 120 s without a response.
         for check_count in [1] * 500 + [2_000]:
             agent.post("/v1/checks", checks=[local] * check_count)
+        assert_unanswered(connections)
 
 
 def test_full_batches_that_wait_for_a_stopped_cell_block_no_other(cluster, manifest, config_path):
@@ -54,12 +61,12 @@ def test_full_batches_that_wait_for_a_stopped_cell_block_no_other(cluster, manif
         for cell in manifest.cells
     )
     with contextlib.ExitStack() as stack:
-        agent = stack.enter_context(start_agent(config_path, timeout="10m"))
+        agent = stack.enter_context(start_agent(config_path, timeout="1h"))
         # This uses up the restore class, whose batches wait for the heads of all cells.
         agent.post("/v1/checks", checks=[local] * 10_000)
         stack.enter_context(pause_second_cell(cluster))
-        for _ in range(18):
-            send_request(stack, agent, "/v1/checks", {"checks": [remote] * 10_000})
+        body = {"checks": [remote] * 10_000}
+        connections = [send_request(stack, agent, "/v1/checks", body) for _ in range(18)]
         # The first attempts may overtake those batches. Each fails after 120 s without a response.
         for _ in range(500):
             with contextlib.ExitStack() as attempt:
@@ -67,6 +74,7 @@ def test_full_batches_that_wait_for_a_stopped_cell_block_no_other(cluster, manif
                 response = attempt.enter_context(connection.getresponse())
                 assert response.status == 200
                 assert "error" not in json.load(response)
+        assert_unanswered(connections)
 
 
 def test_full_batches_with_an_ancestor_in_a_stopped_cell_block_no_other(
@@ -76,7 +84,7 @@ def test_full_batches_with_an_ancestor_in_a_stopped_cell_block_no_other(
     (parent,) = find_documents(manifest.cells[1], document, 1)
     healthy, stalled = ({"document": it, "principal": "anyone"} for it in (local, child))
     with contextlib.ExitStack() as stack:
-        agent = stack.enter_context(start_agent(config_path, timeout="10m"))
+        agent = stack.enter_context(start_agent(config_path, timeout="1h"))
         agent.post("/v1/grant", document=parent, principal="anyone", role="viewer")
         agent.post("/v1/set-parent", document=child, parent=parent)
         # This uses up the restore class, whose batches wait for the heads of all cells.
@@ -88,6 +96,7 @@ def test_full_batches_with_an_ancestor_in_a_stopped_cell_block_no_other(
             for _ in range(20):
                 connection = send_request(stack, agent, "/v1/checks", {"checks": [healthy] * 9_000})
                 assert "error" not in json.load(connection.getresponse())
+            assert_unanswered(connections)
         # No batch has failed for the stall.
         with ThreadPoolExecutor(len(connections)) as executor:
             for output in executor.map(lambda it: json.load(it.getresponse()), connections):

@@ -132,21 +132,19 @@ def test_checks_leave_the_restore_class(cluster: Cluster, config_path: Path) -> 
         agent.post("/v1/checks", checks=(CHECKS * 40)[:10_000])
         assert counter.take_counts()["restore"] > 0
 
-        deadline = time.monotonic() + 60
-
-        def has_only_reads() -> bool:
+        def count_requests_of_calls() -> Counter[str]:
             for kind in ("checks", "check", "evaluation", "reconcile"):
                 send_first_call(agent, kind)
-            return set(counter.take_counts()) == {"nonces", "read"}
+            return counter.take_counts()
 
+        # A node can count a request that was retried elsewhere at any later time.
+        abandoned_count = agent.fetch_samples()["node_retries_total"]
         # The nodes may count the last requests of the restore after the agent has answered.
-        has_only_reads()
-        # A request that was retried elsewhere can be counted at any later time.
-        miss_count = 0
-        while not has_only_reads():
-            miss_count += 1
-            assert miss_count <= agent.fetch_samples()["node_retries_total"]
-            assert time.monotonic() < deadline
+        count_requests_of_calls()
+        counts = count_requests_of_calls()
+        assert counts.pop("restore", 0) <= abandoned_count
+        assert counts.pop("refusals", 0) <= agent.fetch_samples()["node_retries_total"]
+        assert set(counts) == {"nonces", "read"}
 
 
 def test_acls_are_those_of_single_requests(config_path: Path) -> None:
