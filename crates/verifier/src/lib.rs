@@ -19,6 +19,7 @@ mod broken_variant;
 mod certified_head;
 mod certified_state;
 mod clocks;
+mod curve;
 mod decision;
 mod driver;
 mod error;

@@ -5,66 +5,32 @@
 //! All inputs are public, so the time may vary. See `journal/signature-verification.md`.
 
 use std::collections::BTreeMap;
-use std::iter::successors;
 use std::sync::{Arc, LazyLock, Weak};
 
+use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::{EdwardsPoint, Scalar};
 use freshledger_protocol::{InvalidSignature, PublicKey, Signable, Signature};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha512};
 
-/// A table costs about 15 ordinary verifications, so a client that only restores builds none.
+use crate::curve::{Point, PointTable, compress_points};
+
+/// A table costs about 25 ordinary verifications, so a client that only restores builds none.
 const USE_COUNT_MIN: u32 = 32;
-/// The tables of one process, of 660 KB each. Further keys are verified without one.
+/// The tables of one process, of 530 KB each. Further keys are verified without one.
 const TABLE_COUNT_MAX: usize = 32;
 
 const SCALAR_BYTES: usize = 32;
-/// A row has an element for each magnitude of a signed byte.
-const ROW_LENGTH: usize = 129;
 
 static BASEPOINT_TABLE: LazyLock<PointTable> =
     LazyLock::new(|| PointTable::new(ED25519_BASEPOINT_POINT));
 /// A table depends only on its key, so the clients of a process share it.
 static SHARED_KEYS: Mutex<Vec<Weak<PrecomputedKey>>> = Mutex::new(Vec::new());
 
-/// Element `magnitude` of row `index` is `[magnitude * 256^index]P`.
-struct PointTable(Vec<EdwardsPoint>);
-
-impl PointTable {
-    fn new(mut point: EdwardsPoint) -> Self {
-        let mut multiples = Vec::with_capacity(SCALAR_BYTES * ROW_LENGTH);
-        for _ in 0..SCALAR_BYTES {
-            let row = successors(Some(EdwardsPoint::default()), |multiple| Some(multiple + point));
-            multiples.extend(row.take(ROW_LENGTH));
-            let largest = multiples[multiples.len() - 1];
-            point = largest + largest;
-        }
-        Self(multiples)
-    }
-
-    /// Returns `[scalar]P`.
-    fn multiply_point(&self, scalar: &Scalar) -> EdwardsPoint {
-        let (mut terms, mut carry) = ([(EdwardsPoint::default(), false); SCALAR_BYTES], 0);
-        // Copying all terms before the first addition overlaps their cache misses.
-        for (index, &byte) in scalar.as_bytes().iter().enumerate() {
-            let unsigned = i16::from(byte) + carry;
-            carry = i16::from(unsigned > 128);
-            let digit = unsigned - 256 * carry;
-            terms[index] =
-                (self.0[index * ROW_LENGTH + usize::from(digit.unsigned_abs())], digit < 0);
-        }
-        assert_eq!(carry, 0, "a scalar is below 2^253");
-        terms.iter().fold(EdwardsPoint::default(), |sum, (term, is_negative)| match is_negative {
-            true => sum - term,
-            false => sum + term,
-        })
-    }
-}
-
 struct PrecomputedKey {
     key: PublicKey,
+    /// The multiples of `-A`.
     table: PointTable,
 }
 
@@ -73,7 +39,7 @@ impl PrecomputedKey {
     fn new(key: PublicKey) -> Option<Self> {
         let point = CompressedEdwardsY(key.0).decompress()?;
         (point.compress().0 == key.0 && point.is_torsion_free() && !point.is_small_order())
-            .then(|| Self { key, table: PointTable::new(point) })
+            .then(|| Self { key, table: PointTable::new(-point) })
     }
 
     fn find_or_create(key: PublicKey) -> Option<Arc<Self>> {
@@ -86,11 +52,12 @@ impl PrecomputedKey {
         Self::new(key).map(Arc::new).inspect(|created| shared.push(Arc::downgrade(created)))
     }
 
-    fn verify_message(
+    /// Returns the point that the `R` of a valid `signature` encodes.
+    fn compute_commitment(
         &self,
         message: &[u8],
         signature: &Signature,
-    ) -> Result<(), InvalidSignature> {
+    ) -> Result<Point, InvalidSignature> {
         let (&[commitment, response], []) = signature.0.as_chunks::<SCALAR_BYTES>() else {
             unreachable!("a signature is R and S")
         };
@@ -99,9 +66,9 @@ impl PrecomputedKey {
         let hasher = Sha512::new().chain_update(commitment).chain_update(self.key.0);
         let challenge =
             Scalar::from_bytes_mod_order_wide(&hasher.chain_update(message).finalize().into());
-        let expected =
-            BASEPOINT_TABLE.multiply_point(&response) - self.table.multiply_point(&challenge);
-        (expected.compress().0 == commitment).then_some(()).ok_or(InvalidSignature)
+        Ok(self
+            .table
+            .add_multiple(BASEPOINT_TABLE.add_multiple(Point::IDENTITY, &response), &challenge))
     }
 }
 
@@ -116,17 +83,27 @@ struct KeyState {
 pub(crate) struct PrecomputedKeys(Mutex<BTreeMap<[u8; 32], KeyState>>);
 
 impl PrecomputedKeys {
-    /// Returns the result of [`PublicKey::verify`].
-    pub(crate) fn verify_signature(
+    /// Returns the index of one of `signatures` that [`PublicKey::verify`] refuses, if there is any.
+    pub(crate) fn find_invalid_signature(
         &self,
-        key: PublicKey,
-        value: &impl Signable,
-        signature: &Signature,
-    ) -> Result<(), InvalidSignature> {
-        match self.record_use(key) {
-            Some(precomputed) => precomputed.verify_message(&value.to_message(), signature),
-            None => key.verify(value, signature),
+        signatures: &[(Signature, PublicKey, impl Signable)],
+    ) -> Option<usize> {
+        let (mut indexes, mut commitments) = (Vec::new(), Vec::new());
+        for (index, (signature, key, value)) in signatures.iter().enumerate() {
+            let result = match self.record_use(*key) {
+                Some(precomputed) => {
+                    indexes.push(index);
+                    let commitment = precomputed.compute_commitment(&value.to_message(), signature);
+                    commitment.map(|commitment| commitments.push(commitment))
+                }
+                None => key.verify(value, signature),
+            };
+            if result.is_err() {
+                return Some(index);
+            }
         }
+        let mut expected = indexes.into_iter().zip(compress_points(&commitments));
+        expected.find(|(index, bytes)| !signatures[*index].0.0.starts_with(bytes)).map(|it| it.0)
     }
 
     fn record_use(&self, key: PublicKey) -> Option<Arc<PrecomputedKey>> {
@@ -160,6 +137,33 @@ mod tests {
         const DOMAIN: &[u8] = b"test\0";
     }
 
+    /// Returns a verifier that has a table for `key` at once.
+    fn create_verifier(key: PublicKey) -> impl Fn(&Signature) -> Result<(), InvalidSignature> {
+        let keys = PrecomputedKeys::default();
+        assert!((0..USE_COUNT_MIN).filter_map(|_| keys.record_use(key)).next().is_some());
+        move |signature| match keys.find_invalid_signature(&[(*signature, key, Number(0))]) {
+            Some(_) => Err(InvalidSignature),
+            None => Ok(()),
+        }
+    }
+
+    #[test]
+    fn invalid_signature_is_found_at_each_index_among_keys_with_and_without_a_table() {
+        let keys = PrecomputedKeys::default();
+        for number in 0..2 * USE_COUNT_MIN {
+            let signers =
+                [4, 100 + number as u8, 5, 6].map(|seed| SigningKey::from_seed(&[seed; 32]));
+            for invalid_index in [None, Some(0), Some(1), Some(2), Some(3)] {
+                let signatures =
+                    Vec::from_iter(signers.iter().enumerate().map(|(index, signer)| {
+                        let signed = Number(number + u32::from(Some(index) == invalid_index));
+                        (signer.sign(&signed), signer.public_key(), Number(number))
+                    }));
+                assert_eq!(keys.find_invalid_signature(&signatures), invalid_index);
+            }
+        }
+    }
+
     #[test]
     fn table_accepts_only_its_own_key_and_message() {
         let keys = PrecomputedKeys::default();
@@ -169,8 +173,9 @@ mod tests {
             for (key, signed, is_valid) in
                 [(&signer, number, true), (&signer, number + 1, false), (&other, number, false)]
             {
-                let result = keys.verify_signature(key.public_key(), &Number(signed), &signature);
-                assert_eq!(result.is_ok(), is_valid, "number {number}");
+                let result =
+                    keys.find_invalid_signature(&[(signature, key.public_key(), Number(signed))]);
+                assert_eq!(result.is_none(), is_valid, "number {number}");
             }
             let has_table = keys.0.lock()[&other.public_key().0].precomputed.is_some();
             assert_eq!(has_table, number >= USE_COUNT_MIN);
@@ -189,11 +194,11 @@ mod tests {
             [*byte, carry] =
                 (u16::from(*byte) + u16::from(addend) + u16::from(carry)).to_le_bytes();
         }
-        let (precomputed, message) = (PrecomputedKey::new(key).unwrap(), Number(0).to_message());
-        assert_eq!(precomputed.verify_message(&message, &valid), Ok(()));
+        let verify_signature = create_verifier(key);
+        assert_eq!(verify_signature(&valid), Ok(()));
         for signature in &signatures {
             assert_eq!(key.verify(&Number(0), signature), Err(InvalidSignature));
-            assert_eq!(precomputed.verify_message(&message, signature), Err(InvalidSignature));
+            assert_eq!(verify_signature(signature), Err(InvalidSignature));
         }
     }
 
@@ -211,7 +216,7 @@ mod tests {
         let (mut negative, mut unreduced) = (commitments[0].1, [0xff; 32]);
         (negative[31], unreduced[0], unreduced[31]) = (0x80, 0xee, 0x7f);
         commitments.extend([negative, unreduced].map(|bytes| (Scalar::ZERO, bytes)));
-        let precomputed = PrecomputedKey::new(key).unwrap();
+        let verify_signature = create_verifier(key);
         for (index, (nonce, commitment)) in commitments.into_iter().enumerate() {
             let hash = Sha512::digest([&commitment, &key.0, &message[..]].concat());
             let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
@@ -219,7 +224,7 @@ mod tests {
                 Signature([commitment, response.to_bytes()].concat().try_into().unwrap());
             let expected = key.verify(&Number(0), &signature);
             assert_eq!(expected.is_ok(), matches!(index, 0 | 8), "index {index}");
-            assert_eq!(precomputed.verify_message(&message, &signature), expected, "index {index}");
+            assert_eq!(verify_signature(&signature), expected, "index {index}");
         }
     }
 

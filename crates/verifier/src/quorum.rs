@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    Cell, Certificate, ClusterId, NodeSignature, PublicKey, RoundStatement, ShardMask, Signature,
+    Cell, Certificate, ClusterId, NodeId, NodeSignature, PublicKey, RoundStatement, ShardMask,
+    Signature,
 };
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use crate::InvalidProof;
 use crate::precomputed_key::PrecomputedKeys;
@@ -15,11 +17,13 @@ use crate::precomputed_key::PrecomputedKeys;
 /// The responses of one round arrive together, so about 20 recent certificates are enough.
 const CACHED_SIGNATURES_MAX: usize = 64;
 
+type SignedRound = (Signature, PublicKey, RoundStatement);
+
 /// One client's recently verified signatures, so that responses which share a certificate pay for
 /// it once. Its lock is never held while a signature is verified.
 #[derive(Debug, Default)]
 pub struct SignatureCache {
-    entries: Mutex<VecDeque<(Signature, PublicKey, RoundStatement)>>,
+    entries: Mutex<VecDeque<SignedRound>>,
     precomputed_keys: PrecomputedKeys,
     verified_count: AtomicU64,
 }
@@ -30,23 +34,22 @@ impl SignatureCache {
         self.verified_count.load(Ordering::Relaxed)
     }
 
-    fn verify_signature(
+    /// Verifies the uncached ones among `signatures` together, which shares their field inversion.
+    fn verify_signatures(
         &self,
-        key: PublicKey,
-        statement: RoundStatement,
-        signer: &NodeSignature,
+        signatures: impl Iterator<Item = (NodeId, SignedRound)>,
     ) -> Result<(), InvalidProof> {
-        let entry = (signer.signature, key, statement);
-        if self.entries.lock().contains(&entry) {
-            return Ok(());
+        let (nodes, uncached): (SmallVec<[_; QUORUM]>, SmallVec<[_; QUORUM]>) =
+            signatures.filter(|(_, entry)| !self.entries.lock().contains(entry)).unzip();
+        if let Some(index) = self.precomputed_keys.find_invalid_signature(&uncached) {
+            return Err(InvalidProof::Signature(nodes[index]));
         }
-        self.precomputed_keys
-            .verify_signature(key, &statement, &signer.signature)
-            .map_err(|_| InvalidProof::Signature(signer.node))?;
-        self.verified_count.fetch_add(1, Ordering::Relaxed);
+        self.verified_count.fetch_add(uncached.len() as u64, Ordering::Relaxed);
         let mut entries = self.entries.lock();
-        entries.truncate(CACHED_SIGNATURES_MAX - 1);
-        entries.push_front(entry);
+        for entry in uncached {
+            entries.truncate(CACHED_SIGNATURES_MAX - 1);
+            entries.push_front(entry);
+        }
         Ok(())
     }
 }
@@ -79,10 +82,10 @@ pub(crate) fn verify_quorum(
         return Err(InvalidProof::NoQuorum(shard));
     }
     let Certificate { nonce_root, heads_root, .. } = *certificate;
-    certificate.signatures.iter().try_for_each(|signer| {
+    cache.verify_signatures(certificate.signatures.iter().map(|signer| {
         let member = cell.find_member(signer.node).expect("only members were retained");
         let NodeSignature { shard_mask, time, .. } = *signer;
         let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time };
-        cache.verify_signature(member.public_key, statement, signer)
-    })
+        (signer.node, (signer.signature, member.public_key, statement))
+    }))
 }
