@@ -19,11 +19,33 @@ const CACHED_SIGNATURES_MAX: usize = 64;
 
 type SignedRound = (Signature, PublicKey, RoundStatement);
 
+/// The newest first.
+#[derive(Debug, Default)]
+struct RecentSignatures {
+    entries: VecDeque<SignedRound>,
+    /// The first byte of each signature, so that a search loads few of `entries`.
+    first_bytes: VecDeque<u8>,
+}
+
+impl RecentSignatures {
+    fn contains_entry(&self, entry: &SignedRound) -> bool {
+        let mut pairs = self.first_bytes.iter().zip(&self.entries);
+        pairs.any(|(byte, other)| *byte == entry.0.0[0] && other == entry)
+    }
+
+    fn insert_entry(&mut self, entry: SignedRound) {
+        self.entries.truncate(CACHED_SIGNATURES_MAX - 1);
+        self.first_bytes.truncate(CACHED_SIGNATURES_MAX - 1);
+        self.first_bytes.push_front(entry.0.0[0]);
+        self.entries.push_front(entry);
+    }
+}
+
 /// One client's recently verified signatures, so that responses which share a certificate pay for
 /// it once. Its lock is never held while a signature is verified.
 #[derive(Debug, Default)]
 pub struct SignatureCache {
-    entries: Mutex<VecDeque<SignedRound>>,
+    entries: Mutex<RecentSignatures>,
     precomputed_keys: PrecomputedKeys,
     verified_count: AtomicU64,
 }
@@ -40,16 +62,12 @@ impl SignatureCache {
         signatures: impl Iterator<Item = (NodeId, SignedRound)>,
     ) -> Result<(), InvalidProof> {
         let (nodes, uncached): (SmallVec<[_; QUORUM]>, SmallVec<[_; QUORUM]>) =
-            signatures.filter(|(_, entry)| !self.entries.lock().contains(entry)).unzip();
+            signatures.filter(|(_, entry)| !self.entries.lock().contains_entry(entry)).unzip();
         if let Some(index) = self.precomputed_keys.find_invalid_signature(&uncached) {
             return Err(InvalidProof::Signature(nodes[index]));
         }
         self.verified_count.fetch_add(uncached.len() as u64, Ordering::Relaxed);
-        let mut entries = self.entries.lock();
-        for entry in uncached {
-            entries.truncate(CACHED_SIGNATURES_MAX - 1);
-            entries.push_front(entry);
-        }
+        uncached.into_iter().for_each(|entry| self.entries.lock().insert_entry(entry));
         Ok(())
     }
 }

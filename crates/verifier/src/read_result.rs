@@ -1,5 +1,7 @@
 //! The decoded records that answer one read, whether or not they are proven.
 
+use std::sync::Arc;
+
 use freshledger_proof::state::{self, Record};
 use freshledger_protocol::account_filter::{Bucket, FilterStage};
 use freshledger_protocol::limits::INDIRECT_GRANTS_MAX;
@@ -29,7 +31,7 @@ pub struct ReadResult<Proof> {
     /// For a [`Read::Mark`], the filter's stage and whether it marks the fingerprint.
     mark: Option<(FilterStage, bool)>,
     /// For a [`Read::Mark`], the bucket of the fingerprint.
-    bucket: Option<Box<Bucket>>,
+    bucket: Option<Arc<Bucket>>,
     /// The result of a [`Read::Accounts`].
     accounts: Box<[(ObjectKey, Version)]>,
     pub(crate) proof: Proof,
@@ -56,10 +58,12 @@ impl<Proof> ReadResult<Proof> {
         }
     }
 
-    /// Decodes the records of the up to two [queries](Read::append_queries) of `read`.
+    /// Decodes the records of the up to two [queries](Read::append_queries) of `read`. `previous` is
+    /// another result at the same head, whose bucket may be that of `read` too.
     pub(crate) fn decode_records(
         read: Read,
         [first, second]: [&[Record]; 2],
+        previous: Option<&Self>,
         is_timed: bool,
         proof: Proof,
     ) -> Result<Self, DecodeError> {
@@ -67,11 +71,15 @@ impl<Proof> ReadResult<Proof> {
         match read {
             Read::Mark { fingerprint, .. } => {
                 let stage = FilterStage::from_record(first.first().map(|record| record.value))?;
-                // A filter without a bucket for one fingerprint has no bucket at all.
-                let bucket = second.first().map(|it| Bucket::from_record(fingerprint, it.value));
-                let bucket = bucket.transpose()?.unwrap_or_default();
+                let known = previous.and_then(|previous| previous.bucket.as_ref());
+                let bucket = match (known, second) {
+                    // A filter without a bucket for one fingerprint has no bucket at all.
+                    (_, []) => Arc::default(),
+                    (Some(known), _) if known.to_range().contains(&fingerprint) => Arc::clone(known),
+                    (_, [record, ..]) => Arc::new(Bucket::from_record(fingerprint, record.value)?),
+                };
                 result.mark = Some((stage, bucket.contains_mark(fingerprint)));
-                result.bucket = Some(Box::new(bucket));
+                result.bucket = Some(bucket);
             }
             Read::Accounts { .. } => {
                 let accounts = first.iter().map(|record| {
@@ -250,6 +258,6 @@ impl ReadResult<()> {
     /// Decodes the `records` of the up to two [queries](Read::append_queries) of `read`, for a caller of
     /// [`evaluate_check`](crate::evaluate_check) that only predicts reads.
     pub fn decode_unproven(read: Read, records: [&[Record]; 2]) -> Result<Self, DecodeError> {
-        Self::decode_records(read, records, false, ())
+        Self::decode_records(read, records, None, false, ())
     }
 }

@@ -150,8 +150,9 @@ pub(crate) fn verify_reads(
         if matches!(read, Read::Access { .. }) && records[0].len() >= ACCESS_RECORD_LIMIT as usize {
             return Err(InvalidProof::IncompleteAccess(shard));
         }
+        let previous = proven_reads.last().map(ProvenRead::deref);
         let result =
-            ReadResult::decode_records(read, records, signer_times.is_some(), proof.clone())?;
+            ReadResult::decode_records(read, records, previous, signer_times.is_some(), proof.clone())?;
         proven_reads.push(ProvenRead(Arc::new(result)));
     }
     Ok(proven_reads)

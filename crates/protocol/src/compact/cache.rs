@@ -85,10 +85,23 @@ impl SentCache {
     }
 }
 
+/// Most items are hashes, which need no allocation.
+#[derive(Debug, Clone)]
+enum ReceivedItem {
+    Hash(Hash),
+    Value(Arc<[u8]>),
+}
+
+impl Default for ReceivedItem {
+    fn default() -> Self {
+        Self::Hash(Hash::default())
+    }
+}
+
 /// The client's end.
 #[derive(Debug, Clone, Default)]
 pub(super) struct ReceivedCache {
-    slots: Slots<Arc<[u8]>>,
+    slots: Slots<ReceivedItem>,
     pub(super) dictionary: Dictionary,
     /// The values of `dictionary` that the last declaration has considered.
     listed_count: usize,
@@ -106,18 +119,25 @@ impl ReceivedCache {
         if bytes.len() > SLOT_BYTES_MAX {
             return Err(DecodeError::new(format!("{} bytes exceed a slot", bytes.len())));
         }
-        let bytes = Arc::from(bytes);
         // Most hashes belong to one shard, so no other connection needs them.
+        if let Ok(hash) = bytes.try_into() {
+            self.slots.insert_item(ReceivedItem::Hash(hash));
+            return Ok(());
+        }
+        let bytes = Arc::from(bytes);
         if size_of_val(&*bytes) > size_of::<Hash>() && self.received_checksums.len() < SLOT_COUNT {
             self.received_checksums.push(self.dictionary.insert_value(&bytes));
         }
-        self.slots.insert_item(bytes);
+        self.slots.insert_item(ReceivedItem::Value(bytes));
         Ok(())
     }
 
     pub(super) fn get_bytes(&mut self, slot: usize) -> Result<&[u8], DecodeError> {
-        let bytes = self.slots.reference_item(slot).map(|bytes| &**bytes);
-        bytes.ok_or_else(|| DecodeError::new(format!("slot {slot} is empty")))
+        match self.slots.reference_item(slot) {
+            Some(ReceivedItem::Hash(hash)) => Ok(hash),
+            Some(ReceivedItem::Value(bytes)) => Ok(bytes),
+            None => Err(DecodeError::new(format!("slot {slot} is empty"))),
+        }
     }
 
     /// Returns the checksums of the values that only other connections have carried since the last call.
@@ -135,7 +155,7 @@ impl ReceivedCache {
     pub(super) fn insert_declared(&mut self, index: usize) -> Result<&[u8], DecodeError> {
         let bytes = (self.declared_values.get(index))
             .ok_or_else(|| DecodeError::new(format!("value {index} is not declared")))?;
-        self.slots.insert_item(Arc::clone(bytes));
+        self.slots.insert_item(ReceivedItem::Value(Arc::clone(bytes)));
         Ok(bytes)
     }
 }
