@@ -21,7 +21,7 @@ pub const FIRST_FRAME_DELAY: Duration = Duration::from_millis(50);
 /// A longer round trip is not explained by the distance between zones.
 pub const ZONE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
 /// The longest time that a [`CallNotice`] may state.
-pub const NOTICE_INTERVAL_MAX: Duration = Duration::from_secs(8);
+pub const NOTICE_INTERVAL_MAX: Duration = Duration::from_secs(9);
 /// The cost of a request apart from its shards.
 pub const REQUEST_COST: usize = 4_096;
 /// The cost of a head with its consistency proof.

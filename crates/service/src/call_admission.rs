@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
-use freshledger_protocol::schedule::{CallHeader, CallNotice};
+use freshledger_protocol::schedule::{CallHeader, CallNotice, NOTICE_INTERVAL_MAX};
 use freshledger_replica::RequestHandle;
 use parking_lot::Mutex;
 
@@ -17,8 +17,7 @@ use crate::Service;
 use crate::call_queue::{CallQueue, WaitingCall};
 use crate::claims::{Claim, Claims};
 use crate::tuning::{
-    CALL_COUNT_MIN, CLAIM_WINDOW_COUNT, HANDSHAKE_CLAIM_MAX, REDIRECT_DIVISOR,
-    REDIRECT_PEER_WAIT_MAX, REDIRECT_WAIT_MARGIN,
+    HANDSHAKE_CLAIM_MAX, REDIRECT_DIVISOR, REDIRECT_PEER_WAIT_MAX, REDIRECT_WAIT_MARGIN,
 };
 
 /// A restore that may begin. Dropping it frees its capacity.
@@ -36,8 +35,6 @@ pub struct CallDecision {
 
 struct State<Address> {
     queue: CallQueue<Address>,
-    /// The limit of the claims.
-    cost_max: usize,
     /// Whether a call has waited since the last tick.
     was_full: bool,
     /// The calls that have begun after a wait, since [`CallAdmission::take_queue_counts`].
@@ -53,10 +50,10 @@ pub(crate) struct CallAdmission<Address> {
 
 impl<Address> CallAdmission<Address> {
     pub(crate) fn new(window_size: usize, waiting_count_max: usize) -> Self {
-        let (queue, cost_max) = (CallQueue::new(waiting_count_max), compute_limit(window_size));
+        let queue = CallQueue::new(waiting_count_max);
         Self {
-            claims: Claims::new(cost_max / CALL_COUNT_MIN),
-            state: Mutex::new(State { queue, cost_max, was_full: false, dequeued_count: 0 }),
+            claims: Claims::new(window_size),
+            state: Mutex::new(State { queue, was_full: false, dequeued_count: 0 }),
             has_output: AtomicBool::new(false),
         }
     }
@@ -83,7 +80,7 @@ impl<Address> CallAdmission<Address> {
             if let Some((address, handle, notice)) = state.queue.pop_rejection(now) {
                 return Some((address, CallDecision { handle, result: Err(notice) }));
             }
-            if self.claims.get_total_cost() >= state.cost_max {
+            if !self.claims.has_capacity() {
                 return None;
             }
             let (handle, call) = state.queue.pop_next(now)?;
@@ -99,12 +96,8 @@ impl<Address> CallAdmission<Address> {
     }
 
     pub(crate) fn handle_tick(&self, now: Instant, window_size: usize) {
-        let cost_max = compute_limit(window_size);
-        self.update_state(|state| {
-            state.cost_max = cost_max;
-            state.queue.handle_tick();
-        });
-        self.claims.handle_tick(now, cost_max / CALL_COUNT_MIN);
+        self.update_state(|state| state.queue.handle_tick());
+        self.claims.handle_tick(now, window_size);
     }
 
     pub(crate) fn count_waiting(&self) -> usize {
@@ -132,14 +125,11 @@ impl<Address> CallAdmission<Address> {
     }
 }
 
-fn compute_limit(window_size: usize) -> usize {
-    (CLAIM_WINDOW_COUNT * window_size).max(CALL_COUNT_MIN)
-}
-
 /// A restore that waits for its [`CallDecision`]. Dropping it removes the call from the queue.
 pub struct QueuedCall<Address> {
     service: Arc<Service<Address>>,
     handle: RequestHandle,
+    queued_at: Instant,
 }
 
 impl<Address> QueuedCall<Address> {
@@ -147,6 +137,8 @@ impl<Address> QueuedCall<Address> {
     /// next one. The silence of a node without a quorum makes the client try another.
     pub fn build_notice(&self, now: Instant) -> (Option<CallNotice>, Duration) {
         let wait = self.service.calls.state.lock().queue.estimate_wait(now, self.handle);
+        // A queue that grows outlasts the estimate, and each notice costs two packets.
+        let wait = NOTICE_INTERVAL_MAX.min(wait.max(3 * (now - self.queued_at)));
         let notice = CallNotice::Queued { next_notice_ms: wait.as_millis() as u32 };
         (self.service.members.lock().has_quorum.then_some(notice), wait)
     }
@@ -178,13 +170,13 @@ impl<Address: Clone> Service<Address> {
         call: WaitingCall<Address>,
     ) -> Result<AdmittedCall, QueuedCall<Address>> {
         let result = self.calls.update_state(|state| {
-            if state.queue.len() == 0 && self.calls.claims.get_total_cost() < state.cost_max {
+            if state.queue.len() == 0 && self.calls.claims.has_capacity() {
                 return Ok(self.calls.begin_call(now, &call));
             }
             state.was_full = true;
             state.queue.push_call(now, handle, call);
             Err(())
         });
-        result.map_err(|()| QueuedCall { service: Arc::clone(self), handle })
+        result.map_err(|()| QueuedCall { service: Arc::clone(self), handle, queued_at: now })
     }
 }

@@ -13,7 +13,7 @@ use freshledger_replica::RequestHandle;
 
 use crate::tuning::{
     CALL_MARGIN_DIVISOR, CALL_MARGIN_MAX, CALL_TIMEOUT_MAX, NOTICE_INTERVAL_MIN, OVERLOAD_DURATION,
-    RANK_SPREAD, SHORT_QUEUE_TICK_COUNT,
+    RANK_SPREAD, SERVICE_TICK_INTERVAL, SHORT_QUEUE_TICK_COUNT,
 };
 
 /// Which call goes first.
@@ -23,7 +23,7 @@ enum Order {
     Expiry,
     /// The earliest expiry plus the rank's part of [`RANK_SPREAD`]. No call of a burst starves.
     Position,
-    /// The lowest rank. While calls expire, any other order would admit those that can barely finish.
+    /// The lowest rank. If some calls must expire, any other order would admit those that can barely finish.
     Rank,
 }
 
@@ -72,10 +72,20 @@ impl<Address> CallQueue<Address> {
         &self.indexes[order as usize]
     }
 
+    fn is_refusing(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|at| now < at + OVERLOAD_DURATION)
+    }
+
     fn choose_order(&self, now: Instant) -> Order {
-        if self.len() <= self.recent_counts.iter().sum() {
+        let recent_count: usize = self.recent_counts.iter().sum();
+        let recent_duration = SERVICE_TICK_INTERVAL * SHORT_QUEUE_TICK_COUNT as u32;
+        let drain_time = recent_duration.mul_f64(self.len() as f64 / recent_count.max(1) as f64);
+        let last_expiry = self.get_index(Order::Expiry).last().zip(self.origin);
+        if self.len() <= recent_count {
             Order::Expiry
-        } else if self.refused_at.is_some_and(|at| now < at + OVERLOAD_DURATION) {
+        } else if self.is_refusing(now)
+            || last_expiry.is_some_and(|((expiry, _), origin)| origin + *expiry < now + drain_time)
+        {
             Order::Rank
         } else {
             Order::Position
@@ -103,14 +113,13 @@ impl<Address> CallQueue<Address> {
         }
     }
 
-    /// Estimates how long a call stays. In a steady state, the first key advances with the time.
+    /// Estimates how long a call stays. In a steady state, the first position advances with the time.
     pub(crate) fn estimate_wait(&self, now: Instant, handle: RequestHandle) -> Duration {
-        let order = match self.choose_order(now) {
-            Order::Rank => return NOTICE_INTERVAL_MAX,
-            order => order,
-        };
-        let pair = self.calls.get(&handle).zip(self.get_index(order).first());
-        let wait = pair.map(|((_, keys), (first, _))| keys[order as usize] - *first);
+        if self.is_refusing(now) {
+            return NOTICE_INTERVAL_MAX;
+        }
+        let pair = self.calls.get(&handle).zip(self.get_index(Order::Position).first());
+        let wait = pair.map(|((_, keys), (first, _))| keys[Order::Position as usize] - *first);
         wait.unwrap_or_default().clamp(NOTICE_INTERVAL_MIN, NOTICE_INTERVAL_MAX)
     }
 

@@ -9,27 +9,52 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use crate::tuning::ANNOUNCEMENT_TIMEOUT;
+use crate::tuning::{
+    ANNOUNCEMENT_TIMEOUT, CALL_COUNT_MIN, CLAIM_WINDOW_COUNT, SHORT_QUEUE_TICK_COUNT,
+};
 
-struct Entry {
+#[derive(Clone, Copy, Default)]
+struct Costs {
     /// The announced cost for which no request has arrived.
-    announced_cost: usize,
+    announced: usize,
     /// The cost of the requests that wait for the window or are in progress.
-    unanswered_cost: usize,
-    updated_at: Instant,
+    unanswered: usize,
 }
 
 struct State {
-    entries: BTreeMap<u64, Entry>,
+    /// Each claim with the time of its last change.
+    entries: BTreeMap<u64, (Costs, Instant)>,
     last_id: u64,
-    /// The sum of the entries' costs, each limited to `cost_max`.
-    total_cost: usize,
-    cost_max: usize,
+    total: Costs,
+    /// The sum of [`Self::compute_limited_cost`] over the entries.
+    limited_total: usize,
+    /// The cost that was answered in each recent tick, the present one first.
+    answered_costs: [usize; SHORT_QUEUE_TICK_COUNT],
+    window_size: usize,
 }
 
-impl Entry {
-    fn get_cost(&self, cost_max: usize) -> usize {
-        cost_max.min(self.announced_cost + self.unanswered_cost)
+impl State {
+    fn get_cost_max(&self) -> usize {
+        (CLAIM_WINDOW_COUNT * self.window_size).div_ceil(CALL_COUNT_MIN)
+    }
+
+    fn compute_limited_cost(&self, costs: Costs) -> usize {
+        self.get_cost_max().min(costs.announced + costs.unanswered)
+    }
+
+    fn insert_entry(&mut self, id: u64, costs: Costs, now: Instant) {
+        self.limited_total += self.compute_limited_cost(costs);
+        self.total.announced += costs.announced;
+        self.total.unanswered += costs.unanswered;
+        self.entries.insert(id, (costs, now));
+    }
+
+    fn remove_entry(&mut self, id: u64) -> Costs {
+        let costs = self.entries.remove(&id).map(|(costs, _)| costs).unwrap_or_default();
+        self.limited_total -= self.compute_limited_cost(costs);
+        self.total.announced -= costs.announced;
+        self.total.unanswered -= costs.unanswered;
+        costs
     }
 }
 
@@ -38,33 +63,40 @@ impl Entry {
 pub(crate) struct Claims(Arc<Mutex<State>>);
 
 impl Claims {
-    pub(crate) fn new(cost_max: usize) -> Self {
-        Self(Arc::new(
-            State { entries: BTreeMap::new(), last_id: 0, total_cost: 0, cost_max }.into(),
-        ))
+    pub(crate) fn new(window_size: usize) -> Self {
+        let (entries, last_id, total, limited_total, answered_costs) = Default::default();
+        let state = State { entries, last_id, total, limited_total, answered_costs, window_size };
+        Self(Arc::new(state.into()))
     }
 
-    pub(crate) fn add_claim(&self, now: Instant, announced_cost: usize) -> Claim {
+    pub(crate) fn add_claim(&self, now: Instant, announced: usize) -> Claim {
         let state = &mut *self.0.lock();
-        let entry = Entry { announced_cost, unanswered_cost: 0, updated_at: now };
-        state.total_cost += entry.get_cost(state.cost_max);
         state.last_id += 1;
-        state.entries.insert(state.last_id, entry);
+        state.insert_entry(state.last_id, Costs { announced, unanswered: 0 }, now);
         Claim { claims: self.clone(), id: state.last_id }
     }
 
-    pub(crate) fn get_total_cost(&self) -> usize {
-        self.0.lock().total_cost
+    /// Returns whether a further restore may begin.
+    pub(crate) fn has_capacity(&self) -> bool {
+        let state = &*self.0.lock();
+        // The announced calls may all wait for other cells. If they came at once, they would form only
+        // a short queue.
+        let is_underused = state.total.unanswered < state.window_size
+            && state.total.announced < state.answered_costs.iter().sum();
+        is_underused || state.limited_total < CALL_COUNT_MIN * state.get_cost_max()
     }
 
-    /// Limits each claim to `cost_max`, and drops the announcements of idle clients.
-    pub(crate) fn handle_tick(&self, now: Instant, cost_max: usize) {
+    /// Adopts `window_size`, and drops the announcements of idle clients.
+    pub(crate) fn handle_tick(&self, now: Instant, window_size: usize) {
         let state = &mut *self.0.lock();
-        state.entries.retain(|_, entry| {
-            entry.unanswered_cost > 0 || now < entry.updated_at + ANNOUNCEMENT_TIMEOUT
-        });
-        state.cost_max = cost_max;
-        state.total_cost = state.entries.values().map(|entry| entry.get_cost(cost_max)).sum();
+        (state.total, state.limited_total, state.window_size) = (Costs::default(), 0, window_size);
+        for (id, (costs, updated_at)) in std::mem::take(&mut state.entries) {
+            if costs.unanswered > 0 || now < updated_at + ANNOUNCEMENT_TIMEOUT {
+                state.insert_entry(id, costs, updated_at);
+            }
+        }
+        state.answered_costs.rotate_right(1);
+        state.answered_costs[0] = 0;
     }
 }
 
@@ -75,27 +107,20 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
-    /// Replaces the announced cost by the result of `update_announced`, and the unanswered one.
-    pub(crate) fn update_costs(
-        &self,
-        now: Instant,
-        update_announced: impl FnOnce(usize) -> usize,
-        unanswered_cost: usize,
-    ) {
+    pub(crate) fn set_costs(&self, now: Instant, announced: usize, unanswered: usize) {
+        let state = &mut *self.claims.0.lock();
+        state.remove_entry(self.id);
+        state.insert_entry(self.id, Costs { announced, unanswered }, now);
+    }
+
+    /// Sets the `unanswered` cost. A rise counts against the announced cost, and a fall as answered.
+    pub(crate) fn update_unanswered(&self, now: Instant, unanswered: usize) {
         let state = &mut *self.claims.0.lock();
         let previous = state.remove_entry(self.id);
-        let announced_cost = update_announced(previous.map_or(0, |entry| entry.announced_cost));
-        let entry = Entry { announced_cost, unanswered_cost, updated_at: now };
-        state.total_cost += entry.get_cost(state.cost_max);
-        state.entries.insert(self.id, entry);
-    }
-}
-
-impl State {
-    fn remove_entry(&mut self, id: u64) -> Option<Entry> {
-        let entry = self.entries.remove(&id)?;
-        self.total_cost -= entry.get_cost(self.cost_max);
-        Some(entry)
+        let arrived_cost = unanswered.saturating_sub(previous.unanswered);
+        state.answered_costs[0] += previous.unanswered.saturating_sub(unanswered);
+        let announced = previous.announced.saturating_sub(arrived_cost);
+        state.insert_entry(self.id, Costs { announced, unanswered }, now);
     }
 }
 

@@ -4,7 +4,7 @@
 //! a certified head authenticates that root. So any machine can obtain old heads for any cluster,
 //! with work that does not grow with the log.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -32,9 +32,8 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const HEADS_REQUEST_ID: u64 = u64::MAX;
 
-/// A client's head of one shard. Its `log_root` is that of `current` until it is filled.
+/// An old head of one shard. Its `log_root` is that of `current` until it is filled.
 struct OldHead<'a> {
-    client_index: u64,
     head: Head,
     frontier: Option<Frontier>,
     current: &'a Head,
@@ -57,27 +56,38 @@ pub(super) async fn fetch_old_heads(
     seed: u64,
 ) -> Result<HashMap<u64, Backup>> {
     let tls = &ClientTls::new(current_heads.manifest().root_key());
+    let choose_size = |client_index: u64, current: &Head| {
+        let random = mix_bits(mix_bits(mix_bits(seed) ^ client_index) ^ u64::from(current.shard.0));
+        choose_old_size(current.size, random)
+    };
     let fetch_cell = async |cell: &Cell| {
         let mut old_heads = Vec::new();
         for current in current_heads.heads().iter().filter(|head| cell.shards.contains(head.shard))
         {
-            old_heads.extend(client_indexes.iter().map(|&client_index| {
-                let random =
-                    mix_bits(mix_bits(mix_bits(seed) ^ client_index) ^ u64::from(current.shard.0));
-                let head = Head { size: choose_old_size(current.size, random), ..**current };
-                OldHead { client_index, head, frontier: None, current }
+            // A large herd on a short log repeats its sizes.
+            let sizes = client_indexes.iter().map(|&index| choose_size(index, current));
+            old_heads.extend(BTreeSet::from_iter(sizes).into_iter().map(|size| OldHead {
+                head: Head { size, ..**current },
+                frontier: None,
+                current,
             }));
         }
         fill_cell_roots(tls, credential, cell, &mut old_heads).await.map(|()| old_heads)
     };
     let cells = try_join_all(current_heads.manifest().cells.iter().map(fetch_cell)).await?;
-    let mut backups: HashMap<u64, Backup> = HashMap::new();
-    for OldHead { client_index, head, frontier, .. } in cells.into_iter().flatten() {
-        let backup = backups.entry(client_index).or_default();
-        backup.heads.push(head);
-        backup.frontiers.extend(frontier.map(|frontier| (head.shard, frontier)));
-    }
-    Ok(backups)
+    let old_heads: HashMap<_, _> =
+        cells.iter().flatten().map(|old| ((old.head.shard, old.head.size), old)).collect();
+    let build_backup = |client_index: u64| {
+        let mut backup = Backup::default();
+        for current in current_heads.heads() {
+            let OldHead { head, frontier, .. } =
+                old_heads[&(current.shard, choose_size(client_index, current))];
+            backup.heads.push(*head);
+            backup.frontiers.extend(frontier.clone().map(|frontier| (head.shard, frontier)));
+        }
+        (client_index, backup)
+    };
+    Ok(client_indexes.iter().copied().map(build_backup).collect())
 }
 
 fn choose_old_size(current_size: u64, random: u64) -> u64 {

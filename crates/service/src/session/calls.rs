@@ -35,7 +35,7 @@ impl<Address: Clone> Session<Address> {
     /// Takes over `call`, which was admitted before the handshake or with a request.
     pub fn adopt_call(&mut self, now: Instant, AdmittedCall { header, claim }: AdmittedCall) {
         self.calls.admitted_rank = Some(header.rank);
-        claim.update_costs(now, |_| header.cost as usize, self.calls.claimed_cost);
+        claim.set_costs(now, header.cost as usize, self.calls.claimed_cost);
         self.calls.claim = Some(claim);
     }
 
@@ -91,8 +91,7 @@ impl<Address: Clone> Session<Address> {
         if cost != previous_cost {
             let claim =
                 calls.claim.get_or_insert_with(|| self.service.calls.claims.add_claim(now, 0));
-            let arrived_cost = cost.saturating_sub(previous_cost);
-            claim.update_costs(now, |announced| announced.saturating_sub(arrived_cost), cost);
+            claim.update_unanswered(now, cost);
         }
     }
 }
