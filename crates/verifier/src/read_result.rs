@@ -75,7 +75,9 @@ impl<Proof> ReadResult<Proof> {
                 let bucket = match (known, second) {
                     // A filter without a bucket for one fingerprint has no bucket at all.
                     (_, []) => Arc::default(),
-                    (Some(known), _) if known.to_range().contains(&fingerprint) => Arc::clone(known),
+                    (Some(known), _) if known.to_range().contains(&fingerprint) => {
+                        Arc::clone(known)
+                    }
                     (_, [record, ..]) => Arc::new(Bucket::from_record(fingerprint, record.value)?),
                 };
                 result.mark = Some((stage, bucket.contains_mark(fingerprint)));

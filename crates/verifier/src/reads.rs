@@ -151,8 +151,13 @@ pub(crate) fn verify_reads(
             return Err(InvalidProof::IncompleteAccess(shard));
         }
         let previous = proven_reads.last().map(ProvenRead::deref);
-        let result =
-            ReadResult::decode_records(read, records, previous, signer_times.is_some(), proof.clone())?;
+        let result = ReadResult::decode_records(
+            read,
+            records,
+            previous,
+            signer_times.is_some(),
+            proof.clone(),
+        )?;
         proven_reads.push(ProvenRead(Arc::new(result)));
     }
     Ok(proven_reads)
