@@ -27,6 +27,7 @@ An entry whose decision was replaced says so below its title.
 - [add-cell](add-cell.md): the command, the client and the storage in a move of shards, and the pause on loopback.
 - [group-checks](group-checks.md): an allow that rests on two shards.
 - [common-instant](common-instant.md): each proven record has an interval, and an allow needs the intervals to intersect.
+- [one-evaluator](one-evaluator.md): one pure function for all checks, an untrusted planner, and equal reads of a call made once.
 - [grant-indexes](grant-indexes.md): grants and untrashes record their index, which saves checks a step.
 - [account-filter](account-filter.md): an account's status beside the document: layouts, bytes and the activation.
 - [access-records](access-records.md): parents, suspensions and actors, and how older clients fail closed.
@@ -126,6 +127,7 @@ The earlier designs:
 - [declared-data](declared-data.md): omitting what the client sent or holds, and marks at the document's head.
 - [round-cost](round-cost.md): fewer and cheaper rounds under load, and the distance to the goals beside etcd.
 - [check-rounds](check-rounds.md): bounding the memory of a batch of checks.
+- [client-cpu](client-cpu.md): affine tables for signatures, and why a restore's client did not get much cheaper.
 - [check-cost](check-cost.md): prefetching, and overlapping the stages of a batch of checks.
 - [long-listings](long-listings.md): correcting a listing's pages by history, and the head file's lock.
 

@@ -21,7 +21,7 @@ The last. If the client knew a head above `added_index` before it read the docum
 member afterward, the membership covered the whole read of the document. Other writes to either
 object do not matter. A restoring client may learn the group's head only in its first request, so the
 second also reads the document again: an unchanged version gives a common instant too. That costs
-one more document proof for checks that need groups. `crates/verifier/src/check.rs` has the argument.
+one more document proof for checks that need groups. `crates/verifier/src/interval.rs` has the argument.
 
 Absence of a member has no such index, and validating it by the group's version would starve on
 large groups. So a denial is fresh in each part, but is not a snapshot.

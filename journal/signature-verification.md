@@ -30,6 +30,8 @@ The verifier avoids work instead:
   8 ms at each start. Cursors and evidence, which come from elsewhere, are verified in full.
 
 ## Precomputed tables
+[client-cpu.md](client-cpu.md) replaces their arithmetic.
+
 With one check in each call, Ed25519 verification was 36% of all CPU samples of clients and nodes together. A client sees the same few keys for its whole life,
 so the verifier now keeps a table of each frequent key's multiples, over the group operations of curve25519-dalek. A verification is then 64 additions and no doubling.
 
