@@ -110,6 +110,11 @@ impl<Address> Admission<Address> {
         }
     }
 
+    /// Returns the cost of `class` that may be in progress if no other class has any.
+    pub(crate) fn get_class_window_size(&self, class: Class) -> usize {
+        self.get_window_size().min(self.get_class_limit(class))
+    }
+
     /// Sets the time for which each request waits for a delayed member. It uses no capacity
     /// meanwhile, so the same rate needs a proportionally larger window.
     pub(crate) fn set_quorum_delay(&self, delay: Duration) {
@@ -195,8 +200,7 @@ impl<Address> Admission<Address> {
     /// Returns the cost of `class` that one connection may have unanswered: an equal part of the queue.
     pub(crate) fn compute_credit(&self, class: Class) -> usize {
         let connection_count = self.connections.get_usage(class).max(1);
-        let window_size = self.get_window_size().min(self.get_class_limit(class));
-        CREDIT_MAX.min(CREDIT_WINDOW_COUNT * window_size / connection_count)
+        CREDIT_MAX.min(CREDIT_WINDOW_COUNT * self.get_class_window_size(class) / connection_count)
     }
 
     /// Records how long a certified request waited for a CPU.

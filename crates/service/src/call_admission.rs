@@ -17,7 +17,8 @@ use crate::Service;
 use crate::call_queue::{CallQueue, WaitingCall};
 use crate::claims::{Claim, Claims};
 use crate::tuning::{
-    HANDSHAKE_CLAIM_MAX, REDIRECT_DIVISOR, REDIRECT_PEER_WAIT_MAX, REDIRECT_WAIT_MARGIN,
+    HANDSHAKE_CLAIM_MAX, IMBALANCE_COUNT_MIN, REDIRECT_DIVISOR, REDIRECT_PEER_WAIT_MAX,
+    REDIRECT_WAIT_MARGIN,
 };
 
 /// A restore that may begin. Dropping it frees its capacity.
@@ -39,6 +40,8 @@ struct State<Address> {
     was_full: bool,
     /// The calls that have begun after a wait, since [`CallAdmission::take_queue_counts`].
     dequeued_count: u32,
+    /// The consecutive heartbeats at which a peer had a far shorter queue.
+    imbalance_count: u32,
 }
 
 pub(crate) struct CallAdmission<Address> {
@@ -53,7 +56,12 @@ impl<Address> CallAdmission<Address> {
         let queue = CallQueue::new(waiting_count_max);
         Self {
             claims: Claims::new(window_size),
-            state: Mutex::new(State { queue, was_full: false, dequeued_count: 0 }),
+            state: Mutex::new(State {
+                queue,
+                was_full: false,
+                dequeued_count: 0,
+                imbalance_count: 0,
+            }),
             has_output: AtomicBool::new(false),
         }
     }
@@ -115,13 +123,17 @@ impl<Address> CallAdmission<Address> {
         let is_shorter = |wait: Duration| {
             wait < REDIRECT_PEER_WAIT_MAX && wait * 3 / 2 + REDIRECT_WAIT_MARGIN < own_wait
         };
-        for &(peer, wait) in peers.iter().filter(|(_, wait)| is_shorter(*wait)) {
-            self.update_state(|State { queue, .. }| {
+        let targets = Vec::from_iter(peers.iter().filter(|(_, wait)| is_shorter(*wait)));
+        self.update_state(|State { queue, imbalance_count, .. }| {
+            *imbalance_count =
+                if targets.is_empty() { 0 } else { imbalance_count.saturating_add(1) };
+            for &&(peer, wait) in targets.iter().filter(|_| *imbalance_count >= IMBALANCE_COUNT_MIN)
+            {
                 let excess_count = queue.len() as f64 * (1.0 - wait.div_duration_f64(own_wait));
                 let count = (excess_count as usize).div_ceil(REDIRECT_DIVISOR * peers.len());
                 queue.redirect_calls(count, peer);
-            });
-        }
+            }
+        });
     }
 }
 

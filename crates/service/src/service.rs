@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::PerClass;
+use freshledger_protocol::schedule::{Class, PerClass};
 use freshledger_protocol::{AvoidedShares, NodeId, ShardMask};
 use freshledger_replica::consensus::{MemberQueueWaits, ServiceDelays};
 use parking_lot::Mutex;
@@ -91,7 +91,7 @@ impl<Address: Clone> Service<Address> {
             self.admission.record_full();
         }
         self.admission.handle_tick(segments, self.get_peer_round_trip());
-        self.calls.handle_tick(now, self.admission.get_window_size());
+        self.calls.handle_tick(now, self.admission.get_class_window_size(Class::Restore));
         self.update_members(|members| {
             members.handle_tick(now);
             members.report_silent_peers(self.get_peer_round_trip());

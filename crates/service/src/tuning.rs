@@ -77,6 +77,8 @@ pub(crate) const NOTICE_INTERVAL_MIN: Duration = Duration::from_secs(1);
 pub(crate) const REDIRECT_WAIT_MARGIN: Duration = Duration::from_millis(200);
 /// A peer with a longer wait has no capacity to spare.
 pub(crate) const REDIRECT_PEER_WAIT_MAX: Duration = Duration::from_secs(1);
+/// Calls move after this many such heartbeats. A herd shows in the members' waits at different times.
+pub(crate) const IMBALANCE_COUNT_MIN: u32 = 8;
 /// One in this many of the excess calls moves in a heartbeat, because the waits are 300 ms old.
 pub(crate) const REDIRECT_DIVISOR: usize = 10;
 

@@ -151,9 +151,12 @@ fn handshakes_move_once_and_only_to_a_peer_with_spare_capacity() {
         let header = CallHeader { is_redirected, ..header };
         let _queued = [0; 2].map(|_| harness.service.admit_handshake(harness.now, header, 5).err());
         let [own, peer_wait] = [own_ms, peer_ms].map(Duration::from_millis);
-        harness
-            .service
-            .handle_queue_waits(MemberQueueWaits { own, peers: vec![(NodeId(2), peer_wait)] });
+        // An imbalance counts at its eighth heartbeat.
+        for _ in 0..8 {
+            assert_eq!(take_decisions(&harness), []);
+            let peers = vec![(NodeId(2), peer_wait)];
+            harness.service.handle_queue_waits(MemberQueueWaits { own, peers });
+        }
         let expected = expects_move.then_some((5, Some(CallNotice::Redirected(NodeId(2)))));
         assert_eq!(take_decisions(&harness), Vec::from_iter(expected), "{own_ms}, {peer_ms}");
     }
