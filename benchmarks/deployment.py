@@ -65,11 +65,12 @@ class Deployment:
         return Deployment(**json.loads((directory / "deployment.json").read_text()))
 
     def list_nodes(self) -> list[Node]:
-        pairs = zip(self.live_servers + self.lost_servers, LIVE_LAYOUT + LOST_LAYOUT, strict=True)
+        pairs = zip(self.live_servers + self.lost_servers, LIVE_LAYOUT + LOST_LAYOUT, strict=False)
         return [Node(index + 1, host, *layout) for index, (host, layout) in enumerate(pairs)]
 
     def list_live_nodes(self) -> list[Node]:
-        return self.list_nodes()[: len(LIVE_LAYOUT)]
+        """A server that fails later is added to `lost_servers` in deployment.json."""
+        return [node for node in self.list_nodes() if node.host not in self.lost_servers]
 
     def get_archive_host(self, node: Node) -> str:
         return self.load_machines[-node.id % len(self.load_machines)]

@@ -36,6 +36,8 @@ COLD_START_SECONDS = 10
 class Scenario:
     client_count: int = 12_000
     arrival_seconds: int = 30
+    check_rate: int = 250_000
+    write_rate: int = 30_000
     has_floor: bool = False
     # These nodes are in the first cell, which has three live members.
     slow_node_ids: tuple[int, ...] = ()
@@ -47,6 +49,8 @@ SCENARIOS = {
     "one-slow": Scenario(slow_node_ids=(1,)),
     "two-slow": Scenario(slow_node_ids=(1, 3)),
     "instant": Scenario(arrival_seconds=0, has_floor=True),
+    "instant-alone": Scenario(arrival_seconds=0, check_rate=0, write_rate=0, has_floor=True),
+    "no-writes": Scenario(client_count=4_000, arrival_seconds=10, write_rate=0),
     "cold": Scenario(is_cold=True),
     # The control for the fleet's latencies: one restore for each load machine.
     "fleet": Scenario(client_count=0, arrival_seconds=5),
@@ -78,7 +82,7 @@ class Host:
         }
         self.is_first = self.name == machines[0]
         if self.is_first:
-            hosts = deployment.live_servers + machines
+            hosts = [node.host for node in deployment.list_live_nodes()] + machines
             RendezvousServer(deployment.listen_ip, hosts, self.parts_directory)
         self.rendezvous = RendezvousClient(machines[0], self.name)
         self.run_name = ""
@@ -166,8 +170,8 @@ class Host:
         client_count = max(int(scenario.client_count * scale), len(deployment.load_machines))
         command = self.build_command("herd")
         command += f"""--clients={client_count} --arrival-window={scenario.arrival_seconds}s
-            --fleet-clients={int(12_000 * scale)} --check-rate={int(250_000 * scale)}
-            --write-rate={int(30_000 * scale)} --warmup={WARMUP_SECONDS}s""".split()
+            --fleet-clients={int(12_000 * scale)} --check-rate={int(scenario.check_rate * scale)}
+            --write-rate={int(scenario.write_rate * scale)} --warmup={WARMUP_SECONDS}s""".split()
         command += ["--wait-for-start", f"--output={output}"]
         command += [] if scenario.has_floor else ["--no-floor"]
         command += [f"--probe={it.id}={it.probe_address}" for it in deployment.list_live_nodes()]

@@ -7,7 +7,7 @@
 //!   `disk_read_bytes` and `disk_written_bytes`.
 //! - `running_threads`, `runnable_threads`: by name, the mean number of threads on a CPU, and of
 //!   those that waited for one.
-//! - `peer_trips`, `timer_delays`: bare round trips to the other hosts of the cell, and the lateness
+//! - `peer_trips`, `timer_delays`: bare round trips to a majority of the cell, and the lateness
 //!   of a timer, both in the probe. Neither passes a thread or a socket of the node.
 
 use std::collections::BTreeMap;

@@ -32,7 +32,7 @@ pub(crate) struct HostSample {
     pub(crate) duration_seconds: f64,
     /// By `KIND/NAME`, such as `cpu/steal` or `sent_bytes/eth0`. Times are in seconds.
     pub(crate) increases: BTreeMap<String, f64>,
-    /// Bare round trips to the other probes of the cell.
+    /// Bare round trips, until two other probes of the cell have answered.
     pub(crate) peer_trips: Latencies,
     /// How late a timer woke its thread.
     pub(crate) timer_delays: Latencies,

@@ -49,6 +49,11 @@ impl Latencies {
         self.find_quantile_ms(quantile, self.count_completed())
     }
 
+    fn compute_mean_ms(&self) -> Option<f64> {
+        let total_micros: u64 = self.buckets.iter().map(|(micros, count)| micros * count).sum();
+        total_micros.checked_div(self.count_completed()).map(|micros| micros as f64 / 1e3)
+    }
+
     fn find_quantile_ms(&self, quantile: f64, call_count: u64) -> Option<f64> {
         let rank = (quantile * call_count as f64).ceil() as u64;
         let mut cumulative_count = 0;
@@ -63,6 +68,8 @@ impl Latencies {
 pub(crate) struct LatencyFigures {
     pub(crate) completed_count: u64,
     pub(crate) failed_count: u64,
+    /// Of the completed calls.
+    pub(crate) mean_ms: Option<f64>,
     pub(crate) p50_ms: Option<f64>,
     pub(crate) p90_ms: Option<f64>,
     pub(crate) p99_ms: Option<f64>,
@@ -74,6 +81,7 @@ impl From<&Latencies> for LatencyFigures {
         Self {
             completed_count: latencies.count_completed(),
             failed_count: latencies.failed_count,
+            mean_ms: latencies.compute_mean_ms(),
             p50_ms: latencies.compute_quantile_ms(0.5),
             p90_ms: latencies.compute_quantile_ms(0.9),
             p99_ms: latencies.compute_quantile_ms(0.99),

@@ -101,8 +101,8 @@ fn write_node_stages(formatter: &mut Formatter<'_>, run: &RunFigures) -> fmt::Re
 }
 
 fn write_hosts(formatter: &mut Formatter<'_>, run: &RunFigures, period: &str) -> fmt::Result {
-    writeln!(formatter, "\n  hosts in {period}; CPU in cores, bare trips to peers in ms")?;
-    let columns = ["MB/s sent", "packets/s", "resent/s", "disk busy", "trip p50", "trip p99"];
+    writeln!(formatter, "\n  hosts in {period}; CPU in cores, bare trips to a majority in ms")?;
+    let columns = ["MB/s sent", "packets/s", "resent/s", "disk busy", "trip mean", "trip p99"];
     write_cells(formatter, "", CPU_STATES.into_iter().chain(columns))?;
     let mut parts = Vec::from_iter(&run.part_hosts);
     parts.sort_by(|(_, left), (_, right)| {
@@ -122,7 +122,7 @@ fn write_hosts(formatter: &mut Formatter<'_>, run: &RunFigures, period: &str) ->
             format!("{:.0}%", get_value(rates, "disk_busy") * 100.0),
         ]);
         if peer_trips.completed_count > 0 {
-            cells.extend([peer_trips.p50_ms, peer_trips.p99_ms].map(format_number));
+            cells.extend([peer_trips.mean_ms, peer_trips.p99_ms].map(format_number));
         }
         write_cells(formatter, &label, cells)?;
     }

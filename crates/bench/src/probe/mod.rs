@@ -114,7 +114,7 @@ impl Probe {
                 return self.stream_samples(stream.into_inner()).await;
             }
             if round_bytes > 0 {
-                self.run_round(round_bytes).await?;
+                run_round(&self.round_links, round_bytes).await?;
             }
             for offset in (0..response_bytes as usize).step_by(ZEROS.len()) {
                 stream
@@ -124,25 +124,12 @@ impl Probe {
         }
     }
 
-    async fn run_round(&self, request_bytes: u32) -> io::Result<()> {
-        let exchange = Exchange { request_bytes, ..Exchange::PING };
-        let responses: FuturesUnordered<_> =
-            self.round_links.iter().map(|link| link.start_exchange(exchange)).collect();
-        let successes = responses.filter(|result| std::future::ready(result.is_ok()));
-        match successes.take(QUORUM_PEER_COUNT).count().await {
-            QUORUM_PEER_COUNT => Ok(()),
-            _ => Err(io::ErrorKind::NotConnected.into()),
-        }
-    }
-
     /// Writes one line of JSON for each sample, until the connection closes.
     async fn stream_samples(&self, mut stream: TcpStream) -> io::Result<()> {
         let [peer_trips, timer_delays] = [(); 2].map(|()| Arc::<Mutex<Latencies>>::default());
         let mut tasks = JoinSet::new();
         tasks.spawn(measure_timer_delays(Arc::clone(&timer_delays)));
-        for address in &self.peer_addresses {
-            tasks.spawn(measure_peer_trips(address.clone(), Arc::clone(&peer_trips)));
-        }
+        tasks.spawn(measure_peer_trips(self.peer_addresses.clone(), Arc::clone(&peer_trips)));
         let mut sampler = tokio::task::block_in_place(|| HostSampler::new(self.thread_scope));
         loop {
             let mut sample = tokio::task::block_in_place(|| sampler.take_sample());
@@ -154,16 +141,31 @@ impl Probe {
     }
 }
 
-/// Pings on a schedule, so that a stall counts once for each [`PING_INTERVAL`] that it lasts.
-async fn measure_peer_trips(address: String, trips: Arc<Mutex<Latencies>>) -> io::Result<()> {
-    let link = Link::spawn(address, Duration::ZERO);
-    _ = link.start_exchange(Exchange::PING).await;
+/// Sends `request_bytes` on all `links`, and waits for the responses of a majority.
+async fn run_round(links: &[Link], request_bytes: u32) -> io::Result<()> {
+    let exchange = Exchange { request_bytes, ..Exchange::PING };
+    let responses: FuturesUnordered<_> =
+        links.iter().map(|link| link.start_exchange(exchange)).collect();
+    let successes = responses.filter(|result| std::future::ready(result.is_ok()));
+    match successes.take(QUORUM_PEER_COUNT).count().await {
+        QUORUM_PEER_COUNT => Ok(()),
+        _ => Err(io::ErrorKind::NotConnected.into()),
+    }
+}
+
+/// Runs empty rounds on a schedule, so that a stall counts once for each [`PING_INTERVAL`].
+async fn measure_peer_trips(
+    addresses: Vec<String>,
+    trips: Arc<Mutex<Latencies>>,
+) -> io::Result<()> {
+    let links: Arc<[_]> = addresses.into_iter().map(|it| Link::spawn(it, Duration::ZERO)).collect();
+    _ = run_round(&links, 0).await;
     loop {
         tokio::time::sleep(PING_INTERVAL).await;
-        let (sent_at, trips) = (Instant::now(), Arc::clone(&trips));
-        let response = link.start_exchange(Exchange::PING);
+        let (links, trips) = (Arc::clone(&links), Arc::clone(&trips));
         tokio::spawn(async move {
-            let trip = response.await.ok().map(|()| sent_at.elapsed());
+            let sent_at = Instant::now();
+            let trip = run_round(&links, 0).await.ok().map(|()| sent_at.elapsed());
             trips.lock().record_call(trip);
         });
     }
