@@ -242,6 +242,9 @@ class Server:
             return False
 
         wait_until(is_warm, "the warm-up of the cache", 2 * START_TIMEOUT_SECONDS)
+        # A node that has run since the load has its log's hashes in the kernel's cache.
+        for path in self.process.directory.glob("data/shards/*/log/*.hashes"):
+            path.read_bytes()
 
     def evict_files(self) -> None:
         """Empties the kernel's cache of the stopped node's files."""

@@ -58,7 +58,7 @@ class RendezvousClient:
         while True:
             try:
                 release_time = self.proxy.wait_for_hosts(barrier, self.own_host, timeout_seconds)
-            except ConnectionRefusedError:
+            except ConnectionError:
                 if time.monotonic() > deadline:
                     raise
                 time.sleep(0.2)

@@ -158,3 +158,26 @@ The gain of A alone is within the noise. Three threads for checks would leave a 
 - The warm-up's 128 MiB/s and the scrubs' quarter rate while clients wait are estimates. A warm-up of 5 million pages can then take 150 s instead of 33.
 - The hashes of a cold log are not read ahead. A document that is not cached gives no group hint, so its group costs the restore another trip.
 - No read is saved. If 40% of a node's 40,000 checks, 10,000 writes and 11,000 restore reads a second miss, they need 24,000 of its disk's 30,000 reads. Beyond that, checks wait.
+
+## The warm-up at a billion records
+
+On the [reference deployment](where-the-time-goes.md), release 0.3.0 met the herd's target 10 s after all live nodes were ready again: a p99 of 594 ms, no timeout, and 12.0 signatures
+against 11.6, so nothing is certified twice. **But 3% of the fleet's check calls timed out**, while the warm-up lasted.
+
+An idle node read 1.0 to 1.1 GB/s for 9 s, and then 0.35 GB/s. Clearing new memory was the largest part of the warm-up's profile, ahead of SHA-256 by four times. Each page was held twice, in the node's cache and the kernel's,
+so a start touched all 32 GiB and then reclaimed. That also evicted the log's hashes, which later restores read from the disk.
+
+The warm-up now evicts each batch from the kernel's cache, and has as many threads as apply writes, which take shards from one list. Each row's runs are in order, on one build with switches. The hosts' steal varied, and most rows have one run.
+
+| Evicts | Threads | Limited to 128 MiB/s while clients wait | Herd p99, ms | Check p99, ms | Failed check calls |
+| --- | --- | --- | --- | --- | --- |
+| no | 4 | yes, as before | 358; 471 | 3,490; timeout | 0; 47,091 |
+| yes | 4 | yes | 512 | 1,286 | 0 |
+| no | 8 | yes | 496 | 8,454 | 1,893 |
+| **yes** | **8** | **yes** | 428; 578 | **516; 2,507** | **0; 0** |
+| no | 4 | no | 6,619 | timeout | 39,906 |
+| yes | 4 | no | 684 | 5,472 | 43 |
+| yes | 8 | no | 414 | 2,327 | 0 |
+
+The eviction is the gain; more threads alone gain nothing. We had expected the limit to prolong the misses that cause it, but without it the warm-up competes with the clients and the checks do worse.
+The herd's p99 does not change, because restores already had their share of the disk. The cost is that a restart of only the process no longer finds the pages in the kernel's cache.

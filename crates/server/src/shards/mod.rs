@@ -253,21 +253,23 @@ impl Shards {
         })?;
         first_check.recv_timeout(FIRST_ARCHIVE_CHECK_TIMEOUT).unwrap_or(Ok(()))?;
         drop(first_check);
-        for _ in 0..shards.context.settings.get_apply_thread_count(host_share.get_core_count()) {
+        let thread_count =
+            shards.context.settings.get_apply_thread_count(host_share.get_core_count());
+        for _ in 0..thread_count {
             let pool = shards.pool.clone();
             shards.spawn_thread("apply", move |context| {
                 pool.run_worker(context);
                 Ok(())
             })?;
         }
-        shards.spawn_background_threads()?;
+        shards.spawn_background_threads(thread_count)?;
         shards.spawn_thread("shard-deletion", move |context| {
             deletion::run_deletions(context, &data_directory, released_shards)
         })?;
         Ok(shards)
     }
 
-    fn spawn_background_threads(&mut self) -> Result<(), ShardError> {
+    fn spawn_background_threads(&mut self, warmup_thread_count: usize) -> Result<(), ShardError> {
         self.spawn_thread("checkpoint", checkpoints::run_checkpoints)?;
         self.spawn_thread("replication", replication_check::run_replication_check)?;
         self.spawn_thread("retention-clock", periodic_tasks::run_retention_clock)?;
@@ -280,7 +282,9 @@ impl Shards {
                 Ok(())
             })?;
         }
-        self.spawn_thread("page-warmup", page_warmup::run_page_warmup)?;
+        self.spawn_thread("page-warmup", move |context| {
+            page_warmup::run_page_warmup(context, warmup_thread_count)
+        })?;
         self.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
         self.spawn_thread("file-scrub", file_scrub::run_shard_file_scrub)?;
         self.spawn_thread("space-check", periodic_tasks::run_space_check)?;

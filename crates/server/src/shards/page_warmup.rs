@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshledger_merkle::state::{KEY_MIN, Key, PAGE_BYTES, PageFormat, increment_key};
 use freshledger_storage::state::CacheWarmup;
+use parking_lot::Mutex;
 
 use super::ShardEvent;
 use super::cancelled::Cancelled;
@@ -11,21 +12,24 @@ use super::checkpoints::save_checkpoint;
 use super::context::StorageContext;
 use super::shard::{Shard, free_retired_versions, lower_thread_priority};
 
-/// Each keeps one batch of reads queued on the device.
-const WARMUP_THREAD_COUNT: usize = 4;
 /// A shard applies no entry while it packs one batch.
 const PAGES_PER_BATCH: usize = 256;
 /// A checkpoint makes the progress durable, and frees the slots of the replaced pages for reuse.
 const PAGES_PER_CHECKPOINT: usize = 64 * PAGES_PER_BATCH;
 const DISK_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) fn run_page_warmup(context: &StorageContext) -> Result<(), Cancelled> {
+pub(super) fn run_page_warmup(
+    context: &StorageContext,
+    thread_count: usize,
+) -> Result<(), Cancelled> {
+    let shards = Mutex::new(Vec::from_iter(context.shards.iter()));
     std::thread::scope(|scope| {
-        for index in 0..WARMUP_THREAD_COUNT {
-            let shards = context.shards.iter().skip(index).step_by(WARMUP_THREAD_COUNT);
-            scope.spawn(move || {
+        // Verifying pages is limited by the CPUs. Each thread keeps one batch queued on the device.
+        for _ in 0..thread_count {
+            scope.spawn(|| {
                 lower_thread_priority();
-                shards.for_each(|shard| warm_shard(context, &shard));
+                std::iter::from_fn(|| shards.lock().pop())
+                    .for_each(|shard| warm_shard(context, &shard));
             });
         }
     });

@@ -159,6 +159,15 @@ impl PageFile {
     #[cfg(not(target_os = "linux"))]
     pub(super) fn read_slots_ahead(&self, _slots: Range<u32>) {}
 
+    /// Removes `slots` from the kernel's cache. That only saves memory, so a failure is ignored.
+    pub(super) fn evict_slots(&self, slots: Range<u32>) {
+        #[cfg(target_os = "linux")]
+        if let length @ Some(_) = std::num::NonZero::new((slots.len() * PAGE_BYTES) as u64) {
+            let (offset, advice) = (get_slot_offset(slots.start), rustix::fs::Advice::DontNeed);
+            let _ = rustix::fs::fadvise(&*self.file.read(), offset, length, advice);
+        }
+    }
+
     /// Returns the space of free extents to the file system, except for as many as were
     /// allocated since the previous call. Each hole fragments the file, so the longest runs go first
     /// and a small excess stays.

@@ -50,6 +50,11 @@ impl CacheWarmup {
             // A failed load queues the page for repair.
             let _ = page.load_into_cache();
         }
+        // A second copy in the kernel's cache would double the memory that a start must clear, and
+        // would evict the log's hashes.
+        let next_slot = self.pages.last().map_or(u32::MAX, |(slot, _)| *slot);
+        let end_slot = (batch[0].0 + 1).next_multiple_of(EXTENT_SLOT_COUNT).min(next_slot);
+        self.page_file.evict_slots(batch[batch.len() - 1].0..end_slot);
         true
     }
 }

@@ -83,3 +83,32 @@ fn warmup_loads_every_page_that_fits_and_evicts_none() {
         assert!(resident_count > pages.len() / 4);
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn warmup_leaves_no_second_copy_in_the_kernel_cache() {
+    let (directory, _cache, mut store, tree) = create_store(0);
+    store.save_checkpoint(&write_records(&tree, 0..50_000, 1), b"").unwrap();
+    let file = std::fs::File::open(directory.path().join("pages")).unwrap();
+    let read_device_bytes = || {
+        let text = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        text.lines()
+            .find_map(|line| line.strip_prefix("read_bytes: ")?.parse::<u64>().ok())
+            .unwrap()
+    };
+    // On tmpfs, no read reaches a device.
+    let count_uncached_bytes = || {
+        let start_bytes = read_device_bytes();
+        std::fs::read(directory.path().join("pages")).unwrap();
+        read_device_bytes() - start_bytes
+    };
+    let evict_file = || rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    evict_file();
+    let file_bytes = count_uncached_bytes();
+    evict_file();
+    let (store, _tree, _) = StateStore::open(directory.path(), &PageCache::new(64 << 20)).unwrap();
+    let mut warmup = store.start_warmup();
+    while warmup.load_batch() {}
+    let uncached_bytes = count_uncached_bytes();
+    assert!(uncached_bytes >= file_bytes * 3 / 4, "{uncached_bytes} of {file_bytes}");
+}
