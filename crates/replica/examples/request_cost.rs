@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{MemoryLog, hash_children, hash_leaf};
-use freshledger_merkle::state::{PageAccess, drop_trees, prefetch_paths, verify_proof};
+use freshledger_merkle::state::{PageAccess, drop_trees, verify_proof};
 use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
 use freshledger_protocol::compact::ResponseEncoder;
 use freshledger_protocol::limits::WINDOW_DEFAULT;
@@ -18,7 +18,9 @@ use freshledger_protocol::{
     Certificate, Command, CredentialId, DocumentChange, EntryPosition, FormatVersion, Identifier,
     ObjectKey, Principal, PublicKey, Read, RequestId, Role, ShardId, Write, WriteBody, encode,
 };
-use freshledger_replica::prover::{RestoreHints, append_hints, prefetch_for_hints, prove_shard};
+use freshledger_replica::prover::{
+    RestoreHints, append_hints, prefetch_for_hints, prefetch_for_proofs, prove_shard,
+};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CommittedEntry, EntryData, RaftPosition};
 use rand::rngs::SmallRng;
@@ -168,9 +170,7 @@ impl Node {
             }
             let (hinted_at, mut answers) = (Instant::now(), Vec::new());
             for chunk in jobs.chunks(8) {
-                prefetch_paths(chunk.iter().flat_map(|(request, version)| {
-                    request.reads.iter().map(|read| (&version.state, read.to_start_key()))
-                }));
+                prefetch_for_proofs(chunk.iter().map(|(it, version)| (&it.reads[..], *version)));
                 answers.extend(chunk.iter().map(|(request, version)| {
                     prove_shard(request, version, &[], 0, &log, PageAccess::CachedOnly).unwrap()
                 }));

@@ -10,11 +10,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_merkle::state::prefetch_paths;
 use freshledger_protocol::compact::ProofParts;
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer, ShardRequest};
 use freshledger_protocol::{ShardId, ShardMask};
-use freshledger_replica::prover::build_response;
+use freshledger_replica::prover::{build_response, prefetch_for_proofs};
 use freshledger_replica::{CertifiedRound, RequestHandle, ShardVersion};
 
 use crate::budget::Reservation;
@@ -101,9 +100,8 @@ impl Batch {
             read_count >= PREFETCH_READ_COUNT
         });
         let job_count = last_index.map_or(self.unstarted.len(), |index| index + 1);
-        prefetch_paths(self.unstarted.range(..job_count).flat_map(|job| {
-            job.request.reads.iter().map(|read| (&job.version.state, read.to_start_key()))
-        }));
+        let jobs = self.unstarted.range(..job_count);
+        prefetch_for_proofs(jobs.map(|job| (&job.request.reads[..], &*job.version)));
         job_count
     }
 

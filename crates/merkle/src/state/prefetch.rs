@@ -34,6 +34,7 @@ fn prefetch_in_lanes<'a, const HAS_HASHES: bool>(
     // Unlike a `for` loop, `for_each` compiles nested iterators to nested loops.
     paths.into_iter().for_each(|(tree, key)| {
         if let Some(root) = &tree.root_node {
+            prefetch_node::<HAS_HASHES>(root);
             lanes.push((root, key));
         }
         if lanes.len() == LANE_COUNT {
@@ -112,16 +113,21 @@ fn descend_to_pages<const HAS_HASHES: bool>(lanes: &mut [Lane<'_>], visit_siblin
             visit_sibling(&branch.children[1 - side]);
             *node = &branch.children[side];
             is_descending = true;
-            if let Node::Branch(child) = node {
-                if HAS_HASHES {
-                    prefetch_line(&child.child_hashes);
-                }
-                prefetch_line(&child.children);
-                prefetch_line(&child.prefix);
-            } else if let Node::Page(handle) = node {
-                handle.prefetch_fields();
-            }
+            prefetch_node::<HAS_HASHES>(node);
         }
+    }
+}
+
+#[inline(always)]
+fn prefetch_node<const HAS_HASHES: bool>(node: &Node) {
+    if let Node::Branch(branch) = node {
+        if HAS_HASHES {
+            prefetch_line(&branch.child_hashes);
+        }
+        prefetch_line(&branch.children);
+        prefetch_line(&branch.prefix);
+    } else if let Node::Page(handle) = node {
+        handle.prefetch_fields();
     }
 }
 

@@ -7,7 +7,7 @@ mod hints;
 mod leaves;
 
 use freshledger_merkle::log::{self, LeafReader, ReadError};
-use freshledger_merkle::state::{PageAccess, PageError, Query};
+use freshledger_merkle::state::{PageAccess, PageError, Query, prefetch_paths};
 use freshledger_protocol::Read;
 use freshledger_protocol::compact::{EncodingHints, locate_writes, may_prove_parent};
 use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
@@ -84,6 +84,19 @@ pub fn prove_shard(
             ancestor_chains,
         },
     })
+}
+
+/// Prefetches what the proofs of each list of reads in its version need. It omits the account filter,
+/// whose few pages all reads of marks share.
+pub fn prefetch_for_proofs<'a>(shards: impl Iterator<Item = (&'a [Read], &'a ShardVersion)>) {
+    prefetch_paths(shards.flat_map(|(reads, version)| {
+        let reads = reads.iter().filter(|read| !matches!(read, Read::Mark { .. }));
+        // Unlike a document, a group usually spans several blocks.
+        let groups = reads.clone().filter(|read| matches!(read, Read::Entry { .. }));
+        let keys =
+            reads.map(Read::to_start_key).chain(groups.map(|it| it.object().to_header_key()));
+        keys.map(|key| (&version.state, key))
+    }));
 }
 
 /// Lists the queries of `reads`, with that of the filter's stage only once. A repeated query does not

@@ -13,8 +13,9 @@ use super::{Block, BlockHashes, PackedBlock};
 use crate::Hash;
 use crate::state::cache_line::{prefetch_line, prefetch_slice};
 
-/// An entry takes about 2 KiB.
-const LINE_COUNT: usize = 1 << 15;
+/// An entry takes about 2 KiB. One that has left the CPU cache costs as much as unpacking its block, so
+/// more lines gain nothing; see `journal/server-cpu.md`.
+const LINE_COUNT: usize = 1 << 12;
 
 static LINES: [Line; LINE_COUNT] = [const { Line::new() }; LINE_COUNT];
 
