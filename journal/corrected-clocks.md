@@ -34,6 +34,8 @@ The upper limit is new: a median from before a correction cannot prolong a grant
 `test_corrected_clocks_take_effect_at_once` runs real nodes, and `a_grant_is_valid_as_soon_as_fast_clocks_are_corrected` also corrects three clocks beside two right ones. The earlier tests of slow and fast signers are unchanged.
 The seed stopped reaching the bug when moves gained reads, before this fix, so its passing shows nothing.
 
+In cells with two, three and four nodes of 0.3.0, two clocks were a day slow, or two and the writer's a day fast. All 12 durations counted from within 0.12 s of the command's start. No committed test repeats that.
+
 ## Cost and limits
 
 While a signer is slow, or the writer and a signer are fast, a call with a duration costs one more round trip and one rejected leaf for each shard. With right clocks it costs nothing.

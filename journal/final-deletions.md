@@ -58,3 +58,14 @@ concurrent with the move, and nobody has reported the document as deleted, so th
 
 A move reads its document and each old ancestor in sequence, and its new chain a second time, in parallel with those. The document's read replaces the fetch of a base. A move now needs the cells of its old ancestors.
 A batch with both moves and deletions reads the chains once more. Other writes are unchanged.
+
+An import of 201,000 rows into five local nodes, all on two cores of a busy host, in three alternating runs. The later build had no link-time optimization and holds other changes, so the grants, which this change does not touch, are the control.
+
+| Rows | Build | Wall time, s | The client's CPU time, s |
+| --- | --- | --- | --- |
+| Moves, below two ancestors | 0.3.0 | 11.0 to 13.9 | 3.8 to 4.0 |
+| | 834ab40c | 20.1 to 21.8 | 6.4 to 6.7 |
+| Grants | 0.3.0 | 6.7 to 9.0 | 1.4 |
+| | 834ab40c | 14.2 to 16.2 | 1.7 to 1.9 |
+
+Relative to the control, a move takes about 30% more of the client's CPU time. The wall times cannot separate this change from the others.

@@ -61,3 +61,20 @@ def test_earlier_move_hides_no_unread_ancestor(
     ]
     send_beside_stopped_cell(cluster, config_path, writes)
     assert [agent.get_decision(outer, it) for it in ("user:ann", "user:bob")] == ["allowed"] * 2
+
+
+def test_deletion_follows_earlier_moves_and_is_final_for_later_ones(agent, document):
+    folder, saved, lost = (f"{document}-{name}" for name in ("folder", "saved", "lost"))
+    for name in (saved, lost):
+        agent.post("/v1/set-parent", document=name, parent=folder)
+        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
+    actions = [(saved, "clear_parent"), (folder, "delete"), (lost, "clear_parent")]
+    writes = [build_write(name, {"action": action}) for name, action in actions]
+    results = agent.post("/v1/writes", 400, writes=writes)["results"]
+    assert [result.get("error") for result in results] == [None, None, "bad_input"]
+    agent.post("/v1/clear-parent", 400, document=lost)
+    agent.post("/v1/set-parent", 400, document=saved, parent=lost)
+    assert [agent.get_decision(name, "user:ann") for name in (saved, lost)] == [
+        "allowed",
+        "deleted",
+    ]
