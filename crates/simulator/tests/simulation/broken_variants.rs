@@ -311,7 +311,7 @@ fn random_seeds_find_the_variants_of_chains_expiries_and_moves() {
 /// Guards the random generator: a change that makes its faults harmless fails here.
 #[test]
 fn random_seeds_find_the_variants_that_need_few_steps() {
-    for (variant, expected) in [
+    let cases = [
         (BrokenVariant::AcknowledgeAtRaftCommit.into(), Property::Freshness),
         (BrokenVariant::NoFloorCheck.into(), Property::Freshness),
         (BrokenVariant::NoReadIndexCatchUp.into(), Property::Freshness),
@@ -331,10 +331,15 @@ fn random_seeds_find_the_variants_that_need_few_steps() {
         (UnboundedAttemptLifetime.into(), Property::AbandonedWrite),
         (UnfencedRevokeAll.into(), Property::RevokeAll),
         (SinglePassRevokeAll.into(), Property::RevokeAll),
-    ] {
-        let is_found = |seed| run_with_variant(variant, || run_seed(seed, false)) == Some(expected);
-        assert!((0..1_000).any(is_found), "{variant:?}");
-    }
+    ];
+    // The enabled variant is thread-local.
+    std::thread::scope(|scope| {
+        for (variant, expected) in cases {
+            let is_found =
+                move |seed| run_with_variant(variant, || run_seed(seed, false)) == Some(expected);
+            scope.spawn(move || assert!((0..1_000).any(is_found), "{variant:?}"));
+        }
+    });
 }
 
 #[test]
