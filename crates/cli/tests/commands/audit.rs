@@ -192,7 +192,7 @@ fn audit_exposes_a_state_that_lacks_a_move_an_expiry_or_a_suspension() {
          group add group:g user:a --expires 1d; audit --state state; delete-account user:a; \
          set-parent c a; clear-parent c; suspend-account user:b; resume-account user:b",
     );
-    assert_eq!(count_audited_leaves(&cluster, "audit --state state"), [6, 0]);
+    assert_eq!(count_audited_leaves(&cluster, "audit --state state"), [5, 0]);
     let (leaves, proxy) = (read_log(&cluster), Proxy::start(&cluster));
     for index in 0..4 {
         let mut leaf: Leaf = decode(&leaves[index]).unwrap();
@@ -214,7 +214,7 @@ fn audit_exposes_a_state_that_lacks_a_move_an_expiry_or_a_suspension() {
         forged[index] = encode(&leaf);
         forge_log(&cluster, &proxy, forged);
         let finding = expect_finding(cluster.run_json("audit --node 1"));
-        assert_eq!(finding, json!(["invalid_head", 0, 9]), "leaf {index}");
+        assert_eq!(finding, json!(["invalid_head", 0, 8]), "leaf {index}");
     }
 }
 
