@@ -172,7 +172,8 @@ The earlier designs:
 - [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
 - [weakened-tests](weakened-tests.md): tests that were weakened or deleted, what they hid, and what stands now.
 - [intermittent-failures](intermittent-failures.md): five tests that failed by chance, and which causes were confirmed.
-- [ci](ci.md): the dependency audit, and where the time of `.ci/run` goes.
+- [ci](ci.md): the dependency audit, the parallel test runner, and where the time of `.ci/run` goes.
+- [local-node-threads](local-node-threads.md): how nodes on one host divide its cores.
 - [checkpoint-wait](checkpoint-wait.md): a test that restarted a node before its checkpoint had committed.
 - [machine-limits](machine-limits.md): how much of the latency on real machines is their own.
 - [roofline](roofline.md): the least work of a restore, a check and a write.
