@@ -64,6 +64,7 @@ An entry whose decision was replaced says so below its title.
 - [full-size](full-size.md): 333 million records on each machine; the load, the archive and the herd.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
 - [batch-throughput](batch-throughput.md): a client's cache of the account filter, one traversal for a changed page, and the roofline of batched writes.
+- [server-cpu](server-cpu.md): cheaper hints, proofs and writes, profiles beside the floors, and why the CPU is not halved.
 - [hash-lanes](hash-lanes.md): hashing an entry in SIMD lanes, which is slower, and a faster UUID codec.
 - [burst](burst.md): designs for batched writes on saturated cores, and what each costs.
 - [throughput](throughput.md): checks and writes on saturated cores, beside earlier releases.

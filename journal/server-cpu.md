@@ -1,3 +1,77 @@
-# The CPU of a restore, a check and a write on the servers
+# The servers' CPU for a restore, a check and a write
 
-A restore reads its hints and builds its proofs with fewer decodings and cache misses. The measurements follow.
+## Problem
+Release 0.3.0 uses 6 to 14 times the CPU that estimates from unit costs allow. A restore, a batched check and a batched write were each required to take half, with no change to a hash, a proof or a response.
+**All three requirements are missed.**
+
+## Method
+- [`server_cpu.py`](../experiments/server_cpu.py) runs five nodes on 8 CPUs of an otherwise idle VM, with Zipf keys and every answer checked. One build varies by up to 25% between runs there.
+- [`request_cost`](../crates/replica/examples/request_cost.rs) runs one node's hints, proofs, encoding and state machines on one thread, with 2 million records. Its builds ran at the same time on one CPU of a busy host,
+  which resolves about 2%. The host has no instruction counter. All builds printed the same digests of their hints, proofs and state roots.
+
+## Each change
+Microseconds in `request_cost`, for three runs of the restores and one of the writes. Changes in one row were not timed separately.
+
+| Build | Hints | Proofs | Encoding | A write in an entry of 75 | A single write |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 830, 875, 775 | 1,006, 1,048, 932 | 172, 164, 147 | 12.4 | 19.2 |
+| A, B and C | 365, 373, 362 | 888, 931, 884 | 126, 130, 122 | 12.2 | 19.6 |
+| And D | | | | 11.8 | 18.9 |
+| And E | 359, 368, 360 | 876, 924, 876 | 126, 132, 126 | 11.8 | 18.9 |
+
+- **A, hints: 0.44.** A document's hints read its header and indirect grants, and the principal's own grant only if there is a group or a parent. That grant had cost a digest for each entry before it.
+  Skipped records are not decoded, marks are sorted so that each bucket is decoded once, and the prefetch omits hashes and covers eight shards at a time.
+- **B, proofs: 0.9.** A block is decoded straight into the padded messages of its hashes, a page is searched by key bits, and the filter's stage is queried once.
+- **C, encoding: 0.78.** An entry's digest is computed only if its key is literal, a UUID is parsed once, and a bucket is not tried as an entry.
+- **D, writes: 0.97.** The duplicate window's index is chained, so a removal does not access it. A changed page is searched by key bits, a header is overwritten in place, and commands are not copied.
+- **E: 0.99, and up to 90 MB less for a node.** The cache of hot blocks has 4,096 lines instead of 32,768. Proofs do not prefetch the filter, and do prefetch a group's header.
+- **Not in that program, and not timed alone:** a consistency proof reads 0.5 KB or on average 5 KB of its hashes file instead of 9.5. A leader's tick no longer reads the writes of every narrowed object, which was 3% of a burst's samples.
+
+## Profiles beside the floors
+Shares of all samples of five nodes on three CPUs of a busy host. Rounds weigh more there than on the idle VM, where the core threads have 23% of a restore, 31% of a check and 14% of a write.
+
+| A restore in 0.3.0; the floor is 400 us | Share | Now, by the factors above |
+| --- | --- | --- |
+| Core threads: rounds and heartbeats | 26% | 26% |
+| State proofs and their prefetch | 19% | 17% |
+| Hints and their prefetch | 16% | 7% |
+| Consistency proofs, half of it in 64 system calls | 7% | not timed |
+| Encoding | 4% | 3% |
+| TLS handshake, sockets, requests and sessions | 18% | 18% |
+
+| A batched check before E; the floor is 1.2 us | Share |
+| --- | --- |
+| Core threads | 47% |
+| State proofs, of which SHA-256 is a quarter | 17% |
+| Their prefetch | 4% |
+| Encoding, of which the connection's cache of hashes is 2% | 5% |
+| Sockets, TLS, requests and sessions | 23% |
+
+| A batched write after D; the floor is 16 us | Share |
+| --- | --- |
+| SHA-256 | 10% |
+| Unpacking, searching and packing blocks | 15% |
+| Copying, allocating and freeing pages and branches, with the prefetch | 17% |
+| The log, the duplicate window and decoding | 10% |
+| The rest of the apply threads | 8% |
+| Core, client, WAL and checkpoint threads | 40% |
+
+## What stands in the way
+- **The floors omit cache misses.** They count about one hash or one copy for each step. A check reads an estimated 45 cache lines, and five nodes share one L3 cache. The same write took 6.7 us in `request_cost`
+  on a quiet CPU, 11.8 beside other processes and about 14 in a node.
+- **A batched check cannot reach half in the prover.** Proofs, their prefetch and their encoding are about half of the client threads, or a third of all CPU on the idle VM. The rest belongs to a batch's two requests and their rounds.
+  One request for each batch, and fewer rounds, come first.
+- **A restore** has no part left above a fifth. Hints from the proof's own traversal would save up to 7%, but leave after the round instead of during it, which costs a trip.
+- **A write** needs its apply threads at a third. Decoding, the window and the log alone take about that, so no design of the tree suffices by itself.
+
+## Not built
+- **A pool of unpacked subtrees.** By the profile it saves at most the second and third rows of a write, and half of the first. A block's first write and the packing at a checkpoint pay that again, which is every write once the data is far
+  larger than the pool. The estimate is 0.65 to 0.75 for the benchmark, with 100 to 450 MB a node, and every reader of the tree would need to know the pool. [One record in each block](burst.md) had gained under 10%.
+- **A prover without the verifier's query tracker, and a direct-mapped cache of sent hashes.** Each would save an estimated 2%, and the second costs bytes.
+- **Bottom-up loading.** An import's records arrive as Raft commands with a state root after each entry, so it needs a new command or an offline build of snapshots.
+
+## Wrong guesses
+- The cache of hot blocks was expected to matter. Five nodes of one cell ran batched checks at the same time with 32,768 lines, with 2,048 and with none. A proof took 1.9 to 2.1 times its prefetch and encoding on each.
+  A small cache stays for [very uneven keys](compact-state.md).
+- Hashing was expected to dominate a cold proof. It is about a tenth of `request_cost`'s restore.
+- D was estimated at 15%, from the shares of the functions that it shortens. It gains 3%. The likely cause is that the same cache misses now occur in other functions.

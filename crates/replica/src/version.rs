@@ -130,3 +130,24 @@ pub struct AppliedEntry {
     /// The results of the entry's writes.
     pub results: Vec<WriteResult>,
 }
+
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn splitting_commands_agrees_with_decoding_for_any_length_or_changed_byte() {
+        let commands = vec![vec![1, 2, 3], Vec::new(), vec![4]];
+        let original = [encode(&EntryData { timestamp_ms: 7, commands }), vec![0]].concat();
+        for (length, index) in (0..=original.len()).flat_map(|it| (0..=it).map(move |i| (it, i))) {
+            let mut bytes = original[..length].to_vec();
+            bytes.get_mut(index).into_iter().for_each(|byte| *byte ^= 1);
+            let actual = EntryData::split_commands(&bytes).map(|(timestamp_ms, commands)| {
+                EntryData { timestamp_ms, commands: commands.into_iter().map(Vec::from).collect() }
+            });
+            assert_eq!(actual, decode(&bytes).ok(), "bytes {bytes:?}");
+        }
+    }
+}
