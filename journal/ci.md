@@ -51,15 +51,16 @@ CI then grew to 32 minutes on 32 cores. The 297 Python tests ran in sequence, an
 - Each job has its own session. With autogroups, Linux divides CPU time among sessions, so a detached node would otherwise get as much as all other tests together.
 - The six scenarios with a slow node run last, on 8 CPUs each. They use up to 4.3.
 - The simulator's tests use every core, so they run at the lowest priority. Giving that to the fleet simulator's single-threaded tests too made them the tail: 550 s for 154 s of CPU time.
-- `random_seeds_find_the_variants_that_need_few_steps` took 380 s of CPU time on one thread. Each of its 19 variants now has a thread, with the same seeds.
+- `random_seeds_find_the_variants_that_need_few_steps` took 380 s of CPU time on one thread. Each of its 19 variants now has a thread, with the same seeds; three take over 65 s.
 - No compiler runs beside the tests. The workspace is built once, and the broken variants' three crates once more; Clippy checks it twice. Those run concurrently, below the priority of the main build.
 
 Other work kept the host at a load average of 60 to 260, so CPU seconds say more than wall times:
 
-| Step, from an empty target directory | CPU s | Wall s | Least on 32 cores |
+| Step | CPU s | Wall s | Least on 32 cores |
 | --- | --- | --- | --- |
-| builds, linters and installers, on 23 shared cores | 5,840 | 720 | 183 |
+| builds, linters and installers from an empty target directory, on 23 shared cores | 5,840 | 720 | 183 |
 | 2,396 tests in 2,035 jobs, on 23 shared cores | 7,405 | 1,064 | 231 |
+| a later `.ci/run` of 2,447 tests with built dependencies, on 23 shared cores | 11,550 | 1,238 | 361 |
 
 Of the tests' CPU time, Python took 1,794 s, the command's tests 1,669, the fault scenarios 1,405, the simulator 1,026 and the fleet simulator about 850.
 

@@ -3,6 +3,7 @@
 import os
 import queue
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -26,7 +27,7 @@ def find_isolation_command() -> list[str]:
     options = [*user_options, "--net", "--pid", "--mount-proc", "--kill-child"]
     init_path = Path(__file__).with_name("namespace_init.py")
     command = ["unshare", *options, sys.executable, "-IS", str(init_path)]
-    if subprocess.run([*command, "true"], check=False).returncode == 0:
+    if shutil.which("unshare") and subprocess.run([*command, "true"], check=False).returncode == 0:
         return command
     print("namespaces are unavailable; clusters share the host's ports through reservations")
     return []
