@@ -2,7 +2,7 @@
 
 ## Problem
 Release 0.3.0 uses 6 to 14 times the CPU that estimates from unit costs allow. A restore, a batched check and a batched write were each required to take half, with no change to a hash, a proof or a response.
-**All three requirements are missed.**
+**All three requirements are missed:** a restore takes about 0.8, and a check and a write are unchanged within the noise.
 
 ## Method
 - [`server_cpu.py`](../experiments/server_cpu.py) runs five nodes on 8 CPUs of an otherwise idle VM, with Zipf keys and every answer checked. One build varies by up to 25% between runs there.
@@ -26,6 +26,20 @@ Microseconds in `request_cost`, for three runs of the restores and one of the wr
 - **D, writes: 0.97.** The duplicate window's index is chained, so a removal does not access it. A changed page is searched by key bits, a header is overwritten in place, and commands are not copied.
 - **E: 0.99, and up to 90 MB less for a node.** The cache of hot blocks has 4,096 lines instead of 32,768. Proofs do not prefetch the filter, and do prefetch a group's header.
 - **Not in that program, and not timed alone:** a consistency proof reads 0.5 KB or on average 5 KB of its hashes file instead of 9.5. A leader's tick no longer reads the writes of every narrowed object, which was 3% of a burst's samples.
+
+## The whole servers
+`server_cpu.py`, three alternating runs. Microseconds of all five nodes for an operation. No call failed or got a wrong answer.
+
+| | 0.3.0 | A to D | Ratio of the medians |
+| --- | --- | --- | --- |
+| A restore | 5,271, 4,194, 5,133 | 4,113, 4,098, 3,596 | 0.80 |
+| Its p99, ms | 87, 35, 43 | 30, 34, 28 | |
+| A restore, with a cache of 24 MiB | 7,575, 6,369, 8,419 | 5,044, 6,244, 6,144 | 0.81 |
+| A check in a batch of 64 | 13.4, 13.6, 14.2 | 13.8, 13.9, 13.8 | 1.01 |
+| A write in a batch of 256 | 94, 84, 94 | 82, 95, 93 | 0.99 |
+| The largest node during the restores, MiB | 579, 566, 578 | 544, 537, 549 | 0.94 |
+
+A page's layout is unchanged, and so is its memory for a record: 36.5 bytes in `request_cost`. With the small cache, the kernel still caches the files, so no read waits for a device.
 
 ## Profiles beside the floors
 Shares of all samples of five nodes on three CPUs of a busy host. Rounds weigh more there than on the idle VM, where the core threads have 23% of a restore, 31% of a check and 14% of a write.
