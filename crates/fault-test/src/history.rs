@@ -88,7 +88,7 @@ pub enum Failure {
     LinkNotFound,
     /// The caller dropped the call's future.
     Canceled,
-    /// A move would have formed a cycle.
+    /// A move would have formed a cycle, or an old or new ancestor is deleted.
     InvalidMove,
 }
 

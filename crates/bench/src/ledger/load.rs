@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use freshledger_client::{Client, ClientOptions, ClientParts, Error};
+use freshledger_client::{Client, ClientOptions, ClientParts, DeletionPolicy, Error};
 use freshledger_protocol::{DocumentChange, ObjectKey, Principal, Rejection, WriteBody};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -201,6 +201,8 @@ pub(super) async fn write_all(
 }
 
 async fn write_batch(client: &Client, bodies: Vec<WriteBody>) -> Result<u64, Error> {
+    // The data set has documents in deleted folders, and the folders are written first.
+    let client = client.with_deletion_policy(DeletionPolicy::RefuseRevival);
     let record_count: usize = bodies.iter().map(count_records).sum();
     for result in client.write_many(bodies.into_iter().map(Into::into).collect()).await {
         match result {

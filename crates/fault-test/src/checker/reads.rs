@@ -19,7 +19,7 @@ pub(super) fn check_reads(
 ) {
     for operation in &shard.operations {
         let call = CallContext { history, shards, operation };
-        if operation.reply == Reply::Failed(Failure::InvalidMove) && !is_cycle_possible(call) {
+        if operation.reply == Reply::Failed(Failure::InvalidMove) && !may_refuse_move(call) {
             violations.add(
                 Property::Linearizability,
                 format_args!("a valid move was refused: {operation:?}"),
@@ -65,10 +65,17 @@ pub(super) fn check_reads(
     }
 }
 
-fn is_cycle_possible(call: CallContext<'_>) -> bool {
+/// Returns whether the move of `call` can have formed a cycle, or have had an old or new deleted ancestor.
+fn may_refuse_move(call: CallContext<'_>) -> bool {
     let Call::Write(write) = call.operation.call else { return false };
     let state = write.iter_changes().fold(ObjectState::default(), ObjectState::apply_change);
-    call.is_chain_possible(&[(write.object, state)], &|chain| find_status(chain).is_none())
+    let has_deleted_ancestor =
+        |chain: &Chain| chain[1..].iter().any(|(_, it)| it.status == ObjectStatus::Deleted);
+    let is_refused = |chain: &Chain| find_status(chain).is_none() || has_deleted_ancestor(chain);
+    call.is_chain_possible(&[(write.object, state)], &is_refused)
+        || call.is_state_possible(write.object, 0..=u64::MAX, |old_state| {
+            call.is_chain_possible(&[(write.object, *old_state)], &has_deleted_ancestor)
+        })
 }
 
 /// A read with the replayed state of its object.

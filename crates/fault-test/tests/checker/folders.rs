@@ -114,6 +114,23 @@ fn refused_move_is_reported_unless_it_would_form_a_cycle() {
 }
 
 #[test]
+fn refused_move_is_reported_unless_an_old_or_new_ancestor_is_deleted() {
+    let entry = (DOCUMENT, ENTRY);
+    for (writes, change, expected) in [
+        (&[entry, (FOLDER, DELETION)][..], EXIT, &[][..]),
+        (&[(FOLDER, DELETION)], ENTRY, &[]),
+        (&[entry, (FOLDER, TRASH)], EXIT, &[Linearizability]),
+        (&[entry, (DOCUMENT, EXIT), (FOLDER, DELETION)], EXIT, &[Linearizability]),
+        (&[entry, (DOCUMENT, DELETION)], EXIT, &[Linearizability]),
+    ] {
+        let refusal = Reply::Failed(Failure::InvalidMove);
+        build_script(writes)
+            .add_operation(build_write(change), refusal)
+            .assert_violations(expected);
+    }
+}
+
+#[test]
 fn leaf_without_the_actor_of_its_call_is_reported() {
     let mut script = build_script(&[(DOCUMENT, GRANT)]);
     script.history.operations[0].call =
