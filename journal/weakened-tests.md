@@ -221,3 +221,8 @@ That model changed two tests itself. `128a82b` raises two exact counts of leaves
 
 The 10 s stay removed, because they assert a speed. They stood for "did not wait until a stalled batch released its memory", which the order of the responses now shows on any host.
 A bypass that took between 10 and 120 s for another reason would pass.
+
+## The slow-node scenarios run alone
+
+`d0bcf688` moved the six `herds_restore_beside_*` tests away from the other clusters. Their own workload, faults, limits and seed are unchanged; what they lost is the chance load of unrelated tests. It cannot return while they require a write that is
+applied by its send time, which [needs round trips below 125 ms](slow-node-scenarios.md) by design. The other scenarios still run on a saturated host, and the fleet simulator runs the same six slowdowns beside a full fleet.

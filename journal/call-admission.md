@@ -1,0 +1,68 @@
+# Restores are admitted whole
+
+## Problem
+
+Release 0.3.0 collapsed beyond its capacity. With five nodes on two cores, 500 restores/s completed at an offered 700, and at most 22 at 1,400. Of 400 restores of 5,000 checks, 3 completed. On the
+reference deployment, [an instant herd beside the fleet](where-the-time-goes.md) had timeouts although its bytes take 2 s. There were three causes:
+
+- The earliest expiry went first, so admitted requests had no time left for their follow-ups.
+- Each of a large restore's 15 requests queued anew, and equal shares made all restores time out together.
+- A waiting client made four TLS handshakes, which took a third of the nodes' CPU.
+
+The requirement is 80%, 80% and 60% of the capacity at 2, 5 and 10 times that capacity.
+
+## Where a restore waits
+
+| Option | Assessment |
+| --- | --- |
+| Newest request first, and an admitted connection skips the queue | Measured earlier at 196 of 485 restores/s, and 279 with one connection for each client. Three cells would each pick their own newest call. |
+| With its first request, after TLS | Counted: a handshake, an accept and a decoded request cost about 0.35 ms. At 10 times the capacity, nine of them equal one restore, so half of the capacity is the most. It remains for clients that already have a connection. |
+| Refused at once, with a time to return | A return costs another connect race, about 12 packets. Holding costs a descriptor and 3 packets, and loses no call when the overload ends. A node refuses early only when a third of its connections wait. |
+| **With its `ClientHello`** | Chosen. The header travels as an ALPN protocol, which older nodes and TLS passthrough ignore. The client already waited for all cells' greetings, so the handshake is a reservation: a call that one cell never admits costs the others one handshake and no proof. |
+
+A waiting client must know that its node is alive, or it races the others. No TLS record can say that before the `ServerHello`, so a notice of 6 bytes precedes TLS. It is not authenticated. Whoever can forge it can drop packets too,
+and its times are limited to 9 s. A header is not authenticated either, so it claims at most 2 MiB, for 200 ms, until the credential arrives.
+
+## The order
+
+| Order | Fault |
+| --- | --- |
+| By deadline | The calls of an instant herd have one deadline, so each cell orders them by its own noise. A lasting overload serves every call at its last moment. |
+| By a random rank that all cells share | In a burst at 105% of the capacity, the highest ranks starve although a queue would serve them in time. |
+| By deadline plus up to 2 s of rank | The first version. Near the capacity it raised a simulated p99 from 774 to 2,260 ms. In a lasting overload it admitted calls just before their expiry, and 4,554 begun restores gave 2,615 complete ones. |
+| **All three, by the length of the queue** | By deadline while the queue takes under 600 ms, by rank once some calls must expire, and by the sum in between. |
+
+## Wrong guesses
+
+These are single runs of real processes on a busy host: five nodes on two cores, 1,200 restores/s offered, and a capacity of about 300. Each row includes those above it.
+
+| Build | Completed/s in the steady part | Restores begun, and completed | Revocations' p99 |
+| --- | --- | --- | --- |
+| The queue alone | 55 to 170 | 3,104 and 2,357, on 12,817 connections | 1.6 s |
+| No connection for a call that has ended; a second handshake after 100 ms, not 5 | 130 to 200 | 5,278 and 2,692 | 1.6 s |
+| Sockets polled every 2 tasks, not 61 | 85 to 150 | 4,438 and 2,273 | 2.0 s |
+| The order by rank | 120 to 180 | 4,697 and 3,582 | 1.8 s |
+| **The window follows the sockets' wait** | 190 to 310 | **4,881 and 4,874** | **0.24 s** |
+
+- **The window did not see the longest queue.** It measured how long a certificate waits for a thread. Tokio polls tasks that another thread has woken ahead of its local queue, where sockets and timers wait. So certificates waited 50 ms, while
+  a new connection or a revocation waited 500 ms, and the window grew to 16 MB where 1 MB was right. We found it because the metrics endpoint answered slowly. The lateness of the service's own tick now counts too. The simulator has one run queue, and could not show this.
+- **A call that had timed out opened a connection.** Its expired jobs still asked for one, without a header, so each failed restore cost a handshake after all.
+- **Admitted calls that wait for another cell blocked the node.** With small windows, three simulated cells kept 71% of their capacity. Admitting four times as many while the node is idle gave 78% of a higher capacity, but halved the goodput of large
+  restores on real processes (96 against 190 of 300). The kept rule admits as much as the node has answered in the last 600 ms, which scales with a call's size.
+- **Redirects began at once.** The members' estimates of their queues rise at different times, so on the reference deployment a fifth of a node's herd moved in the first half second, for nothing. An imbalance must now last 400 ms.
+- A notice every second cost three for each waiting call. The interval now triples, and is 9 s while calls expire.
+- Moving clients away from a delayed member while a zone is down was tried again, and again failed: the others' p99 rose from 1 to 3 s in the default model.
+
+## Result
+
+[The current figures](../docs/reference/benchmarks.md) have the goodput on one machine, and [the table](where-the-time-goes.md) the reference deployment.
+
+The tests of `crates/fleet-simulator/tests/restore_overload.rs` for sustained, large and three-cell overloads fail on 0.3.0. Its test of a survivor at half speed passes there too.
+
+## Costs, and what stands in the way
+
+- A restore whose first node is paused waits 100 to 200 ms for another, where it waited 5 ms. Other calls are unchanged.
+- A waiting call costs its node about 13 packets. Where packets are the limit, that bounds the goodput. The calibrated simulator keeps 85% at 5 times the capacity and 68% at 10 times with one cell, but 71 to 78% at only 3 times with three cells, each of which gets a third of a restore and all of its packets.
+  The default model, with half the packet rate, still collapses at 20,000 new clients/s on three cells. One connection for each client, through a gateway, removes two thirds of those packets.
+- An agent that is connected before its restore waits with its first request. No barrier then stops one cell from working for a call that another refuses; only the common rank does.
+- Credits, the window and hedges remain for the other classes. They already keep the required goodput of checks in the simulator.
