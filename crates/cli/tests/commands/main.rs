@@ -14,6 +14,7 @@ mod backup_clock;
 mod backup_cut;
 mod backup_location;
 mod blocked_replacements;
+mod call_admission;
 mod certificate_reload;
 mod changes;
 mod checker_role;
