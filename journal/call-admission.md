@@ -50,8 +50,15 @@ These are single runs of real processes on a busy host: five nodes on two cores,
 - **Admitted calls that wait for another cell blocked the node.** With small windows, three simulated cells kept 71% of their capacity. Admitting four times as many while the node is idle gave 78% of a higher capacity, but halved the goodput of large
   restores on real processes (96 against 190 of 300). The kept rule admits as much as the node has answered in the last 600 ms, which scales with a call's size.
 - **Redirects began at once.** The members' estimates of their queues rise at different times, so on the reference deployment a fifth of a node's herd moved in the first half second, for nothing. An imbalance must now last 400 ms.
+- **A second handshake after 100 ms was too late.** With one node that loses 5% of its packets, the simulated restores' p99 went from 52 to 150 ms. It now starts after 30 ms.
 - A notice every second cost three for each waiting call. The interval now triples, and is 9 s while calls expire.
 - Moving clients away from a delayed member while a zone is down was tried again, and again failed: the others' p99 rose from 1 to 3 s in the default model.
+
+## Elections at the start of an overload
+
+An unrelated change of timing made the simulator's test of 20 times the checks' capacity fail with 8 elections. Release 0.3.0 has them on three of four seeds, so that test had passed by its seed. In the first second, the clients spend their old credits, the links drop packets, and TCP
+repeats a heartbeat later than the election timeout. A follower now waits longer, by at most 900 ms, while even its fastest peer answers after 50 ms. A dead leader does not delay that peer. Eight of eight seeds then had no election. The cost is a slower failover
+if a leader dies during such congestion.
 
 ## Result
 
@@ -61,7 +68,7 @@ The tests of `crates/fleet-simulator/tests/restore_overload.rs` for sustained, l
 
 ## Costs, and what stands in the way
 
-- A restore whose first node is paused waits 100 to 200 ms for another, where it waited 5 ms. Other calls are unchanged.
+- A restore whose first node is paused waits 30 to 200 ms for another, where it waited 5 ms. Other calls are unchanged.
 - A waiting call costs its node about 13 packets. Where packets are the limit, that bounds the goodput. The calibrated simulator keeps 85% at 5 times the capacity and 68% at 10 times with one cell, but 71 to 78% at only 3 times with three cells, each of which gets a third of a restore and all of its packets.
   The default model, with half the packet rate, still collapses at 20,000 new clients/s on three cells. One connection for each client, through a gateway, removes two thirds of those packets.
 - An agent that is connected before its restore waits with its first request. No barrier then stops one cell from working for a call that another refuses; only the common rank does.

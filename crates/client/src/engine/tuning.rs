@@ -86,7 +86,7 @@ pub(super) const LOCAL_CONNECT_TIME_MAX: Duration = Duration::from_micros(1_500)
 pub(super) const IDLE_CONNECT_TIME_MAX: Duration = Duration::from_millis(3);
 /// A paused process still completes TCP connects, so a late handshake is followed by another.
 pub(super) const HANDSHAKE_DELAY: Duration = Duration::from_millis(5);
-/// The same for a restore. A herd delays a node's first answer by 50 ms, and must not double its handshakes.
+/// The same for a restore. A herd delays a node's first answer, and must not double its handshakes.
 pub(super) const CALL_HANDSHAKE_DELAY: Duration = Duration::from_millis(30);
 /// A node's notice for a queued handshake may be this late, so that TCP can send it again.
 pub(super) const NOTICE_DELAY_MAX: Duration = Duration::from_millis(500);

@@ -135,6 +135,15 @@ impl DelayMeter {
         self.fastest_round_trips.push(round_trip);
     }
 
+    /// Returns by how much the present `round_trip` to the fastest peer, or a lasting recent one, exceeds
+    /// what the load of a healthy cell causes.
+    pub(super) fn find_congestion(&self, round_trip: Duration) -> Duration {
+        let recent = Duration::from_micros(self.fastest_round_trips.find_upper_quartile().into());
+        round_trip
+            .max(recent)
+            .saturating_sub(Duration::from_micros(2 * u64::from(CONGESTED_MICROS)))
+    }
+
     /// Records the ping of `tick`, and updates the report. `sync_age` is that of the oldest unsynced record.
     pub(super) fn record_heartbeat(&mut self, tick: u64, now: Duration, sync_age: Duration) {
         self.pings.truncate(TIMED_PING_COUNT - 1);

@@ -24,6 +24,9 @@ const RANK_TICKS: u64 = 2;
 const CHECK_QUORUM_TICKS: u64 = 3 * ELECTION_TICKS;
 /// The longest addition to the election timeout after failed elections or slow syncs.
 const BACKOFF_TICKS_MAX: u64 = 16 * ELECTION_TICKS;
+/// The election timeout grows by this multiple of a queue in the network, up to this many ticks.
+const CONGESTION_FACTOR: u32 = 8;
+const CONGESTION_TICKS_MAX: u64 = 3 * ELECTION_TICKS;
 /// A leader hands over once a backlog has kept it from appending for this many ticks.
 const BACKLOG_TICKS_MAX: u64 = 3 * ELECTION_TICKS;
 /// Until a backlog has lasted this many ticks, only a peer that has not lagged recently takes over.
@@ -172,7 +175,9 @@ impl Replica {
             return;
         }
         let rank = self.compute_campaign_rank(context);
-        let delay_ticks = self.timers.backoff_ticks + self.count_vote_sync_ticks(context);
+        let delay_ticks = self.timers.backoff_ticks
+            + self.count_vote_sync_ticks(context)
+            + self.count_congestion_ticks(context);
         if elapsed_ticks < ELECTION_TICKS + rank * RANK_TICKS + delay_ticks {
             return;
         }
@@ -197,6 +202,15 @@ impl Replica {
         }
         let delay = 2 * context.slow_members.compute_majority_sync_delay();
         (delay.div_duration_f32(context.tuning.tick_interval()) as u64).min(BACKOFF_TICKS_MAX)
+    }
+
+    /// Returns how much longer a follower waits for its leader while even its fastest peer answers late.
+    /// A full link drops heartbeats, which TCP then sends again, whereas a dead leader delays no other peer.
+    fn count_congestion_ticks(&self, context: &Context) -> u64 {
+        let round_trip = context.detector.get_round_trip(context.now.monotonic);
+        let delay = CONGESTION_FACTOR * context.delays.find_congestion(round_trip);
+        let tick_count = delay.div_duration_f32(context.tuning.tick_interval()) as u64;
+        self.leader().map_or(0, |_| tick_count.min(CONGESTION_TICKS_MAX))
     }
 
     /// Counts the peers that should campaign before this replica. Fit nodes precede unfit ones.
