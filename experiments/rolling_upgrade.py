@@ -29,7 +29,6 @@ NEW_PROGRAM = sys.argv[1]
 LOAD_DURATION = sys.argv[2] if len(sys.argv) > 2 else "120s"
 WRITE_RATE = int(sys.argv[3]) if len(sys.argv) > 3 else 2_000
 RATE_OPTIONS = ("--write-rate", WRITE_RATE, "--read-rate", 2 * WRITE_RATE)
-LOAD_OPTIONS = ("--duration", LOAD_DURATION, *RATE_OPTIONS)
 
 
 def run_command(program, arguments, expected_code=0):
@@ -181,9 +180,9 @@ def check_new_commands(deleted_names):
         agent.stop()
 
 
-def start_recorder(cluster, program, history):
-    options = ("--config", cluster.config_path, "--output", history, *LOAD_OPTIONS)
-    return start_process(f"{program}-fault-test", "record", *options)
+def start_recorder(cluster, program, history, duration=LOAD_DURATION):
+    options = ("--config", cluster.config_path, "--output", history, "--duration", duration)
+    return start_process(f"{program}-fault-test", "record", *options, *RATE_OPTIONS)
 
 
 def run_upgrade(cluster, agent):
@@ -219,7 +218,7 @@ def run_activation(cluster, agent):
     """The old `agent` has an open connection. Ends with node 5 stopped."""
     check = {"document": "plan", "principal": "anyone"}
     post_request(agent, "/v1/check", **check)
-    with start_recorder(cluster, NEW_PROGRAM, "activation-history") as recorder:
+    with start_recorder(cluster, NEW_PROGRAM, "activation-history", "30s") as recorder:
         time.sleep(5)
         started_at = time.monotonic()
         run_command(NEW_PROGRAM, f"cluster upgrade --dir {cluster.directory}")
