@@ -75,3 +75,17 @@ because stored leaves replay under them.
 - Clients and learners of 0.2.0 have the same versions as those of 0.3.0. No node can tell them apart, so they work until the activation.
 - A peer has no `Hello`. Its frames are ignored unless they announce 4 or more. A node of 0.3.0 with an empty disk announces nothing until it hears a peer, so it can cause one warning.
 - Older clients read a reason that starts with `wire_version is` as "upgrade the nodes", so the refusal of an old client has other words.
+
+## Runs on real processes
+
+`experiments/rolling_upgrade.py` upgraded five nodes and 64 shards from release 0.3.0 under the recorders of both releases and an agent of 0.3.0. Node 1 also returned to 0.3.0 on its upgraded disk.
+All runs shared three cores with other work, at a load average of 110 to 230.
+
+| Run | Result |
+| --- | --- |
+| 1, debug build | The load of 90 s ended before the last node. |
+| 2, debug build | `changes` of 0.3.0 timed out as `overloaded` on an upgraded node. The saturated host is the likely cause, but no control run showed that. |
+| 3, release build | The history of 0.3.0 had no violation. The new checker reported 194 refused moves, because it did not yet know the [guard on moves](final-deletions.md). |
+| 4, release build, with that rule in the checker | No violation in 341,284 and 358,218 operations during the restarts, and 76,276 during the activation, which took 0.29 s. The old agent and command were refused, and the old node refused its WAL. |
+
+Without load, a cell of 0.3.0 with a learner also handed two shards to a new cell of this release. The activation was refused until `cluster restart` had run.

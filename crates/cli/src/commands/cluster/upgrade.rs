@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
+use freshledger_cluster::ClusterError;
 use freshledger_protocol::FormatVersion;
 use serde_json::json;
 
@@ -22,9 +23,12 @@ pub(crate) struct UpgradeArguments {
 
 pub(super) fn run_upgrade(arguments: &UpgradeArguments) -> anyhow::Result<Report> {
     let version = FormatVersion::NEWEST.0;
-    (arguments.directory.open_cluster()?).activate_format(arguments.timeout).with_context(
-        || format!("format version {version} may not be active on every shard; repeat the command"),
-    )?;
+    match arguments.directory.open_cluster()?.activate_format(arguments.timeout) {
+        result @ Err(ClusterError::Client(_) | ClusterError::Timeout { .. }) => {
+            result.context("the activation may be incomplete; repeat the command")?
+        }
+        result => result?,
+    }
     let text = format!("Format version {version} is active on every shard.");
     Ok(Report::new(text, json!({ "format_version": version })))
 }
