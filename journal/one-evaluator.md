@@ -24,7 +24,8 @@ A membership check is a query whose subject is the group. It now uses the client
   which would have frozen it. One rule is impure: a file reads the time for an expiring membership even after that group has stopped mattering. `require_group_time` keeps that.
 - **The nodes' hints do not use the evaluator.** They had [just been tuned](server-cpu.md) to skip most records, and know only a principal's position. A test runs the evaluator over unproven records, as a gateway will.
 
-The verifier went from 5,952 lines to 5,859, before the [curve tables](client-cpu.md) added theirs. The planner has 584.
+The verifier went from 5,952 lines to 5,859, and the [curve tables](client-cpu.md) then added about 210 with their tests. The planner has about 590.
+The compact codec, 1,470 lines of `protocol`, decides nothing and could leave the trusted crates next.
 
 Steps and reads changed in three cases:
 
@@ -44,7 +45,7 @@ Steps and reads changed in three cases:
 
 ## Equal reads
 
-A round sorts its reads, and sends equal ones once. A call also keeps up to 8 MiB of ancestors and memberships, which answer the missing reads of its later checks. Each result carries what the client knew
+A round sorts its reads, and sends equal ones once. A call also keeps up to 8 MiB of the ancestors and memberships of principals that it checks more than once. They answer the missing reads of its later checks. Each result carries what the client knew
 before its nonce, so the interval rule needs no change. Accounts are read once in each round, because an older read would often be early.
 
 One user's 10,000 checks in one folder, through the agent; one run each on three busy cores, and the new build without LTO:
@@ -54,6 +55,9 @@ One user's 10,000 checks in one folder, through the agent; one run each on three
 | 1 | 0.56 | 0.27 |
 | 50 | 2.68 | 0.40 |
 | 256 | 5.62, and 38% timed out | 0.81 |
+
+The first version kept the results of every principal, and the key of every group in every result. Both counted in the budget, so 256 users below 16 folders with 256 groups had their checks restarted:
+7,700 to 10,900 bytes for each, against 5,900 in 0.3.0. Now only a shared result caches its groups' keys, and that batch takes 5,440. In twelve shapes of folders and groups, single checks had exactly the bytes and requests of 0.3.0.
 
 Each check still looks up 256 shared memberships. I did not build one store of results for the whole call: a check could then not be restarted alone, and another check's reads could replace its records without end.
 

@@ -77,6 +77,11 @@ impl PlannedCheck {
         self.may_inherit_group_role = false;
     }
 
+    /// Returns what the check asks.
+    pub fn get_query(&self) -> &Query {
+        self.driver.get_query()
+    }
+
     /// Lists the results that the check holds from its earlier steps.
     pub fn list_results(&self) -> impl Iterator<Item = &ProvenRead> {
         self.driver.list_results()

@@ -1,6 +1,6 @@
 //! The decoded records that answer one read, whether or not they are proven.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use freshledger_proof::state::{self, Record};
 use freshledger_protocol::account_filter::{Bucket, FilterStage};
@@ -21,8 +21,8 @@ pub struct ReadResult<Proof> {
     parent_key: Option<ObjectKey>,
     untrash_index: Option<u64>,
     pub(crate) entries: Vec<Entry>,
-    /// The key of each group among `entries`, with its index. The checks of a batch share them.
-    groups: Vec<(ObjectKey, u16)>,
+    /// The result of [`Self::find_group_key`] for each of `entries`, once it is cached.
+    group_keys: OnceLock<Box<[Option<ObjectKey>]>>,
     /// The lowest `added_index` among `entries`.
     first_added_index: Option<u64>,
     has_expiry: bool,
@@ -39,7 +39,7 @@ pub struct ReadResult<Proof> {
 
 impl<Proof> ReadResult<Proof> {
     fn without_records(read: Read, is_timed: bool, proof: Proof) -> Self {
-        let (header, parent_key, untrash_index, entries, groups) = Default::default();
+        let (header, parent_key, untrash_index, entries, group_keys) = Default::default();
         let (first_added_index, has_expiry, mark, bucket, accounts) = Default::default();
         Self {
             read,
@@ -47,7 +47,7 @@ impl<Proof> ReadResult<Proof> {
             parent_key,
             untrash_index,
             entries,
-            groups,
+            group_keys,
             first_added_index,
             has_expiry,
             is_timed,
@@ -114,9 +114,6 @@ impl<Proof> ReadResult<Proof> {
         self.entries.reserve_exact(records.clone().count());
         for record in records {
             let entry: Entry = decode(record.value)?;
-            if let (Read::Access { .. }, Principal::Group(group)) = (self.read, &entry.principal) {
-                self.groups.push((ObjectKey::for_group(group), self.entries.len() as u16));
-            }
             self.has_expiry |= entry.expires_at.is_some();
             self.entries.push(entry);
         }
@@ -190,17 +187,24 @@ impl<Proof> ReadResult<Proof> {
         &self.entries
     }
 
-    /// For a [`Read::Access`], lists the grants to groups, each with its group's key.
-    pub(crate) fn list_group_grants(&self) -> impl Iterator<Item = (&ObjectKey, &Entry)> {
-        self.groups.iter().map(|(group, index)| (group, &self.entries[usize::from(*index)]))
+    /// Returns the key of the principal of the entry at `index`, if that is a group.
+    pub(crate) fn find_group_key(&self, index: usize) -> Option<ObjectKey> {
+        match (self.group_keys.get(), &self.entries[index].principal) {
+            (Some(keys), _) => keys[index],
+            (None, Principal::Group(group)) => Some(ObjectKey::for_group(group)),
+            (None, _) => None,
+        }
+    }
+
+    /// Hashes the ids of the groups once, for a result that many checks will evaluate.
+    pub fn cache_group_keys(&self) {
+        let keys = (0..self.entries.len()).map(|index| self.find_group_key(index));
+        _ = self.group_keys.set(keys.collect());
     }
 
     /// Lists the groups among the principals of [`Self::entries`].
     pub fn list_groups(&self) -> impl Iterator<Item = ObjectKey> {
-        self.entries().iter().filter_map(|entry| match &entry.principal {
-            Principal::Group(group) => Some(ObjectKey::for_group(group)),
-            _ => None,
-        })
+        (0..self.entries.len()).filter_map(|index| self.find_group_key(index))
     }
 
     /// Returns the `start` of the next page of a [`Read::List`], or `None` after the last page.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use freshledger_planner::{HintTable, PlannedCheck};
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, IDENTIFIER_BYTES_MAX, SHARD_COUNT_MAX};
-use freshledger_protocol::{Entry, ObjectKey, Principal, Read, ShardId};
+use freshledger_protocol::{Entry, Principal, Read, ShardId};
 use freshledger_verifier::{Certified, ProvenRead, ReadResult};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -353,13 +353,8 @@ pub(super) fn estimate_record_bytes(record: &ProvenRead) -> usize {
         Principal::User(id) | Principal::Service(id) | Principal::Group(id) => id.as_str().len(),
         Principal::Anyone | Principal::Link(_) => 0,
     });
-    let key_bytes = record.entries().len() * size_of::<ObjectKey>();
     let parent_bytes = record.parent().map_or(0, |parent| parent.document.as_str().len());
-    RESULT_BYTES
-        + size_of_val(record.entries())
-        + key_bytes
-        + id_bytes.sum::<usize>()
-        + parent_bytes
+    RESULT_BYTES + size_of_val(record.entries()) + id_bytes.sum::<usize>() + parent_bytes
 }
 
 /// Estimates the memory of `check` between two steps.

@@ -99,7 +99,7 @@ impl<'a, Proof> Evaluation<'a, Proof> {
     }
 
     /// Lists the grants that would raise the role, each with a group whose membership is unread.
-    pub fn list_open_paths(&self) -> &[(&'a ObjectKey, AccessPath<'a, Proof>)] {
+    pub fn list_open_paths(&self) -> &[(ObjectKey, AccessPath<'a, Proof>)] {
         self.paths.as_ref().map_or(&[], |paths| &paths.open)
     }
 

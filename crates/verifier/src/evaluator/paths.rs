@@ -65,7 +65,7 @@ pub struct AccessPaths<'a, Proof> {
     /// The complete paths with the highest role. Of the direct ones, only the best is listed.
     pub(super) deciding: SmallVec<[AccessPath<'a, Proof>; 1]>,
     /// The grants above `direct_role` to a group whose membership is unread.
-    pub(super) open: Vec<(&'a ObjectKey, AccessPath<'a, Proof>)>,
+    pub(super) open: Vec<(ObjectKey, AccessPath<'a, Proof>)>,
     /// A group whose membership has an expiry that its own result cannot judge.
     pub(super) untimed_group: Option<ObjectKey>,
     /// Whether a membership, or a grant to the principal or to `anyone`, has expired.
@@ -86,12 +86,14 @@ impl<'a, Proof> AccessPaths<'a, Proof> {
             return paths;
         }
         for (depth, document) in chain.list_documents().enumerate() {
-            for (group, grant) in document.list_group_grants() {
+            for (index, grant) in document.entries().iter().enumerate() {
                 let Some(role) = grant.role.filter(|role| Some(*role) > paths.direct_role) else {
                     continue;
                 };
-                if !grant.is_expired_at(now) {
-                    let membership = find_result(&query.build_membership_read(*group));
+                if !grant.is_expired_at(now)
+                    && let Some(group) = document.find_group_key(index)
+                {
+                    let membership = find_result(&query.build_membership_read(group));
                     let path = AccessPath { role, depth, document, grant, membership };
                     paths.add_group_path(group, path, now);
                 }
@@ -121,11 +123,11 @@ impl<'a, Proof> AccessPaths<'a, Proof> {
         self.deciding.extend(best);
     }
 
-    fn add_group_path(&mut self, group: &'a ObjectKey, path: AccessPath<'a, Proof>, now: UnixTime) {
+    fn add_group_path(&mut self, group: ObjectKey, path: AccessPath<'a, Proof>, now: UnixTime) {
         let Some(membership) = path.membership else { return self.open.push((group, path)) };
         let Some(entry) = membership.entries().first() else { return };
         if membership.lacks_time() {
-            self.untimed_group.get_or_insert(*group);
+            self.untimed_group.get_or_insert(group);
         }
         if entry.is_expired_at(now) && !BrokenVariant::IgnoredMembershipExpiry.is_enabled() {
             self.has_expired_entry = true;
@@ -143,7 +145,7 @@ impl<'a, Proof> AccessPaths<'a, Proof> {
 
     /// Lists the read of each group of the open paths once.
     pub(super) fn list_missing_reads(&self, query: &Query) -> impl Iterator<Item = Read> {
-        let mut groups = Vec::from_iter(self.open.iter().map(|(group, _)| *group));
+        let mut groups = Vec::from_iter(self.open.iter().map(|(group, _)| group));
         // One document names each group once.
         if self.open.windows(2).any(|pair| pair[0].1.depth != pair[1].1.depth) {
             groups.sort_unstable();

@@ -51,6 +51,11 @@ impl Query {
         &self.subject_read
     }
 
+    /// Returns the position of the principal's grants and memberships.
+    pub fn get_position(&self) -> EntryPosition {
+        self.position
+    }
+
     /// Returns the key of the principal's account, if it is a user or a service.
     pub fn get_account(&self) -> Option<ObjectKey> {
         self.account

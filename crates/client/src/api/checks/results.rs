@@ -58,9 +58,7 @@ impl CheckCall<'_> {
                 && shared_index.replace(result_index) != Some(result_index)
             {
                 self.share.record_ancestor_size(result);
-                if self.checks.len() > 1 {
-                    self.shared.insert_result(result, &mut self.share);
-                }
+                self.shared.offer_result(result, &self.checks, &mut self.share);
             }
             let step = match &mut self.checks[tag.check_index] {
                 CheckState::Running(running) => {

@@ -4,9 +4,13 @@
 //! as to a check's own results. Documents and accounts are not kept: a later round's grants are often
 //! newer than those reads, which would cost a step.
 
-use freshledger_protocol::Read;
-use freshledger_verifier::{ProvenRead, ResultSet};
+use std::collections::HashSet;
 
+use freshledger_protocol::{EntryPosition, ObjectKey, Read};
+use freshledger_verifier::{ProvenRead, ResultSet};
+use itertools::Itertools;
+
+use super::running_check::CheckState;
 use crate::api::check_budget::{BudgetShare, estimate_record_bytes};
 
 /// Exceeds the records of the largest check. All results are dropped when they reach it.
@@ -19,26 +23,51 @@ pub(super) struct SharedResults {
     held_bytes: usize,
     /// The size of the largest, which any evaluation may visit.
     pub(super) largest_bytes: usize,
+    /// The principals of several checks. No result of another one can answer a second check's read.
+    repeated_positions: Option<HashSet<EntryPosition>>,
 }
 
 impl SharedResults {
-    pub(super) fn insert_result(&mut self, result: &ProvenRead, share: &mut BudgetShare<'_>) {
-        if !matches!(result.read(), Read::Access { .. } | Read::Entry { .. }) {
+    /// Keeps `result` if another of `checks` may need it.
+    pub(super) fn offer_result(
+        &mut self,
+        result: &ProvenRead,
+        checks: &[CheckState],
+        share: &mut BudgetShare<'_>,
+    ) {
+        let (Read::Access { position, .. } | Read::Entry { position, .. }, [_, _, ..]) =
+            (result.read(), checks)
+        else {
+            return;
+        };
+        let repeated_positions = self.repeated_positions.get_or_insert_with(|| {
+            let positions = checks.iter().filter_map(|state| match state {
+                CheckState::Running(running) => Some(running.check.get_query().get_position()),
+                CheckState::Finished(_) => None,
+            });
+            positions.duplicates().collect()
+        });
+        if !repeated_positions.contains(position) {
             return;
         }
+        result.cache_group_keys();
         if self.held_bytes >= SHARED_BYTES_MAX {
             self.clear_results(share);
         }
         let (result_bytes, replaced) =
-            (estimate_record_bytes(result), self.results.insert_result(result.clone()));
+            (estimate_shared_bytes(result), self.results.insert_result(result.clone()));
         let byte_count =
-            self.held_bytes + result_bytes - replaced.as_ref().map_or(0, estimate_record_bytes);
+            self.held_bytes + result_bytes - replaced.as_ref().map_or(0, estimate_shared_bytes);
         share.set_held_bytes(&mut self.held_bytes, byte_count);
         self.largest_bytes = self.largest_bytes.max(result_bytes);
     }
 
     pub(super) fn clear_results(&mut self, share: &mut BudgetShare<'_>) {
         share.set_held_bytes(&mut self.held_bytes, 0);
-        *self = Self::default();
+        (self.results, self.largest_bytes) = Default::default();
     }
+}
+
+fn estimate_shared_bytes(result: &ProvenRead) -> usize {
+    estimate_record_bytes(result) + result.entries().len() * size_of::<ObjectKey>()
 }
