@@ -24,7 +24,7 @@ A membership check is a query whose subject is the group. It now uses the client
   which would have frozen it. One rule is impure: a file reads the time for an expiring membership even after that group has stopped mattering. `require_group_time` keeps that.
 - **The nodes' hints do not use the evaluator.** They had [just been tuned](server-cpu.md) to skip most records, and know only a principal's position. A test runs the evaluator over unproven records, as a gateway will.
 
-The verifier went from 5,952 lines to 5,859, and the [curve tables](client-cpu.md) then added about 210 with their tests. The planner has about 590.
+The verifier went from 5,952 lines to 5,859, and to 6,121 with the [curve tables](client-cpu.md) and their tests. So the trusted code has not shrunk in all. The planner has about 590.
 The compact codec, 1,470 lines of `protocol`, decides nothing and could leave the trusted crates next.
 
 Steps and reads changed in three cases:
