@@ -39,6 +39,7 @@ Microseconds in `request_cost`, for three runs of the restores and one of the wr
 | A write in a batch of 256 | 94, 84, 94 | 82, 95, 93 | 0.99 |
 | The largest node during the restores, MiB | 579, 566, 578 | 544, 537, 549 | 0.94 |
 
+That build also has the other changes up to `d4674332`, such as the client's evaluator. E, and checks and writes with the small cache, were not measured this way.
 A page's layout is unchanged, and so is its memory for a record: 36.5 bytes in `request_cost`. With the small cache, the kernel still caches the files, so no read waits for a device.
 
 ## Profiles beside the floors
