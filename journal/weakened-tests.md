@@ -226,3 +226,39 @@ A bypass that took between 10 and 120 s for another reason would pass.
 
 `d0bcf688` moved the six `herds_restore_beside_*` tests away from the other clusters. Their own workload, faults, limits and seed are unchanged; what they lost is the chance load of unrelated tests. It cannot return while they require a write that is
 applied by its send time, which [needs round trips below 125 ms](slow-node-scenarios.md) by design. The other scenarios still run on a saturated host, and the fleet simulator runs the same six slowdowns beside a full fleet.
+
+## A review of `ab8da137` to `9b6cf2bd`
+
+An independent model that wrote none of these changes read each hunk of a test or checker that removed a line. It ran no test and restored nothing.
+Against the rule, most of them shared a commit with code, including `a601962b`, `4f5f253c`, `6b374c83`, `a0a84e0a`, `8355c7fa`, `e7165b08`, `72e73fff`, `834ab40c` and `85e8d547`.
+
+These are **weaker** at `9b6cf2bd`:
+
+| Change | What a regression could hide | What restores it |
+| --- | --- | --- |
+| `test_checks_leave_the_restore_class` no longer needs any pass with only reads | A call that is always refused once, because its retry raises the limit on refusals. After an abandoned request, also a call that stays in the restore class. | Keep the new assertions, and then wait for a pass with only `nonces` and `read`. |
+| The benchmark's `merge` exits with 0 when a part is missing | A script takes a partial run for a whole one. The report names the part. No listed bug required this. | Print the report, exit with an error, and assert both. |
+| `a_cell_upgrades_only_after_its_stopped_member_is_replaced` was removed | An activation that waits for a replaced member forever. The manual advises that replacement, and no test activates after one. | Replace a member that no running node has heard from, and then activate. |
+| `actor_below_format_version_3_fails_no_concurrent_revocation` was removed | Its refusal is obsolete, but `WriteKind::needs_upgrade` remains without a test. A refused activation could fail a revocation in its request. | The same test with `ActivateFormat` instead of the actor. |
+| The Python verifier ignores all bytes after a greeting's statement | Trailers that differ from the specification. It required the frame's end. | Decode the three trailers, and require the end. |
+| The Python test of wire versions lost version 0, and the node's id in a status | An accepted version 0, or a wrong id. | Add both again. |
+| The six slow-node scenarios run without unrelated load, and now also without each other | A race between a slow node and a saturated host. The reason above holds, but only for the one step `provoke_send_time_write`. The fleet simulator has virtual time, so it is no replacement. | Also run them among the other tests, without that step and its assertion. |
+
+| Other change | Verdict |
+| --- | --- |
+| `import` refuses titles with several fields; two `should_panic` removed | Stricter (W4). Skipped titles must be reported, with their lines. |
+| `import` needs `--format text` for `bytea` ids and a leading quote; messages and line numbers | As strict. Every refused input is still refused, and both forms are asserted. W4 did not require the option; the changelog states it. |
+| The late-write tests pass `--direct-tcp-callers` | As strict (W2). A new test requires the refusal without it. |
+| The `vouch` umask test asks another node for the survey | As strict (B2): the same mode and exit code. |
+| Both checkers accept a refused move if an ancestor may be deleted | Follows W1. A trashed ancestor, an earlier exit and the document's own deletion excuse nothing. Only the fault test's checker has tests of that, and neither requires the refusal. |
+| Tests that pass the override | As strict (W1). `final_deletions.rs` requires the refusal without it. The import model is stricter. |
+| The cursor's bound rose from 34 KiB to 1 MiB | Follows W3. It is 16 bytes for each object instead of 17, and the overflow is still tested. The three expected failures are now tests. |
+| The slow-signer expected failure restarts three nodes | As strict for the remaining defect (W5). The case that W5 fixed did not become a test. |
+| Seed 3232725707 lost `should_panic` | Its passing [shows nothing](corrected-clocks.md). Two direct tests of corrected clocks replace it, and are stricter. |
+| The hash-packing test | The wait for version 3 is obsolete. The rest is stricter: it requires a packed tile's padding, not any change. |
+| `revoke_all` expects one request fewer; the audit test, one leaf fewer | As strict. They are still exact; the read of the fence's version and the suspension's notice are deleted. |
+| The lease and fork-report cases; clients of wire versions 1 and 2; cells below format 3; three experiments | Obsolete with their behavior. The cases of current programs are unchanged. |
+| The expiry of a peer's support | Obsolete with the automatic activation. New tests require a refusal for a downgraded member and for a stopped one. |
+| `requests.len() <= 4` in `window.rs` | As strict. It bounds the queue, which is never shorter than the old table. The wrap of sequence numbers moved to a test against a model. |
+| The verifier's tests use `PlannedCheck` | As strict: the same expected values and step limits. The random graphs against a reference model are new. |
+| The agent's batch isolation | Stricter than 0.3.0. The reason for not restoring the 10 s holds. |
