@@ -56,7 +56,7 @@ SCENARIOS = {
     "fleet": Scenario(client_count=0, arrival_seconds=5),
 }
 STEPS_HELP = f"""install: start the S3 servers and all 15 nodes, after which you cut off zone a;
-load: write the records; use=DIRECTORY: take other programs for the later steps;
+load: write the records; use=DIRECTORY: take other programs; follow it with restart;
 restart: restart the live nodes, and wait until their caches are warm; stop: end all processes;
 a scenario: {", ".join(SCENARIOS)}. `cold` restarts the nodes too"""
 
