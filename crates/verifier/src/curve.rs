@@ -193,4 +193,21 @@ mod tests {
             assert!(compress_points(&sums).eq(scalars.iter().map(|it| (point * it).compress().0)));
         }
     }
+
+    /// Covers the identity, doublings, inverses and torsion, where an incomplete addition law fails.
+    #[test]
+    fn sums_of_small_and_mixed_order_points_equal_those_of_curve25519_dalek() {
+        let scalars = [0_u16, 1, 2, 128, 129, 255, 256, 0x80ff, 0xffff].map(Scalar::from);
+        let scalars = Vec::from_iter(scalars.into_iter().flat_map(|it| [it, -it]));
+        let mixed = EIGHT_TORSION.map(|torsion| torsion + ED25519_BASEPOINT_POINT);
+        for point in EIGHT_TORSION.into_iter().chain(mixed) {
+            let table = PointTable::new(point);
+            for left in &scalars {
+                let (sum, expected) = (table.add_multiple(Point::IDENTITY, left), point * left);
+                let sums = Vec::from_iter(scalars.iter().map(|it| table.add_multiple(sum, it)));
+                let expected = scalars.iter().map(|it| (expected + point * it).compress().0);
+                assert!(compress_points(&sums).eq(expected), "{point:?} times {left:?}");
+            }
+        }
+    }
 }
