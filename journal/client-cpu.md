@@ -27,10 +27,14 @@ freshledger-bench checks --clients 8 --concurrency 8 --duration 8s --warmup 4s
 | One decoding of a bucket for adjacent marks; cached hashes without an allocation; a first byte for each cached signature | A restore: 0.96 in one pair. A single check: none, at 0.98 and 1.02. |
 
 Signatures were 43% of a single check with the [earlier tables](signature-verification.md). A mixed addition takes 7 multiplications instead of 9, and a table shrank from 660 to 530 KB at the same cost to build.
-curve25519-dalek exposes no such addition, so `curve.rs` adds about 200 lines to the trusted code. A test compares it with that library. Only the model that wrote it has reviewed it.
+curve25519-dalek exposes no such addition, so `curve.rs` adds about 200 lines to the trusted code. A test compares it with that library.
 A restoring client still builds no table, because it verifies four signatures.
 
 I expected the tables' cache misses to dominate, but the samples are spread over the multiplications. Comparing only `y` would avoid the inversion, and accept signatures that other verifiers refuse.
+
+An independent model reviewed `curve.rs` and its callers, and **found no defect**. The addition is the complete one for `a = -1`, every operand is within fiat-crypto's bounds, and the constants and the exponent were recomputed.
+The rules for `R`, `S` and the key are those of 0.3.0. Once, 24,576 scalars with every byte value at every index agreed with curve25519-dalek, and 20,000 signatures, half of them invalid, with `PublicKey::verify`.
+A new test covers 5,184 sums on points of small and mixed order.
 
 ## What stands in the way
 

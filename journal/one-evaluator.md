@@ -43,6 +43,13 @@ Steps and reads changed in three cases:
   Every step had the same reads, and every result was equal. The comparison ignored the difference between the reasons `expired` and `no_grant`, which no file holds.
 - My first model was wrong, not the code: it refused `trashed` if the chain above the trashed folder was a cycle at that instant. A status needs only the links below its source.
 
+An independent model compared the evaluator, the driver and the sharing of results with 0.3.0, by reading, and **found no allow that breaks R4, R5 or the expiry rule**. It did not review `file/check_steps.rs`.
+Results are indexed by their own reads, the client computes their shards, and a shared result advances the clocks before it is used. A late check of a batch can miss a revocation that was acknowledged
+after the call began, which 0.3.0 might have read. R4 permits that.
+
+The planner is untrusted only in its selection of reads. `PlannedCheck` builds the query, and forwards the results, the client's time and the decision. It also holds buckets of earlier calls, and the driver does not verify
+that a nonce is of this call. Today those buckets reach only `derive_absent_mark`. A driver that the client owns, and that rejects older nonces, would enforce this.
+
 ## Equal reads
 
 A round sorts its reads, and sends equal ones once. A call also keeps up to 8 MiB of the ancestors and memberships of principals that it checks more than once. They answer the missing reads of its later checks. Each result carries what the client knew

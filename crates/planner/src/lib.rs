@@ -1,8 +1,9 @@
 //! Selects the reads of each step of a check, and predicts those of later steps.
 //!
-//! No safety rule depends on this crate. The verifier's [`CheckDriver`](freshledger_verifier::CheckDriver)
-//! decides from whatever proven results it gets, so a wrong plan costs only bytes and steps. Like the
-//! verifier, the crate performs no I/O and reads no clock.
+//! The verifier's [`CheckDriver`](freshledger_verifier::CheckDriver) decides from whatever proven results
+//! it gets, so a wrong plan costs only bytes and steps. Safety depends on [`PlannedCheck`] only to give
+//! the driver the caller's query and time, to record no result of an earlier call, and to return the
+//! decision unchanged. Like the verifier, the crate performs no I/O and reads no clock.
 
 #![forbid(unsafe_code)]
 
