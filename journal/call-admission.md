@@ -21,7 +21,7 @@ The requirement is 80%, 80% and 60% of the capacity at 2, 5 and 10 times that ca
 | **With its `ClientHello`** | Chosen. The header travels as an ALPN protocol, which older nodes and TLS passthrough ignore. The client already waited for all cells' greetings, so the handshake is a reservation: a call that one cell never admits costs the others one handshake and no proof. |
 
 A waiting client must know that its node is alive, or it races the others. No TLS record can say that before the `ServerHello`, so a notice of 6 bytes precedes TLS. It is not authenticated. Whoever can forge it can drop packets too,
-and its times are limited to 9 s. A header is not authenticated either, so it claims at most 2 MiB, for 200 ms, until the credential arrives.
+and its times are limited to 9 s. A header is not authenticated either, so it claims at most 4 MiB, for 200 ms, until the credential arrives. A host that reaches the port can still delay restores with about 100 connections/s, where it needed thousands of handshakes.
 
 ## The order
 
@@ -51,8 +51,31 @@ These are single runs of real processes on a busy host: five nodes on two cores,
   restores on real processes (96 against 190 of 300). The kept rule admits as much as the node has answered in the last 600 ms, which scales with a call's size.
 - **Redirects began at once.** The members' estimates of their queues rise at different times, so on the reference deployment a fifth of a node's herd moved in the first half second, for nothing. An imbalance must now last 400 ms.
 - **A second handshake after 100 ms was too late.** With one node that loses 5% of its packets, the simulated restores' p99 went from 52 to 150 ms. It now starts after 30 ms.
-- A notice every second cost three for each waiting call. The interval now triples, and is 9 s while calls expire.
+- **The client first waited for all cells until its deadline.** An independent model found that one overloaded cell then failed the checks of healthy ones. After a refusal the client now asks the others with the last rank, which an overloaded node never reaches.
+- **Large restores still wasted half of the capacity**, which only the runs on an idle machine showed (24 to 66%). A call announced half of its cost, counted as 2 MiB until its credential came, and could be admitted with 1 s left although it needed 2. It now announces
+  both reads of each check, the rule of the recent rate counts all of that, and calls with half of their wait left go first.
+- Restores of 0.3.0 clients have no header, but counted as work in progress, and so starved upgraded clients. Only admitted connections count now.
+- An agent's single checks in its first 10 s each queued as a new restore, and 27 of 40 failed in a herd, as on 0.3.0. Small requests now skip that queue.
+- To save packets, the next notice was first due after up to 9 s. An independent model paused a node, and 11 to 19 of 100 restores timed out beside four idle ones. It is now due after half of the time that the call may still wait.
 - Moving clients away from a delayed member while a zone is down was tried again, and again failed: the others' p99 rose from 1 to 3 s in the default model.
+
+## The restores' share
+
+On the reference deployment with a billion records, the fleet still got all of its 250,000 checks/s during an instant herd, and admitted restores waited 500 ms behind them. These are single runs beside the fleet, on hosts that
+withheld 1.6 to 4.7 cores of a node. The floor's last client took 1.2 to 2.2 s, unless noted.
+
+| Setting | Median, and the last, in s | Revocations' p99, in s |
+| --- | --- | --- |
+| Weight 12 against the reads' 7, partly cold log | 3.9, 7.2 | 0.31 |
+| The same with a delay limit of 120 ms, not 50 | 3.9, 8.2 | 0.71 |
+| The same with 8 windows of claims, not 3 | 3.8, 6.6 | 0.88 |
+| Weight 12, warm log | 3.3, 5.5; and 3.9, 6.5 beside a floor of 4.8 | 0.35 |
+| **Weight 36** | 2.7, 4.8; and 2.4, 4.0 | 0.35, 0.29 |
+| Weight 12 without redirects | 10% timed out; and 4.0, 7.9 | |
+| Weight 36 without redirects | 37% timed out beside a floor of 10.0; and 2.3, 6.9 | |
+
+The first run without redirects, on quieter hosts, had been the best of all, and we nearly removed them. With 4.4 cores withheld from one node, they moved its clients and no call failed.
+Taking the new weight from the other classes shrank their guaranteed parts even without a herd, and a delayed node then failed checks in the simulator. So restores have a whole window only while some wait for their admission, 32 parts against the reads' 7, and the others keep theirs. The cost is a check p99 of 2.6 to 3.7 s during such a herd, against 2.1.
 
 ## Elections at the start of an overload
 
@@ -71,5 +94,5 @@ The tests of `crates/fleet-simulator/tests/restore_overload.rs` for sustained, l
 - A restore whose first node is paused waits 30 to 200 ms for another, where it waited 5 ms. Other calls are unchanged.
 - A waiting call costs its node about 13 packets. Where packets are the limit, that bounds the goodput. The calibrated simulator keeps 85% at 5 times the capacity and 68% at 10 times with one cell, but 71 to 78% at only 3 times with three cells, each of which gets a third of a restore and all of its packets.
   The default model, with half the packet rate, still collapses at 20,000 new clients/s on three cells. One connection for each client, through a gateway, removes two thirds of those packets.
-- An agent that is connected before its restore waits with its first request. No barrier then stops one cell from working for a call that another refuses; only the common rank does.
+- An agent that is connected before its restore waits with its first request. No barrier then stops one cell from working for a call that another refuses; only the common rank does. Its wait also uses up the time in which it would send follow-ups. An independent model measured 65 complete restores of 5,000 checks through agents, against 132 through the library, and with a timeout of 1 s 634 at 300/s against 1,004 at 130/s, both before the fixes for large restores.
 - Credits, the window and hedges remain for the other classes. They already keep the required goodput of checks in the simulator.

@@ -2,7 +2,7 @@
 //!
 //! A [`FairQueue`] orders the requests of each class.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, PerClass};
@@ -14,8 +14,8 @@ use crate::bulk_window::BulkWindow;
 use crate::disk_limit::DiskLimit;
 use crate::fair_queue::{FairQueue, WaitingRequest};
 use crate::tuning::{
-    CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, MEMORY_BYTES_MAX, NOMINAL_ROUND_DURATION,
-    WINDOW_MIN,
+    CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, HERD_WEIGHT, MEMORY_BYTES_MAX,
+    NOMINAL_ROUND_DURATION, WINDOW_MIN,
 };
 use crate::window::{SegmentCounts, Window};
 
@@ -66,6 +66,8 @@ pub(crate) struct Admission<Address> {
     bulk_window_size: AtomicUsize,
     disk_limit_sizes: PerClass<AtomicUsize>,
     waiting_count: AtomicUsize,
+    /// Whether restores have waited for their admission in the last tick.
+    has_herd: AtomicBool,
     /// See [`Self::set_quorum_delay`].
     quorum_delay_micros: AtomicU64,
     pub(crate) window_divisor: usize,
@@ -91,6 +93,7 @@ impl<Address> Admission<Address> {
                 dequeued_counts: PerClass::default(),
             }),
             waiting_count: AtomicUsize::new(0),
+            has_herd: AtomicBool::new(false),
             quorum_delay_micros: AtomicU64::new(0),
             window_divisor: 1,
         }
@@ -131,8 +134,11 @@ impl<Address> Admission<Address> {
 
     /// A request of any cost starts while there is capacity, so a large one cannot starve.
     fn has_capacity(&self, class: Class) -> bool {
-        self.in_progress.has_capacity(class, self.get_window_size())
-            && self.in_progress.get_usage(class) < self.get_class_limit(class)
+        self.in_progress.has_capacity_by_weight(
+            class,
+            self.get_window_size(),
+            self.get_weight(class),
+        ) && self.in_progress.get_usage(class) < self.get_class_limit(class)
             && self.response_bytes.has_capacity(class, MEMORY_BYTES_MAX)
     }
 
@@ -176,7 +182,7 @@ impl<Address> Admission<Address> {
                 let class = (Class::ALL.into_iter())
                     .filter(|class| !queues[*class].is_empty() && self.has_capacity(*class))
                     .min_by_key(|class| {
-                        self.in_progress.get_usage(*class) / CLASS_WEIGHTS[*class]
+                        self.in_progress.get_usage(*class) / self.get_weight(*class)
                     })?;
                 let (request, address) =
                     queues[class].pop_next(self.connections.get_usage(class))?;
@@ -251,9 +257,15 @@ impl<Address> Admission<Address> {
         self.window.lock().wakeup_delay = delay;
     }
 
-    /// Notes that work has waited elsewhere for a larger window.
-    pub(crate) fn record_full(&self) {
-        self.state.lock().was_full = true;
+    /// Notes whether restores have waited for their admission, and so for a larger window.
+    pub(crate) fn record_herd(&self, has_herd: bool) {
+        self.has_herd.store(has_herd, Ordering::Relaxed);
+        self.state.lock().was_full |= has_herd;
+    }
+
+    fn get_weight(&self, class: Class) -> usize {
+        let is_herd = class == Class::Restore && self.has_herd.load(Ordering::Relaxed);
+        if is_herd { HERD_WEIGHT } else { CLASS_WEIGHTS[class] }
     }
 
     pub(crate) fn handle_tick(&self, segments: SegmentCounts, round_trip: Duration) {
@@ -330,6 +342,15 @@ mod tests {
         let others = [Class::Read, Class::Restore, Class::Write, Class::Narrowing]
             .map(|class| harness.add_requests(class, 1_000, 1_000));
         assert_eq!((bulk.len(), others.each_ref().map(Vec::len)), (320, [70, 120, 60, 60]));
+    }
+
+    #[test]
+    fn herd_gets_a_whole_window_beside_the_shares_of_the_other_classes() {
+        let mut harness = Harness::new();
+        harness.admission.record_herd(true);
+        let running = [Class::Bulk, Class::Restore, Class::Read, Class::Narrowing]
+            .map(|class| harness.add_requests(class, 1_000, 1_000));
+        assert_eq!(running.each_ref().map(Vec::len), [320, 320, 70, 60]);
     }
 
     #[test]

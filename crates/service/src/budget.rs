@@ -28,9 +28,13 @@ impl Budget {
     /// Returns whether the total is below `limit`, or `class` below its share of it. The total
     /// therefore stays within twice `limit`, apart from the last reservation of each class.
     pub(crate) fn has_capacity(&self, class: Class, limit: usize) -> bool {
+        self.has_capacity_by_weight(class, limit, CLASS_WEIGHTS[class])
+    }
+
+    /// Like [`Self::has_capacity`], with another `weight` for `class`.
+    pub(crate) fn has_capacity_by_weight(&self, class: Class, limit: usize, weight: usize) -> bool {
         let weight_sum: usize = CLASS_WEIGHTS.0.iter().sum();
-        self.get_usage(class) * weight_sum < limit * CLASS_WEIGHTS[class]
-            || self.sum_usage() < limit
+        self.get_usage(class) * weight_sum < limit * weight || self.sum_usage() < limit
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
-use freshledger_protocol::schedule::{CallHeader, CallNotice, NOTICE_INTERVAL_MAX};
+use freshledger_protocol::schedule::{CallHeader, CallNotice};
 use freshledger_replica::RequestHandle;
 use parking_lot::Mutex;
 
@@ -17,8 +17,7 @@ use crate::Service;
 use crate::call_queue::{CallQueue, WaitingCall};
 use crate::claims::{Claim, Claims};
 use crate::tuning::{
-    HANDSHAKE_CLAIM_MAX, IMBALANCE_COUNT_MIN, REDIRECT_DIVISOR, REDIRECT_PEER_WAIT_MAX,
-    REDIRECT_WAIT_MARGIN,
+    IMBALANCE_COUNT_MIN, REDIRECT_DIVISOR, REDIRECT_PEER_WAIT_MAX, REDIRECT_WAIT_MARGIN,
 };
 
 /// A restore that may begin. Dropping it frees its capacity.
@@ -74,8 +73,7 @@ impl<Address> CallAdmission<Address> {
     }
 
     fn begin_call(&self, now: Instant, call: &WaitingCall<Address>) -> AdmittedCall {
-        let cost_max = if call.is_handshake { HANDSHAKE_CLAIM_MAX } else { usize::MAX };
-        let claim = self.claims.add_claim(now, cost_max.min(call.header.cost as usize));
+        let claim = self.claims.add_claim(now, call.header.cost as usize, call.is_handshake);
         AdmittedCall { header: call.header, claim }
     }
 
@@ -141,16 +139,13 @@ impl<Address> CallAdmission<Address> {
 pub struct QueuedCall<Address> {
     service: Arc<Service<Address>>,
     handle: RequestHandle,
-    queued_at: Instant,
 }
 
 impl<Address> QueuedCall<Address> {
     /// Returns the notice for a client that waits with its `ClientHello`, if any, and the time until the
     /// next one. The silence of a node without a quorum makes the client try another.
     pub fn build_notice(&self, now: Instant) -> (Option<CallNotice>, Duration) {
-        let wait = self.service.calls.state.lock().queue.estimate_wait(now, self.handle);
-        // A queue that grows outlasts the estimate, and each notice costs two packets.
-        let wait = NOTICE_INTERVAL_MAX.min(wait.max(3 * (now - self.queued_at)));
+        let wait = self.service.calls.state.lock().queue.compute_notice_interval(now, self.handle);
         let notice = CallNotice::Queued { next_notice_ms: wait.as_millis() as u32 };
         (self.service.members.lock().has_quorum.then_some(notice), wait)
     }
@@ -189,6 +184,6 @@ impl<Address: Clone> Service<Address> {
             state.queue.push_call(now, handle, call);
             Err(())
         });
-        result.map_err(|()| QueuedCall { service: Arc::clone(self), handle, queued_at: now })
+        result.map_err(|()| QueuedCall { service: Arc::clone(self), handle })
     }
 }

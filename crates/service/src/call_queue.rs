@@ -34,6 +34,11 @@ pub(crate) struct WaitingCall<Address> {
     pub(crate) address: Address,
 }
 
+fn compute_wait_timeout(header: CallHeader) -> Duration {
+    let timeout = Duration::from_millis(header.timeout_ms.into()).min(CALL_TIMEOUT_MAX);
+    timeout - (timeout / CALL_MARGIN_DIVISOR).min(CALL_MARGIN_MAX)
+}
+
 pub(crate) struct CallQueue<Address> {
     /// Each call with its key in each [`Order`].
     calls: BTreeMap<RequestHandle, (WaitingCall<Address>, [Duration; 3])>,
@@ -99,9 +104,7 @@ impl<Address> CallQueue<Address> {
         handle: RequestHandle,
         call: WaitingCall<Address>,
     ) {
-        let timeout = Duration::from_millis(call.header.timeout_ms.into()).min(CALL_TIMEOUT_MAX);
-        let wait_timeout = timeout - (timeout / CALL_MARGIN_DIVISOR).min(CALL_MARGIN_MAX);
-        let expiry = now + wait_timeout - *self.origin.get_or_insert(now);
+        let expiry = now + compute_wait_timeout(call.header) - *self.origin.get_or_insert(now);
         let offset = RANK_SPREAD * call.header.rank / u32::MAX;
         let keys = [expiry, expiry + offset, offset];
         self.indexes.iter_mut().zip(keys).for_each(|(index, key)| _ = index.insert((key, handle)));
@@ -113,14 +116,12 @@ impl<Address> CallQueue<Address> {
         }
     }
 
-    /// Estimates how long a call stays. In a steady state, the first position advances with the time.
-    pub(crate) fn estimate_wait(&self, now: Instant, handle: RequestHandle) -> Duration {
-        if self.is_refusing(now) {
-            return NOTICE_INTERVAL_MAX;
-        }
-        let pair = self.calls.get(&handle).zip(self.get_index(Order::Position).first());
-        let wait = pair.map(|((_, keys), (first, _))| keys[Order::Position as usize] - *first);
-        wait.unwrap_or_default().clamp(NOTICE_INTERVAL_MIN, NOTICE_INTERVAL_MAX)
+    /// Returns the time until the next notice for a call. Each costs two packets, but a client notices a
+    /// silent node only then. It must still have time for another one.
+    pub(crate) fn compute_notice_interval(&self, now: Instant, handle: RequestHandle) -> Duration {
+        let expires_at = (self.calls.get(&handle).zip(self.origin))
+            .map_or(now, |((_, keys), origin)| origin + keys[Order::Expiry as usize]);
+        ((expires_at - now) / 2).clamp(NOTICE_INTERVAL_MIN, NOTICE_INTERVAL_MAX)
     }
 
     pub(crate) fn remove_call(&mut self, handle: RequestHandle) -> Option<WaitingCall<Address>> {
@@ -160,9 +161,29 @@ impl<Address> CallQueue<Address> {
         &mut self,
         now: Instant,
     ) -> Option<(RequestHandle, WaitingCall<Address>)> {
-        let &(_, handle) = self.get_index(self.choose_order(now)).first()?;
+        let order = self.choose_order(now);
+        if matches!(order, Order::Rank) {
+            self.postpone_old_calls(now);
+        }
+        let &(_, handle) = self.get_index(order).first()?;
         self.recent_counts[0] += 1;
         Some((handle, self.remove_call(handle)?))
+    }
+
+    /// Moves the first calls of [`Order::Rank`] behind all ranks while they have used half of their wait.
+    /// A large restore needs more than the margin, and a newer call can use the capacity as well.
+    fn postpone_old_calls(&mut self, now: Instant) {
+        let (index, elapsed) =
+            (&mut self.indexes[Order::Rank as usize], now - self.origin.unwrap_or(now));
+        while let Some(&(key, handle)) = index.first().filter(|(key, _)| *key <= RANK_SPREAD) {
+            let (call, keys) = self.calls.get_mut(&handle).expect("an index has named it");
+            if elapsed + compute_wait_timeout(call.header) / 2 < keys[Order::Expiry as usize] {
+                return;
+            }
+            index.pop_first();
+            keys[Order::Rank as usize] = key + 2 * RANK_SPREAD;
+            index.insert((keys[Order::Rank as usize], handle));
+        }
     }
 
     /// Sends up to `count` handshakes to `peer`. It takes the first ones, which their other cells have

@@ -10,7 +10,8 @@ use std::time::Instant;
 use parking_lot::Mutex;
 
 use crate::tuning::{
-    ANNOUNCEMENT_TIMEOUT, CALL_COUNT_MIN, CLAIM_WINDOW_COUNT, SHORT_QUEUE_TICK_COUNT,
+    ANNOUNCEMENT_TIMEOUT, CALL_COUNT_MIN, CLAIM_WINDOW_COUNT, HANDSHAKE_CLAIM_MAX,
+    SHORT_QUEUE_TICK_COUNT,
 };
 
 #[derive(Clone, Copy, Default)]
@@ -19,6 +20,8 @@ struct Costs {
     announced: usize,
     /// The cost of the requests that wait for the window or are in progress.
     unanswered: usize,
+    /// Whether the client has yet to present a credential.
+    is_anonymous: bool,
 }
 
 struct State {
@@ -39,7 +42,8 @@ impl State {
     }
 
     fn compute_limited_cost(&self, costs: Costs) -> usize {
-        self.get_cost_max().min(costs.announced + costs.unanswered)
+        let cost = self.get_cost_max().min(costs.announced + costs.unanswered);
+        if costs.is_anonymous { cost.min(HANDSHAKE_CLAIM_MAX) } else { cost }
     }
 
     fn insert_entry(&mut self, id: u64, costs: Costs, now: Instant) {
@@ -69,10 +73,10 @@ impl Claims {
         Self(Arc::new(state.into()))
     }
 
-    pub(crate) fn add_claim(&self, now: Instant, announced: usize) -> Claim {
+    pub(crate) fn add_claim(&self, now: Instant, announced: usize, is_anonymous: bool) -> Claim {
         let state = &mut *self.0.lock();
         state.last_id += 1;
-        state.insert_entry(state.last_id, Costs { announced, unanswered: 0 }, now);
+        state.insert_entry(state.last_id, Costs { announced, unanswered: 0, is_anonymous }, now);
         Claim { claims: self.clone(), id: state.last_id }
     }
 
@@ -110,7 +114,7 @@ impl Claim {
     pub(crate) fn set_costs(&self, now: Instant, announced: usize, unanswered: usize) {
         let state = &mut *self.claims.0.lock();
         state.remove_entry(self.id);
-        state.insert_entry(self.id, Costs { announced, unanswered }, now);
+        state.insert_entry(self.id, Costs { announced, unanswered, is_anonymous: false }, now);
     }
 
     /// Sets the `unanswered` cost. A rise counts against the announced cost, and a fall as answered.
@@ -120,7 +124,7 @@ impl Claim {
         let arrived_cost = unanswered.saturating_sub(previous.unanswered);
         state.answered_costs[0] += previous.unanswered.saturating_sub(unanswered);
         let announced = previous.announced.saturating_sub(arrived_cost);
-        state.insert_entry(self.id, Costs { announced, unanswered }, now);
+        state.insert_entry(self.id, Costs { announced, unanswered, is_anonymous: false }, now);
     }
 }
 

@@ -87,9 +87,7 @@ impl<Address: Clone> Service<Address> {
     /// Must be called every [`SERVICE_TICK_INTERVAL`](crate::SERVICE_TICK_INTERVAL).
     pub fn handle_tick(&self, now: Instant, segments: SegmentCounts) {
         self.delays.lock().record_segments(segments);
-        if self.calls.take_was_full() {
-            self.admission.record_full();
-        }
+        self.admission.record_herd(self.calls.take_was_full());
         self.admission.handle_tick(segments, self.get_peer_round_trip());
         self.calls.handle_tick(now, self.admission.get_class_window_size(Class::Restore));
         self.update_members(|members| {

@@ -8,6 +8,9 @@ use freshledger_protocol::schedule::{PerClass, SILENCE_MAX};
 
 /// The part of each budget that a class keeps whatever the others do, in the order of `Class::ALL`.
 pub(crate) const CLASS_WEIGHTS: PerClass<usize> = PerClass([6, 6, 12, 7, 1]);
+/// While restores wait for their admission, their weight in the window is this: a whole one beside the
+/// other classes' parts, so that a herd displaces the fleet's checks.
+pub(crate) const HERD_WEIGHT: usize = 32;
 
 /// The cost in progress that a congested node still admits.
 pub(crate) const WINDOW_MIN: usize = 256 << 10;
@@ -55,7 +58,7 @@ pub(crate) const CLAIM_WINDOW_COUNT: usize = 3;
 /// This many restores of any size may be in progress, so that one's pauses and size delay no other.
 pub(crate) const CALL_COUNT_MIN: usize = 4;
 /// A connection that has not yet presented a credential claims at most this.
-pub(crate) const HANDSHAKE_CLAIM_MAX: usize = 2 << 20;
+pub(crate) const HANDSHAKE_CLAIM_MAX: usize = 4 << 20;
 /// A client without an unanswered request keeps its announced cost for this long.
 pub(crate) const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(200);
 /// The most by which its rank postpones a call. It far exceeds the differences between a call's

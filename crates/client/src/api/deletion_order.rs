@@ -21,8 +21,8 @@ use crate::{Error, Unavailable};
 struct Conflicts {
     /// By the index of the move.
     folders: BTreeMap<usize, Vec<Identifier>>,
-    /// The error of each move whose chains could not be read, by its index.
-    errors: BTreeMap<usize, Error>,
+    /// The document and the error of each move whose chains could not be read, by its index.
+    errors: BTreeMap<usize, (Identifier, Error)>,
 }
 
 impl WritePipeline<'_> {
@@ -68,15 +68,20 @@ impl WritePipeline<'_> {
         conflicts: Conflicts,
     ) -> Vec<IndexedResult> {
         let (mut results, mut failed_moves) = (Vec::new(), BTreeMap::new());
-        let first_unread_index = conflicts.errors.keys().next().copied();
         for mut phase in phases {
             phase.retain(|(index, request)| {
                 let failed_index = find_deleted_document(request.body()).and_then(|document| {
-                    first_unread_index.into_iter().chain(failed_moves.get(document).copied()).min()
+                    let unread = conflicts.errors.iter().find(|(_, (moved, _))| moved != document);
+                    unread
+                        .map(|(index, _)| index)
+                        .into_iter()
+                        .chain(failed_moves.get(document))
+                        .min()
+                        .copied()
                 });
                 let error = match failed_index.filter(|failed_index| failed_index < index) {
                     Some(failed_index) => Some(Unavailable::EarlierMoveFailed(failed_index).into()),
-                    None => conflicts.errors.get(index).cloned(),
+                    None => conflicts.errors.get(index).map(|(_, error)| error.clone()),
                 };
                 error.map(|error| results.push((*index, Err(error)))).is_none()
             });
@@ -109,7 +114,7 @@ fn find_conflicts(
     for &(index, (document, _)) in moves {
         let chain = list_possible_ancestors(&possible_parents, Some(document));
         if let Some(error) = chain.iter().find_map(|id| headers[*id].as_ref().err()) {
-            conflicts.errors.insert(index, error.clone());
+            conflicts.errors.insert(index, (document.clone(), error.clone()));
         }
         let folders = Vec::from_iter(
             chain.intersection(deleted).copied().filter(|id| *id != document).cloned(),

@@ -182,8 +182,9 @@ impl<'a> Restore<'a> {
 /// admitted the call and greeted the client, or once they no longer wait for an unreachable one.
 async fn begin_restore(client: &Client, check_count: usize) -> CallContext<'_> {
     let mut context = client.begin_call().with_class(Class::Restore);
+    // Each check reads a document and an account.
     context.announced_cost =
-        check_count * ITEM_COST + usize::from(context.state.shard_count) * HEAD_COST;
+        2 * check_count * ITEM_COST + usize::from(context.state.shard_count) * HEAD_COST;
     if context.class == Class::Restore {
         let mut call = Call::new(context);
         let manifest = context.state.get_manifest();

@@ -13,11 +13,13 @@ use crate::job::Job;
 pub(super) struct CallRanks {
     seed: [u8; 32],
     origin: Instant,
+    /// Whether a cell has refused the restore. Its other parts then get only spare capacity.
+    pub(super) is_refused: bool,
 }
 
 impl CallRanks {
     pub(super) fn new(seed: [u8; 32], origin: Instant) -> Self {
-        Self { seed, origin }
+        Self { seed, origin, is_refused: false }
     }
 
     fn compute_rank(&self, deadline: Instant) -> u32 {

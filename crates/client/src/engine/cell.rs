@@ -23,7 +23,7 @@ use super::requests::{SentRequest, SentRequests};
 use super::timers::Timer;
 use super::tuning::{
     BATCH_COST_MAX, BATCH_DELAY, FENCED_RETRIES_MAX, INITIAL_BULK_CREDIT, INITIAL_CREDIT,
-    QUEUED_JOBS_MAX, RETRY_BACKOFF, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
+    QUEUED_JOBS_MAX, RETRY_BACKOFF, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF, UNADMITTED_COST_MAX,
 };
 use crate::fork_report_state::ReportedHeads;
 use crate::job::{Job, Work};
@@ -108,6 +108,10 @@ impl CellClient {
     /// Returns the deadline of the newest queued job of `class`.
     pub(super) fn find_queued_deadline(&self, class: Class) -> Option<Instant> {
         self.queues[class].find_last_deadline()
+    }
+
+    pub(super) fn has_only_new_restores(&self) -> bool {
+        self.queues[Class::Restore].has_only_new_restores()
     }
 
     /// Sends the jobs that have credit. Those of `held_class` only cause connections to be opened.
@@ -210,12 +214,15 @@ impl CellClient {
         batch: Batch,
     ) {
         let hedge_delay = self.compute_hedge_delay(class, batch.cost);
-        let mut jobs = batch.jobs.iter();
+        // A few checks with a restore's priority are useful by themselves, and wait for no admission.
+        let is_large = batch.cost > UNADMITTED_COST_MAX;
+        let mut jobs = batch.jobs.iter().filter(|job| is_large || job.announced_cost > Some(0));
         if let Some(header) =
             jobs.find_map(|job| build_call_header(context, self.shards, job, batch.cost))
         {
-            let frame =
-                RequestFrame::new(context.generate_request_id(), Request::BeginCall(header));
+            let rank = if context.ranks.is_refused { u32::MAX } else { header.rank };
+            let request = Request::BeginCall(CallHeader { rank, ..header });
+            let frame = RequestFrame::new(context.generate_request_id(), request);
             context.actions.push_back(Action::Send(node, encode(&frame)));
         }
         let connection = self.pool.find_connection(node).expect("the pool has chosen it");

@@ -71,6 +71,8 @@ pub(super) struct Connector {
     has_moved_call: bool,
     /// When the restore's admission or another notice is due, once a node has sent a notice.
     pub(super) admission_time: Option<Instant>,
+    /// Whether the last notice was a refusal.
+    pub(super) is_refused: bool,
     /// Whether each candidate was tried without success since the owner last reset this.
     pub(super) has_exhausted_candidates: bool,
 }
@@ -96,6 +98,7 @@ impl Connector {
             is_redirected: false,
             has_moved_call: false,
             admission_time: None,
+            is_refused: false,
             has_exhausted_candidates: false,
         }
     }
@@ -159,6 +162,7 @@ impl Connector {
             }
         }
         self.candidates.sort_by_key(|(member, _)| member.id != preferred_node);
+        self.is_refused = matches!(notice, CallNotice::Refused { .. });
         self.suspend_race(context.now + delay);
     }
 
@@ -180,7 +184,7 @@ impl Connector {
         if self.admission_time.is_some() {
             self.suspend_race(now);
         }
-        self.admission_time = None;
+        (self.admission_time, self.is_refused) = (None, false);
         Some(connect_time)
     }
 

@@ -388,6 +388,10 @@ impl Pool {
         self.connector.as_ref()?.0.admission_time
     }
 
+    pub(super) fn is_restore_refused(&self) -> bool {
+        self.connector.as_ref().is_some_and(|(connector, _)| connector.is_refused)
+    }
+
     pub(super) fn stop_connector(&mut self, context: &mut Context) {
         if let Some((connector, _)) = self.connector.take() {
             connector.close_attempts(context);

@@ -49,6 +49,11 @@ impl JobQueue {
         self.jobs.back().map(|job| job.deadline)
     }
 
+    /// Returns whether each job belongs to the first step of a restore, which announces a cost.
+    pub(super) fn has_only_new_restores(&self) -> bool {
+        self.jobs.iter().all(|job| job.announced_cost > Some(0))
+    }
+
     pub(super) fn find_oldest_awaited(&self, now: Instant) -> Option<&Job> {
         self.jobs.iter().find(|job| job.is_awaited(now))
     }

@@ -27,11 +27,20 @@ impl GreetingBarrier {
     /// delays them only once.
     pub(super) fn is_closed(&mut self, context: &mut Context, cells: &[CellClient]) -> bool {
         let connecting = cells.iter().filter(|cell| !cell.pool.is_connected());
+        context.ranks.is_refused = connecting.clone().any(|cell| cell.pool.is_restore_refused());
         let admission_time = connecting.clone().filter_map(|cell| cell.pool.find_admission_time());
-        if admission_time.max().is_some_and(|time| !context.has_reached(Timer::Wait, time)) {
-            // The other cells' work would be wasted if this one never admitted the call.
-            self.opens_at = None;
-            return true;
+        if let Some(time) = admission_time.max() {
+            // The items of the other cells must not fail or wait with a restore that cannot be whole.
+            let mut connected = cells.iter().filter(|cell| cell.pool.is_connected());
+            if context.ranks.is_refused || !connected.all(CellClient::has_only_new_restores) {
+                self.opens_at = Some(context.now);
+            } else if self.opens_at.is_none_or(|opens_at| context.now < opens_at)
+                && !context.has_reached(Timer::Wait, time)
+            {
+                // The other cells' work would be wasted if this one never admitted the call.
+                self.opens_at = None;
+                return true;
+            }
         }
         let deadline =
             connecting.filter_map(|cell| cell.find_queued_deadline(Class::Restore)).min();

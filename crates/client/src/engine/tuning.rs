@@ -12,6 +12,8 @@ use crate::backoff::Backoff;
 /// The cost of one request. More goes into further ones, so that the node proves one while the client
 /// verifies another. A restore with 512 checks fits.
 pub(super) const BATCH_COST_MAX: usize = 1_152 << 10;
+/// A request of the restore class up to this cost, about 32 checks, begins no restore by its size.
+pub(super) const UNADMITTED_COST_MAX: usize = 64 << 10;
 /// The credit of each class until a node states one.
 pub(super) const INITIAL_CREDIT: usize = 4 * BATCH_COST_MAX;
 /// The same for bulk work, so that the first requests of a herd of reconciliations fit in a node's memory.

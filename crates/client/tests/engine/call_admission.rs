@@ -1,8 +1,8 @@
 //! A restore whose handshakes wait for the nodes' admission. The nodes complete none by themselves.
 
 use freshledger_client::Restored;
-use freshledger_protocol::NodeId;
 use freshledger_protocol::schedule::CallNotice;
+use freshledger_protocol::{NodeId, ShardId};
 
 use crate::harness::{Harness, NodeState, TIMEOUT_MS};
 use crate::runtime::CallResult;
@@ -107,4 +107,34 @@ fn restore_that_is_never_admitted_names_the_overload_and_opens_no_connection_aft
     assert!(error.contains("the node is overloaded"), "{error}");
     harness.advance_ms(20_000);
     assert_eq!((harness.list_sockets(), harness.handshake_count), (Vec::new(), 2));
+}
+
+#[test]
+fn refused_restore_asks_its_other_cells_with_the_last_rank() {
+    let (mut harness, _result, [first, second]) = start_queued_restore();
+    harness.finish_handshake(first);
+    harness.send_call_notice(second, CallNotice::Refused { retry_after_ms: 2_000 });
+    let ranks = Vec::from_iter(harness.call_headers.iter().map(|(node, it)| (*node, it.rank)));
+    assert_eq!((harness.take_request().node, ranks), (first, vec![(first, u32::MAX)]));
+}
+
+#[test]
+fn read_with_restore_priority_does_not_wait_for_the_admission_in_another_cell() {
+    let (mut harness, _result, [first, _]) = start_queued_restore();
+    harness.finish_handshake(first);
+    let result = harness.start_call(async |client| {
+        client.with_restore_priority().fetch_head(ShardId(0)).await.map(drop)
+    });
+    harness.answer_requests();
+    result.take().unwrap().unwrap();
+}
+
+#[test]
+fn small_read_with_restore_priority_begins_no_restore_on_an_open_connection() {
+    let mut harness = Harness::new(1);
+    harness.run_head_call();
+    let _result = harness.start_call(async |client| {
+        client.with_restore_priority().fetch_head(ShardId(0)).await.map(drop)
+    });
+    assert_eq!((harness.requests.len(), harness.call_headers.len()), (1, 0));
 }

@@ -193,6 +193,17 @@ fn unreadable_chain_fails_its_move_and_later_deletions_but_no_other_write() {
 }
 
 #[test]
+fn unreadable_chain_does_not_withhold_the_deletion_of_the_moved_document() {
+    let mut harness = Harness::new(0);
+    let [document, ..] = write_chain(&mut harness);
+    let bodies = vec![build_move(&document, None), build_deletion(&document)];
+    let results = start_writes(&mut harness, bodies);
+    answer_first_cell(&mut harness);
+    let results = results.take().unwrap();
+    assert!(matches!(results[..], [Err(Error::Unavailable(_)), Ok(_)]), "{results:?}");
+}
+
+#[test]
 #[should_panic(expected = "the move has revived the document")]
 fn move_in_flight_does_not_follow_the_deletion_of_its_folder() {
     let mut harness = Harness::new(0);

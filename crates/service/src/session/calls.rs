@@ -19,6 +19,7 @@ pub(super) struct SessionCalls<Address> {
     pub(super) next_header: Option<CallHeader>,
     /// That of the last admitted call. Its first step may have several requests.
     admitted_rank: Option<u32>,
+    /// `None` until a call is admitted. Requests without one must not keep others from their admission.
     claim: Option<Claim>,
     /// The unanswered cost that `claim` holds.
     claimed_cost: usize,
@@ -88,9 +89,7 @@ impl<Address: Clone> Session<Address> {
         let (state, calls) = (&self.classes[Class::Restore], &mut self.calls);
         let cost = state.unanswered_cost - state.stalled_cost;
         let previous_cost = std::mem::replace(&mut calls.claimed_cost, cost);
-        if cost != previous_cost {
-            let claim =
-                calls.claim.get_or_insert_with(|| self.service.calls.claims.add_claim(now, 0));
+        if let Some(claim) = calls.claim.as_ref().filter(|_| cost != previous_cost) {
             claim.update_unanswered(now, cost);
         }
     }

@@ -81,6 +81,18 @@ fn old_call_passes_a_lower_rank_only_until_calls_expire() {
 }
 
 #[test]
+fn lasting_overload_prefers_calls_with_half_of_their_wait_left() {
+    let mut harness = Harness::new(0);
+    let (running, _expiring) = (fill_capacity(&harness), queue_handshake(&harness, 99));
+    harness.now += Duration::from_millis(1_000);
+    let _old = queue_handshake(&harness, 10);
+    harness.now += Duration::from_millis(3_000);
+    let _new = queue_handshake(&harness, 90);
+    drop(running);
+    assert_eq!(list_admitted(&harness), [90, 10]);
+}
+
+#[test]
 fn full_queue_refuses_the_highest_rank_and_forgets_a_closed_connection() {
     let mut harness = Harness::new(0);
     let running = fill_capacity(&harness);
@@ -113,6 +125,13 @@ fn only_the_first_request_of_a_new_restore_waits_for_those_in_progress() {
     assert_eq!(harness.count_actions(), [2, 2, 1, 2, 0]);
     harness.close_connection(0);
     assert_eq!(harness.count_actions()[1..], [2, 1, 2, 1]);
+}
+
+#[test]
+fn requests_without_a_header_keep_no_call_waiting() {
+    let mut harness = Harness::with_window(2 * CALL_COUNT, 1);
+    (0..2 * CALL_COUNT).for_each(|index| _ = send_restore(&mut harness, index, None));
+    assert_eq!(fill_capacity(&harness).len(), CALL_COUNT);
 }
 
 #[test]
@@ -168,7 +187,7 @@ fn node_without_a_quorum_does_not_ask_a_client_to_wait() {
     let (_running, queued) = (fill_capacity(&harness), queue_handshake(&harness, 1));
     assert_eq!(
         queued.build_notice(harness.now).0,
-        Some(CallNotice::Queued { next_notice_ms: 1_000 })
+        Some(CallNotice::Queued { next_notice_ms: 2_000 })
     );
     harness.set_silent_peers(&[2, 3, 4]);
     assert_eq!(queued.build_notice(harness.now).0, None);
