@@ -145,6 +145,8 @@ def test_checks_leave_the_restore_class(cluster: Cluster, config_path: Path) -> 
         assert counts.pop("restore", 0) <= abandoned_count
         assert counts.pop("refusals", 0) <= agent.fetch_samples()["node_retries_total"]
         assert set(counts) == {"nonces", "read"}
+        # Those limits grow with each retry, so they alone would permit a persistent refusal.
+        wait_until(lambda: set(count_requests_of_calls()) == {"nonces", "read"})
 
 
 def test_acls_are_those_of_single_requests(config_path: Path) -> None:
