@@ -122,10 +122,17 @@ fn run_benchmark(plan: Plan, options: &RunOptions) -> Result<ExitCode> {
 }
 
 fn print_report(recording: Recording, is_json: bool) -> Result<ExitCode> {
+    let runs = recording.runs.iter().chain(&recording.peer_runs);
+    // A missing floor removes no call from the results.
+    let is_complete =
+        runs.flat_map(|run| &run.missing_parts).all(|part| part.starts_with(runner::FLOOR_PREFIX));
     let report = Report::from(recording);
     print_output(&report, is_json)?;
-    let has_wrong_answer = report.list_systems().any(|system| system.median.calls.wrong_count > 0);
-    Ok(if has_wrong_answer { EXIT_WRONG_ANSWER.into() } else { ExitCode::SUCCESS })
+    if report.list_systems().any(|system| system.median.calls.wrong_count > 0) {
+        return Ok(EXIT_WRONG_ANSWER.into());
+    }
+    ensure!(is_complete, "the report is incomplete: `missing_parts` is not empty");
+    Ok(ExitCode::SUCCESS)
 }
 
 fn print_output(output: &(impl Display + Serialize), is_json: bool) -> Result<()> {

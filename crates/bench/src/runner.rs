@@ -21,6 +21,9 @@ use crate::probe::ProbeAddress;
 use crate::recording::Recording;
 use crate::worker::{Target, Workers};
 
+/// Starts the entry of `missing_parts` for a floor without a result.
+pub(crate) const FLOOR_PREFIX: &str = "the floor of";
+
 /// Time for the start time to reach every worker.
 const START_DELAY: Duration = Duration::from_millis(300);
 /// Time for the elections that follow a fault before the run. etcd needs up to 2 s for one.
@@ -118,7 +121,7 @@ fn measure_run(
         measurement.restores.iter_mut().for_each(|restore| restore.part_index = part.index);
         match floor.transpose() {
             Ok(floor) => measurement.floor = floor.map(Box::new),
-            Err(error) => measurement.missing_parts.push(format!("the floor of {part}: {error}")),
+            Err(error) => measurement.missing_parts.push(format!("{FLOOR_PREFIX} {part}: {error}")),
         }
         for injector in injectors {
             injector.join().expect("fault injection does not panic")?;

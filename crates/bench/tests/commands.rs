@@ -243,8 +243,9 @@ fn parts_load_run_and_merge() {
     assert!(get_error(&directory, "merge 0.json 0.json").contains("every part exactly once"));
     std::fs::write(directory.path().join("1.json"), "").unwrap();
     for files in ["0.json", "0.json 1.json"] {
-        let output = build_command(&directory, &format!("merge {files} --json")).output();
-        let report = parse_report(output.unwrap());
+        let output = build_command(&directory, &format!("merge {files} --json")).output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "{output:?}");
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
         assert_all_completed(&report, 5);
         assert_eq!(report["missing_parts"], serde_json::json!(["part 1/2"]));
         assert!(report["last_ready_ms"].is_null());
