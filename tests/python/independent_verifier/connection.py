@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cryptography import x509
 
-from .borsh import U16, U32, Reader, decode_with_trailer, encode_value, read_value
+from .borsh import U16, U32, decode_value, decode_with_trailer, encode_value
 from .compact import COMPACT_TAG, RELATIVE_TAG, STATE_PROOFS_TAG, CompactDecoder
 from .json_file import parse_hex
 from .messages import (
@@ -77,8 +77,7 @@ class Connection:
         try:
             _verify_node_certificate(self._socket.getpeercert(True) or b"", root_key, member.id)
             if self._socket.selected_alpn_protocol() == GREETING_PROTOCOL:
-                # The trailers do not affect verification.
-                self.greeting = read_value(Greeting, Reader(self._receive_frame()))
+                self.greeting = decode_value(Greeting, self._receive_frame())
             self._send_frame(encode_value(wire_version, U16) + credential)
         except BaseException:
             self.close()

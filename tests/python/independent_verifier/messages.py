@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Annotated
 
-from .borsh import U8, U16, U32, U64, Reader, encode_value, read_value
+from .borsh import U8, U16, U32, U64, Omissible, Reader, encode_value, read_value
 from .primitives import require
 from .records import Hash, Object, Position, Signature, SignedManifest, Write
 
@@ -393,6 +393,22 @@ class SignedSizes:
 
 
 @dataclass
+class AvoidedShare:
+    node: U32
+    percent: U8
+
+
+@dataclass
+class Endpoint:
+    id: U32
+    zone: str
+    address: str
+
+
+@dataclass
 class Greeting:
     sizes: list[U64]
     statement: SignedSizes | None
+    shares: Annotated[list[AvoidedShare] | None, Omissible()] = None
+    has_complete_filter: Annotated[bool | None, Omissible()] = None
+    learners: Annotated[list[Endpoint] | None, Omissible()] = None
