@@ -257,21 +257,29 @@ def test_only_a_request_with_a_schedule_gets_a_credit(client):
     assert client.connection.last_credit is None
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4, 5])
+@pytest.mark.parametrize("version", [0, 1, 2, 3, 4, 5])
 def test_node_refuses_other_wire_versions(cluster, client, version):
     request = messages.CertifiedRequest(
         os.urandom(32), client.manifest.version, False, [messages.ShardRequest(client.shard, 0)]
     )
-    connection = Connection(client.member, cluster.root_key, client.credential, version)
-    with contextlib.closing(connection):
-        connection.send_request(request)
-        response = connection.receive_response()
+
+    def fetch_response(request):
+        connection = Connection(client.member, cluster.root_key, client.credential, version)
+        with contextlib.closing(connection):
+            connection.send_request(request)
+            response = connection.receive_response()
+        assert connection.last_credit is None
+        return response
+
+    response, status = fetch_response(request), fetch_response(messages.StatusRequest())
     too_old = "this client is too old for the cluster; upgrade it to the nodes' release"
     reason = {4: None, 5: "wire_version is 5; expected at most 4"}.get(version, too_old)
     if reason:
-        assert response == messages.Refused(0, messages.Invalid(reason))
+        assert response == status == messages.Refused(0, messages.Invalid(reason))
     else:
         assert isinstance(response, messages.CertifiedResponse), response
+        assert isinstance(status, messages.NodeStatus), status
+        assert status.node == client.member.id
 
 
 @pytest.mark.parametrize("client", [None], indirect=True)

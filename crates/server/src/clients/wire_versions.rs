@@ -11,7 +11,7 @@ pub(super) fn build_outdated_client_refusal() -> Refusal {
 }
 
 fn is_client_outdated(wire_version: u16, active: FormatVersion) -> bool {
-    wire_version < WIRE_VERSION && active >= FormatVersion::V4
+    wire_version == 0 || (wire_version < WIRE_VERSION && active >= FormatVersion::V4)
 }
 
 /// Refuses a client of a newer `wire_version`, and one that would misread the leaves of `active`.
@@ -64,6 +64,13 @@ mod tests {
     use freshledger_protocol::{RequestId, WriteBody};
 
     use super::*;
+
+    #[test]
+    fn wire_version_0_is_refused_before_the_activation() {
+        let active = watch::Sender::new(FormatVersion::V3);
+        assert_eq!(check_wire_version(0, &active), Err(build_outdated_client_refusal()));
+        assert_eq!(check_wire_version(1, &active), Ok(()));
+    }
 
     #[test]
     fn write_is_refused_below_its_required_version() {
