@@ -93,6 +93,28 @@ fn learners_successors_and_empty_disks_adopt_the_version() -> ScriptResult {
 }
 
 #[test]
+fn activation_succeeds_only_after_a_stopped_member_is_replaced() -> ScriptResult {
+    let mut world = start_old_cell()?;
+    let running_nodes = [1, 2, 3, 5];
+    world.inject_fault(Fault::Crash(4, CrashKind::Kill))?;
+    // The restart discards the versions that node 4 has announced.
+    restart_nodes(&mut world, &running_nodes, CrashKind::Kill)?;
+    world.wait_until_active(&running_nodes)?;
+    connect_client(&mut world, WRITER, &[2])?;
+    let call = world.start_call(WRITER, &[2], Call::ActivateFormat, CALL_TIMEOUT);
+    assert_eq!(world.wait_for_result(call)?, CallResult::Unknown);
+    assert_versions(&world, &running_nodes, FormatVersion::V3);
+
+    let successor = world.sign_replacement(4);
+    world.install_manifest(1)?;
+    world.inject_fault(Fault::Start(successor))?;
+    world.wait_until_activated(&[successor])?;
+    activate_format(&mut world)?;
+    assert_versions(&world, &[1, 2, 3, 5, successor], FormatVersion::V5);
+    Ok(())
+}
+
+#[test]
 fn new_cell_has_the_version_of_its_source_whenever_that_is_activated() -> ScriptResult {
     for activation_step in 0..3 {
         let mut world = start_old_cell()?;
