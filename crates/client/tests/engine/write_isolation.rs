@@ -2,7 +2,9 @@
 
 use freshledger_client::{Error, WriteRequest};
 use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
-use freshledger_protocol::{DocumentChange, ObjectKey, Read, RequestId, Write, WriteBody};
+use freshledger_protocol::{
+    DocumentChange, FormatVersion, ObjectKey, Read, RequestId, Write, WriteBody,
+};
 use futures_util::future::join_all;
 
 use crate::caller_checks::build_harness;
@@ -67,6 +69,27 @@ fn narrowing_overtakes_no_write_whose_outcome_it_would_change() {
         let indexes = results.take().unwrap().into_iter().map(|it| it.unwrap().leaf_index);
         assert!(indexes.is_sorted());
     }
+}
+
+#[test]
+fn refused_activation_fails_no_concurrent_revocation() {
+    let mut harness = Harness::with_admin_credential(0);
+    let _result = harness.start_call(async |client| client.write(build_revocation(0)).await);
+    harness.answer_requests();
+    // With a cached base, both writes share a request.
+    let revocation = build_revocation(1);
+    let shard = revocation.body().compute_shard(harness.client.manifest().shard_count);
+    let activation = WriteBody::ActivateFormat { shard, version: FormatVersion::V4 };
+    let requests = [activation.into(), revocation];
+    let results = harness
+        .start_call(async |client| join_all(requests.map(|request| client.write(request))).await);
+    let write_counts = (harness.requests.iter())
+        .map(|request| request.list_shard_requests().iter().flat_map(|it| &it.writes).count());
+    assert_eq!(Vec::from_iter(write_counts), [2]);
+    let refusal = Refusal::Invalid("the write needs format version 4".to_owned());
+    refuse_writes(&mut harness, &refusal, |it| matches!(it.body, WriteBody::ActivateFormat { .. }));
+    let results = results.take().unwrap();
+    assert!(matches!(results[..], [Err(_), Ok(_)]), "{results:?}");
 }
 
 #[test]
