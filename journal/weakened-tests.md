@@ -232,17 +232,17 @@ applied by its send time, which [needs round trips below 125 ms](slow-node-scena
 An independent model that wrote none of these changes read each hunk of a test or checker that removed a line. It ran no test and restored nothing.
 Against the rule, most of them shared a commit with code, including `a601962b`, `4f5f253c`, `6b374c83`, `a0a84e0a`, `8355c7fa`, `e7165b08`, `72e73fff`, `834ab40c` and `85e8d547`.
 
-These are **weaker** at `9b6cf2bd`:
+These were **weaker** at `9b6cf2bd`. All but the last have been restored since:
 
-| Change | What a regression could hide | What restores it |
+| Change | What a regression could hide | Verdict |
 | --- | --- | --- |
-| `test_checks_leave_the_restore_class` no longer needs any pass with only reads | A call that is always refused once, because its retry raises the limit on refusals. After an abandoned request, also a call that stays in the restore class. | Keep the new assertions, and then wait for a pass with only `nonces` and `read`. |
-| The benchmark's `merge` exits with 0 when a part is missing | A script takes a partial run for a whole one. The report names the part. No listed bug required this. | Print the report, exit with an error, and assert both. |
-| `a_cell_upgrades_only_after_its_stopped_member_is_replaced` was removed | An activation that waits for a replaced member forever. The manual advises that replacement, and no test activates after one. | Replace a member that no running node has heard from, and then activate. |
-| `actor_below_format_version_3_fails_no_concurrent_revocation` was removed | Its refusal is obsolete, but `WriteKind::needs_upgrade` remains without a test. A refused activation could fail a revocation in its request. | The same test with `ActivateFormat` instead of the actor. |
-| The Python verifier ignores all bytes after a greeting's statement | Trailers that differ from the specification. It required the frame's end. | Decode the three trailers, and require the end. |
-| The Python test of wire versions lost version 0, and the node's id in a status | An accepted version 0, or a wrong id. | Add both again. |
-| The six slow-node scenarios run without unrelated load, and now also without each other | A race between a slow node and a saturated host. The reason above holds, but only for the one step `provoke_send_time_write`. The fleet simulator has virtual time, so it is no replacement. | Also run them among the other tests, without that step and its assertion. |
+| `test_checks_leave_the_restore_class` no longer needs any pass with only reads | A call that is always refused once, because its retry raises the limit on refusals. After an abandoned request, also a call that stays in the restore class. | Restored. After the new assertions, it waits for a pass with only `nonces` and `read`. |
+| The benchmark's `merge` exits with 0 when a part is missing | A script takes a partial run for a whole one. The report names the part. No listed bug required this. | Restored. It prints the report and exits with 2, and the test asserts both. A run that loses a process does the same, without a test. A missing floor is no error. |
+| `a_cell_upgrades_only_after_its_stopped_member_is_replaced` was removed | An activation that waits for a replaced member forever. The manual advises that replacement, and no test activates after one. | Restored as `activation_succeeds_only_after_a_stopped_member_is_replaced`. |
+| `actor_below_format_version_3_fails_no_concurrent_revocation` was removed | Its refusal is obsolete, but `WriteKind::needs_upgrade` remains without a test. A refused activation could fail a revocation in its request. | Restored as `refused_activation_fails_no_concurrent_revocation`, which fails if `needs_upgrade` is always false. |
+| The Python verifier ignores all bytes after a greeting's statement | Trailers that differ from the specification. It required the frame's end. | Restored. It decodes the three trailers, and requires the end. |
+| The Python test of wire versions lost version 0, and the node's id in a status | An accepted version 0, or a wrong id. | Both restored. Before the activation, a node did accept a hello of version 0. It now refuses it, with a unit test. |
+| The six slow-node scenarios run without unrelated load, and now also without each other | A race between a slow node and a saturated host. The reason above holds, but only for the one step `provoke_send_time_write`. The fleet simulator has virtual time, so it is no replacement. | Still weaker. To restore it, also run them among the other tests, without that step and its assertion. |
 
 | Other change | Verdict |
 | --- | --- |
