@@ -61,6 +61,7 @@ Other work kept the host at a load average of 60 to 260, so CPU seconds say more
 | builds, linters and installers from an empty target directory, on 23 shared cores | 5,840 | 720 | 183 |
 | 2,396 tests in 2,035 jobs, on 23 shared cores | 7,405 | 1,064 | 231 |
 | a later `.ci/run` of 2,447 tests with built dependencies, on 23 shared cores | 11,550 | 1,238 | 361 |
+| `.ci/run` of 2,461 tests on 32 cores, with some other load | 7,154 in tests | 866: 350 for builds, 516 for tests | |
 
 Of the tests' CPU time, Python took 1,794 s, the command's tests 1,669, the fault scenarios 1,405, the simulator 1,026 and the fleet simulator about 850.
 

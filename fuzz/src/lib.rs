@@ -13,7 +13,9 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{FormatVersion, Cell, Manifest, Member, NodeId, ShardId, Signed, SigningKey};
+use freshledger_protocol::{
+    Cell, FormatVersion, Manifest, Member, NodeId, ShardId, Signed, SigningKey,
+};
 use freshledger_replica::Time;
 use freshledger_replica::consensus::{Startup, Tuning, WalReplay, format_record};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
