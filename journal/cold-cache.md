@@ -181,3 +181,5 @@ The warm-up now evicts each batch from the kernel's cache, and has as many threa
 
 The eviction is the gain; more threads alone gain nothing. We had expected the limit to prolong the misses that cause it, but without it the warm-up competes with the clients and the checks do worse.
 The herd's p99 does not change, because restores already had their share of the disk. The cost is that a restart of only the process no longer finds the pages in the kernel's cache.
+
+In the [later alternating runs](where-the-time-goes.md#every-run), with the new admission too, 0, 0 and 843 check calls failed, against 42,432, 86,041 and 3,872 for release 0.3.0. So the fleet's timeouts are rarer, but not gone.

@@ -66,6 +66,103 @@ A probe on each node's host sent an empty round to the probes of two peers every
 - **Socket buffers do not.** In 1,057 of 1,076 samples of three nodes' peer sockets under load, no byte was unsent. The queueing discipline had a backlog in 9 of 1,384 samples, so a packet priority could not help.
 - **Writes raise it to 1.7 or 1.8 times the bare round.** A signer must have applied the proposed head, so it probably waits for Raft's commit to reach it. That was not measured by itself.
 
+## After the new admission and warm-up
+
+*New* is `93a9fca8` with the restores' weight raised from 12 to 36, for the disk queue too. **The final weights, and the fixes of `2d2b9bdf`, did not run on these machines.**
+Each column is the median run of three. A restore now waits for its admission before its first request.
+
+| | The headline | The instant herd beside the fleet |
+| --- | --- | --- |
+| First request sent | 23; 53; 115; 234 | 1,761; 3,195; 3,785; 4,080 |
+| Last response | 84; 154; 253; 434 | 2,392; 3,588; 4,178; 4,293 |
+| **Ready** | 87; 156; 254; 434 | 2,392; 3,604; 4,194; 4,325 |
+| **The floor** | 18; 45; 143; 1,032 | 500; 778; 1,114; 1,343 |
+| A request's mean wait for the window, its round, its proofs | 0; 22; 2 | 80; 36; 9 |
+| The bare round | 12 | 17 |
+| Computing in user space, cores of 8 | 1.6 | 2.5 |
+| In the kernel, mostly sending | 1.9 | 2.2 |
+| Waiting for the disk; the disk's busy share | 0.1; 24% | 0.1; 20% |
+| Idle | 3.1 | 2.4 |
+| Stolen; the highest | 1.2; 3.2 | 0.8; 2.7 |
+| MB/s sent; thousand packets/s | 63; 54 | 132; 65 |
+
+**Why the last were last.** In that headline, 92% of the slowest 1% used the node that lost 3.2 cores, which served 30% of all. In that instant herd, all of them used the node that lost 2.7 cores. They had no more requests or bytes than others.
+
+| | Required | 0.3.0 | New |
+| --- | --- | --- | --- |
+| Runs without a failed call: the headline, and with one and two survivors on half of their cores | all | 8 of 9 | **Missed:** 8 of 9 |
+| The headline's p99, against the floor | 2 | 1.0, 1.6, 1.3 | 1.8, **35**, 1.8 |
+| The instant herd's last restore, against the floor | 2, and no timeout | 3.9, 2.7, 5.4 | **Missed:** 3.2, 2.6, 6.1; no restore timed out |
+| Revocations' p99 meanwhile, against the new build's without a herd (105 to 119 ms) | 3 | 4.2, 4.0, 3.7 | **Missed:** 3.0, 3.1, 18 |
+| The median p99 of a cold herd, against a warm one | 3, and no timeout | 5.7; check calls failed in every run | 2.1; no restore timed out, but **843 check calls did in one run** |
+
+**These runs show a gain only for the cold start.** Steal decides the other rows, and three runs do not separate the builds there. The instant herd took a tenth and a quarter less time in two pairs, and a third more in the last, where the new build's nodes lost twice as many cores.
+Release 0.3.0 lost restores in two of its seven instant herds beside the fleet, one of them with nine nodes. The new admission lost none in the nine runs that had a warm log and its moves enabled.
+
+In the new build's failed headline, the hosts took 5.0 to 5.4 cores of one member for 8 s, and 3.1 to 3.7 of another in the same cell. The bare round then took up to 0.7 s. Release 0.3.0 failed likewise, with 4.7 cores stolen from the one node of its cell that was not confined.
+
+### Every run
+
+The builds alternated in this order on the same data, each after a restart. † is an earlier run. Times are in ms. Steal is in cores, averaged until 90% were ready. *Slow* runs confine node 1, or nodes 1 and 3, to four cores.
+
+| Scenario | Build | Median, p99, last | Floor: p99, last | Failed restores, check calls, writes | p99 of checks, revocations | Elections | Steal of nodes 1 to 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| headline | 0.3.0 † | 60; 326; 1,106 | 148; 1,286 | 0; 0; 0 | 251; 210 | 0 | 0.5 0.2 1.7 0.4 0.8 1.3 1.2 1.1 1.3 0.3 |
+|  | 0.3.0 | 87; 218; 330 | 224; 1,130 | 0; 0; 0 | 234; 207 | 5 | 0.4 2.6 1.1 1.0 0.6 2.0 0.2 0.3 0.5 0.3 |
+|  | **new** | 39; 161; 498 | 89; 391 | 0; 0; 0 | 216; 126 | 0 | 0.7 0.7 0.6 0.3 0.6 0.6 0.4 0.1 2.1 0.1 |
+|  | 0.3.0 | 60; 223; 844 | 141; 494 | 0; 0; 0 | 266; 185 | 0 | 0.6 2.0 0.9 0.2 0.7 0.8 0.8 0.6 2.6 0.4 |
+|  | **new** | 93; 3,555; 7,242 | 102; 1,057 | 0; 1,740; 48 | 8,225; 3,293 | 9 | 1.5 2.5 2.2 0.9 1.1 0.1 0.5 0.4 1.6 0.1 |
+|  | 0.3.0 | 46; 135; 934 | 106; 1,057 | 0; 0; 0 | 112; 98 | 0 | 0.5 0.4 0.7 0.4 0.5 0.5 0.3 1.0 1.3 2.8 |
+|  | **new** | 87; 254; 434 | 143; 1,032 | 0; 0; 0 | 424; 251 | 0 | 1.5 1.1 3.2 0.5 1.9 0.1 0.6 1.6 1.0 0.4 |
+| one-slow | 0.3.0 † | 132; 528; 893 |  | 0; 0; 0 | 3,621; 655 | 0 | 2.6 0.4 1.7 0.6 0.3 1.3 2.3 0.7 2.3 0.9 |
+|  | 0.3.0 | 82; 367; 643 |  | 0; 0; 0 | 1,196; 332 | 0 | 1.3 0.7 2.1 1.0 1.5 2.2 0.1 0.3 1.6 0.1 |
+|  | **new** | 63; 210; 510 |  | 0; 0; 0 | 377; 167 | 0 | 1.1 0.3 0.8 1.3 1.4 1.2 0.2 3.0 0.4 0.9 |
+|  | 0.3.0 | 116; 385; 1,540 |  | 0; 0; 0 | 2,261; 371 | 8 | 0.4 0.2 3.4 0.4 0.4 0.2 0.8 4.0 2.4 0.1 |
+|  | **new** | 99; 326; 639 |  | 0; 0; 0 | 1,475; 299 | 0 | 1.0 1.3 3.2 0.7 0.7 1.2 0.3 0.4 1.6 0.4 |
+|  | 0.3.0 | 49; 188; 432 |  | 0; 0; 0 | 220; 155 | 0 | 0.1 0.5 1.1 0.2 0.2 0.3 1.7 2.5 0.9 0.8 |
+|  | **new** | 56; 317; 823 |  | 0; 0; 0 | 1,483; 221 | 0 | 0.4 0.7 0.3 1.1 1.8 0.1 0.9 1.8 1.7 0.7 |
+| two-slow | 0.3.0 † | 51; 167; 399 |  | 0; 0; 0 | 151; 122 | 0 | 0.9 0.2 1.0 0.4 0.5 0.4 1.1 1.0 1.4 0.2 |
+|  | 0.3.0 | 58; 248; 506 |  | 0; 0; 0 | 416; 210 | 8 | 1.0 0.6 1.2 0.9 0.3 0.3 0.2 1.0 2.7 0.8 |
+|  | **new** | 54; 188; 516 |  | 0; 0; 0 | 152; 152 | 0 | 0.5 0.4 0.1 0.2 1.8 1.5 0.6 1.7 0.5 0.2 |
+|  | 0.3.0 | 130; 4,293; 4,456 |  | 0; 13,941; 165 | timeout; 3,342 | 0 | 0.7 3.1 1.8 0.4 0.0 0.5 0.6 2.0 0.7 0.1 |
+|  | **new** | 103; 344; 655 |  | 0; 0; 0 | 4,080; 561 | 4 | 0.8 1.9 2.7 0.2 0.9 1.5 0.3 0.7 3.4 0.8 |
+|  | 0.3.0 | 56; 181; 391 |  | 0; 0; 0 | 181; 141 | 0 | 0.6 0.2 0.9 0.2 1.6 0.3 1.0 1.3 0.9 0.5 |
+|  | **new** | 84; 259; 444 |  | 0; 0; 0 | 506; 241 | 4 | 0.4 0.1 1.6 1.1 1.6 0.6 0.3 2.2 1.2 4.7 |
+| instant | 0.3.0 † | 4,325; timeout; timeout | 1,884; 1,982 | 885; 0; 0 | 5,177; 705 | 0 | 0.4 1.1 3.6 0.2 0.0 1.5 3.6 0.4 1.4 0.1 |
+|  | 0.3.0 | 2,818; 4,686; 4,784 | 1,065; 1,229 | 0; 0; 0 | 1,065; 442 | 0 | 0.8 0.4 0.3 0.1 0.1 0.4 0.5 0.7 2.3 0.2 |
+|  | **new** | 2,392; 4,194; 4,325 | 1,114; 1,343 | 0; 0; 0 | 3,195; 313 | 0 | 1.1 0.1 0.3 2.7 0.4 0.3 0.5 1.3 0.7 0.6 |
+|  | 0.3.0 | 3,408; 5,210; 5,374 | 1,540; 1,974 | 0; 0; 0 | 1,868; 446 | 0 | 2.1 0.6 0.1 0.3 0.1 2.4 1.9 0.3 2.0 0.0 |
+|  | **new** | 2,392; 3,981; 4,162 | 1,303; 1,614 | 0; 0; 0 | 3,506; 342 | 0 | 0.8 0.9 1.1 2.3 0.8 0.1 0.4 0.1 0.4 0.3 |
+|  | 0.3.0 | 3,588; 6,521; 6,717 | 1,090; 1,245 | 0; 0; 0 | 2,163; 440 | 0 | 1.2 1.2 1.2 1.1 0.5 0.1 3.3 1.2 0.5 0.9 |
+|  | **new** | 3,441; 7,799; 8,847 | 1,294; 1,450 | 0; 2; 0 | 7,995; 2,146 | 6 | 1.8 1.8 0.9 3.6 1.2 2.7 2.7 1.1 2.4 4.2 |
+| cold | 0.3.0 † | 208; 885; 1,155 |  | 0; 90,998; 9 | timeout; 1,925 | 0 | 1.1 0.3 3.2 0.3 0.2 0.9 0.3 0.9 1.3 0.5 |
+|  | 0.3.0 | 183; 1,245; 1,778 |  | 0; 42,432; 0 | timeout; 1,712 | 0 | 0.5 0.8 1.9 0.2 1.1 0.2 0.1 0.1 1.8 0.1 |
+|  | **new** | 86; 549; 1,130 |  | 0; 0; 0 | 1,012; 311 | 0 | 0.5 0.1 0.1 0.7 1.4 1.0 0.6 1.3 2.7 0.4 |
+|  | 0.3.0 | 268; 1,720; 3,506 |  | 0; 86,041; 38 | timeout; 2,376 | 0 | 0.7 2.4 0.9 0.4 0.6 0.2 0.9 0.8 2.3 0.3 |
+|  | **new** | 67; 424; 758 |  | 0; 0; 0 | 483; 255 | 16 | 0.3 0.2 1.1 0.1 0.3 1.0 0.7 1.1 1.6 0.5 |
+|  | 0.3.0 | 178; 483; 758 |  | 0; 3,872; 0 | 7,766; 338 | 0 | 1.1 0.2 0.6 0.2 2.2 0.9 0.2 1.3 0.8 0.3 |
+|  | **new** | 164; 545; 918 |  | 0; 843; 0 | 7,209; 344 | 0 | 0.4 0.8 1.4 1.1 1.0 1.6 0.9 1.3 1.2 0.7 |
+
+### Settings of the admission
+
+[The switches](../experiments/call-admission-switches.patch) on `4903626f`, in instant herds beside the fleet, with two runs each.
+
+| Setting | The last restore, s | The floor's | The highest steal |
+| --- | --- | --- | --- |
+| A weight of 12 | 5.5; 6.5 | 1.7; 4.8 | 3.2; 4.4 |
+| **A weight of 36** | 4.8; 4.0 | 2.0; 1.2 | 2.2; 1.8 |
+| 12, and no moves to other nodes | 10% timed out; 7.9 | 1.2; 2.2 | 4.0; 3.6 |
+| 36, and no moves | 37% timed out; 6.9 | 10.0; 1.5 | 4.7; 4.0 |
+
+The higher weight also had the least steal, so its gain is uncertain. With the moves, a node that lost 4.4 cores sent 10 MB/s and its peers 155, and no call failed. After one run on quiet hosts we had wrongly concluded that they do not pay.
+Single runs of an earlier build with a partly cold log took 7.2 s by default, 8.2 s with a delay limit of 120 ms, and 6.6 s with eight windows of admitted work. One that ignored the sockets' wait lost 29%, but three nodes had lost over three cores.
+
+## What stands in the way
+
+- **Every round needs all three survivors**, so one VM that loses five cores stops its cell, whatever the admission does. Only more voters can change that.
+- **The instant herd is near the limit of these VMs for its present cost.** A node sends 130 MB/s on average, while the floor needs two thirds of a restore's bytes and no CPU. A restore costs the servers about 8 ms with a cold log, and the fleet alone takes 3.4 cores of each.
+- **A cold log costs up to half as much CPU again**, and a deployment with weeks of hashes always has one.
+
 ## Mistakes
 
 - A slower node of the cell with four members fell behind the load and took one snapshot after another, as [before](full-size.md). We removed it, and rebuilt it after the load, in under 9 minutes.
