@@ -97,7 +97,7 @@ Each column is the median run of three. A restore now waits for its admission be
 | The median p99 of a cold herd, against a warm one | 3, and no timeout | 5.7; check calls failed in every run | 2.1; no restore timed out, but **843 check calls did in one run** |
 
 **These runs show a gain only for the cold start.** Steal decides the other rows, and three runs do not separate the builds there. The instant herd took a tenth and a quarter less time in two pairs, and a third more in the last, where the new build's nodes lost twice as many cores.
-Release 0.3.0 lost restores in two of its seven instant herds beside the fleet, one of them with nine nodes. The new admission lost none in the nine runs that had a warm log and its moves enabled.
+Release 0.3.0 lost restores in two of its seven instant herds beside the fleet, one of them with nine nodes. The new admission lost none in the seven runs that had a warm log and its moves enabled.
 
 In the new build's failed headline, the hosts took 5.0 to 5.4 cores of one member for 8 s, and 3.1 to 3.7 of another in the same cell. The bare round then took up to 0.7 s. Release 0.3.0 failed likewise, with 4.7 cores stolen from the one node of its cell that was not confined.
 
