@@ -48,15 +48,16 @@ These are single runs of real processes on a busy host: five nodes on two cores,
   a new connection or a revocation waited 500 ms, and the window grew to 16 MB where 1 MB was right. We found it because the metrics endpoint answered slowly. The lateness of the service's own tick now counts too. The simulator has one run queue, and could not show this.
 - **A call that had timed out opened a connection.** Its expired jobs still asked for one, without a header, so each failed restore cost a handshake after all.
 - **Admitted calls that wait for another cell blocked the node.** With small windows, three simulated cells kept 71% of their capacity. Admitting four times as many while the node is idle gave 78% of a higher capacity, but halved the goodput of large
-  restores on real processes (96 against 190 of 300). The kept rule admits as much as the node has answered in the last 600 ms, which scales with a call's size.
+  restores on real processes (96 against 190 of 300). The kept rule admits as much as the node has answered in the last 600 ms, which scales with a call's size. On 15 real nodes in a lasting overload, 207 to 454 restores/s completed with that rule and 495 to 609 without it, but turning it off while a node refuses calls gained nothing in one later run, and cut one simulated cell from 77% to 71% at 5 times its capacity. It stays.
 - **Redirects began at once.** The members' estimates of their queues rise at different times, so on the reference deployment a fifth of a node's herd moved in the first half second, for nothing. An imbalance must now last 400 ms.
 - **A second handshake after 100 ms was too late.** With one node that loses 5% of its packets, the simulated restores' p99 went from 52 to 150 ms. It now starts after 30 ms.
-- **The client first waited for all cells until its deadline.** An independent model found that one overloaded cell then failed the checks of healthy ones. After a refusal the client now asks the others with the last rank, which an overloaded node never reaches.
+- **The client first waited for all cells until its deadline.** An independent model found that one overloaded cell then failed the checks of healthy ones. After a refusal the client then asked all others, with the last rank. On 15 real nodes at 2.5 times their capacity, that cut the steady goodput from about 370 to 140–240 restores/s, because nodes did reach that rank. It now keeps waiting if each connected cell had queued it too. A first version also kept waiting without any such cell, and the simulated single cell then fell to 77% at 5 times its capacity, so that test's 80% has little margin.
 - **Large restores still wasted half of the capacity**, which only the runs on an idle machine showed (24 to 66%). A call announced half of its cost, counted as 2 MiB until its credential came, and could be admitted with 1 s left although it needed 2. It now announces
   both reads of each check, the rule of the recent rate counts all of that, and calls with half of their wait left go first.
 - Restores of 0.3.0 clients have no header, but counted as work in progress, and so starved upgraded clients. Only admitted connections count now.
 - An agent's single checks in its first 10 s each queued as a new restore, and 27 of 40 failed in a herd, as on 0.3.0. Small requests now skip that queue.
 - To save packets, the next notice was first due after up to 9 s. An independent model paused a node, and 11 to 19 of 100 restores timed out beside four idle ones. It is now due after half of the time that the call may still wait.
+- Two further attempts on those 15 nodes gained nothing in single runs: admitting a call again after its announcement has ended, and suspending the race in all cells after one notice.
 - Moving clients away from a delayed member while a zone is down was tried again, and again failed: the others' p99 rose from 1 to 3 s in the default model.
 
 ## The restores' share
@@ -85,13 +86,29 @@ if a leader dies during such congestion.
 
 ## Result
 
-[The current figures](../docs/reference/benchmarks.md) have the goodput on one machine, and [the table](where-the-time-goes.md) the reference deployment.
+[The manual](../docs/reference/benchmarks.md#overload-on-one-machine) has the goodput on one machine, and [the table](where-the-time-goes.md) the reference deployment. The requirement is missed. Each part was
+[switched off](../experiments/call-admission-switches.patch) at `229e6ae7`, with five nodes on two cores, 3,270 restores/s offered and a capacity of about 650:
+
+| Without | Completed/s in three runs | Revocations' p99, ms |
+| --- | --- | --- |
+| nothing, twice in each run | 366, 330; 392, 546; 474, 497 | 167 to 232 |
+| the wait before the handshake | **0, 0, 0**, and 64 to 120 elections | failures |
+| any order but by deadline | 76, 388, 364 | 285 to 532 |
+| the order by rank alone | 252, 332, 350 | 157 to 322 |
+| the sockets' wait in the window | 328, 368, 364 | 360 to 504 |
+| the later second handshake | 304, 412, 374 | 188 to 328 |
+| the frequent polling of sockets | 418, 487, 397 | 207 to 244 |
+| admission by the recent rate | 378, 493, 482 | 165 to 183 |
+
+Only the first part is decisive; the last two show no gain here. A run of the later fixes on the idle machine reached its time limit and gave no figure.
 
 The tests of `crates/fleet-simulator/tests/restore_overload.rs` for sustained, large and three-cell overloads fail on 0.3.0. Its test of a survivor at half speed passes there too.
 
 ## Costs, and what stands in the way
 
 - A restore whose first node is paused waits 30 to 200 ms for another, where it waited 5 ms. Other calls are unchanged.
+- With one cell, admitted restores of 256 checks nearly all complete, so the loss is the cost of the others' connections: about 0.2 ms each, inferred from the goodput.
+- **Three cells on shared cores keep only a quarter to a half of their capacity, and have 4 to 37 elections.** Their windows drift apart, probably because each reacts to the same CPUs, and a call needs the strictest of its three nodes. A completed restore then costs 7 to 12 handshakes. Separate machines were not tested in a lasting overload.
 - A waiting call costs its node about 13 packets. Where packets are the limit, that bounds the goodput. The calibrated simulator keeps 85% at 5 times the capacity and 68% at 10 times with one cell, but 71 to 78% at only 3 times with three cells, each of which gets a third of a restore and all of its packets.
   The default model, with half the packet rate, still collapses at 20,000 new clients/s on three cells. One connection for each client, through a gateway, removes two thirds of those packets.
 - An agent that is connected before its restore waits with its first request. No barrier then stops one cell from working for a call that another refuses; only the common rank does. Its wait also uses up the time in which it would send follow-ups. An independent model measured 65 complete restores of 5,000 checks through agents, against 132 through the library, and with a timeout of 1 s 634 at 300/s against 1,004 at 130/s, both before the fixes for large restores.

@@ -43,6 +43,8 @@ pub(super) struct Pool {
     /// Whether two members seem to be down. The cell then survives no further failure, so the zone
     /// of a spare does not matter, and spares spread evenly over the three that are left.
     is_degraded: bool,
+    /// Whether the newest connection had to wait for a restore's admission.
+    pub(super) was_queued: bool,
     /// From the greeting of the connection that is about to be added.
     pub(super) greeting_shares: Option<AvoidedShares>,
     pub(super) greeting_learners: Vec<Endpoint>,
@@ -62,6 +64,7 @@ impl Pool {
             refusal_period: None,
             outage_duration: Duration::ZERO,
             is_degraded: false,
+            was_queued: false,
             greeting_shares: None,
             greeting_learners: Vec::new(),
         }
@@ -226,6 +229,7 @@ impl Pool {
     pub(super) fn add_connection(&mut self, context: &mut Context, node: NodeId) -> Vec<NodeId> {
         let (now, shares) = (context.now, self.greeting_shares.take());
         let Some((connector, _)) = &mut self.connector else { return Vec::new() };
+        self.was_queued = connector.admission_time.is_some();
         let Some(connect_time) = connector.take_connection(node, now) else { return Vec::new() };
         if self.connections.is_empty() {
             self.outage_duration = now - connector.started_at;

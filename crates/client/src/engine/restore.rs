@@ -30,9 +30,13 @@ impl GreetingBarrier {
         context.ranks.is_refused = connecting.clone().any(|cell| cell.pool.is_restore_refused());
         let admission_time = connecting.clone().filter_map(|cell| cell.pool.find_admission_time());
         if let Some(time) = admission_time.max() {
-            // The items of the other cells must not fail or wait with a restore that cannot be whole.
+            // The items of a cell with spare capacity must not fail with a restore that cannot be whole.
             let mut connected = cells.iter().filter(|cell| cell.pool.is_connected());
-            if context.ranks.is_refused || !connected.all(CellClient::has_only_new_restores) {
+            let is_each_busy =
+                connected.clone().map(|cell| cell.pool.was_queued).min() == Some(true);
+            if (context.ranks.is_refused && !is_each_busy)
+                || !connected.all(CellClient::has_only_new_restores)
+            {
                 self.opens_at = Some(context.now);
             } else if self.opens_at.is_none_or(|opens_at| context.now < opens_at)
                 && !context.has_reached(Timer::Wait, time)

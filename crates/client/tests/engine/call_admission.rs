@@ -110,12 +110,22 @@ fn restore_that_is_never_admitted_names_the_overload_and_opens_no_connection_aft
 }
 
 #[test]
-fn refused_restore_asks_its_other_cells_with_the_last_rank() {
-    let (mut harness, _result, [first, second]) = start_queued_restore();
-    harness.finish_handshake(first);
-    harness.send_call_notice(second, CallNotice::Refused { retry_after_ms: 2_000 });
-    let ranks = Vec::from_iter(harness.call_headers.iter().map(|(node, it)| (*node, it.rank)));
-    assert_eq!((harness.take_request().node, ranks), (first, vec![(first, u32::MAX)]));
+fn refused_restore_asks_only_a_cell_that_has_not_queued_it_and_with_the_last_rank() {
+    for is_queued in [false, true] {
+        let mut harness = Harness::new(1);
+        harness.states = [NodeState::Paused; _];
+        let _result = harness.start_call(async |client| client.restore(&[]).await);
+        let [first, second] = [0, 1].map(|index| harness.handshake_headers[index].0);
+        harness.send_call_notice(second, QUEUED);
+        if is_queued {
+            harness.send_call_notice(first, QUEUED);
+        }
+        harness.finish_handshake(first);
+        harness.send_call_notice(second, CallNotice::Refused { retry_after_ms: 2_000 });
+        let ranks = Vec::from_iter(harness.call_headers.iter().map(|(node, it)| (*node, it.rank)));
+        let expected = Vec::from_iter((!is_queued).then_some((first, u32::MAX)));
+        assert_eq!((harness.requests.len(), ranks), (expected.len(), expected));
+    }
 }
 
 #[test]
