@@ -5,6 +5,8 @@
 
 #![forbid(unsafe_code)]
 
+mod log_nodes;
 pub mod state;
 
 pub use freshledger_proof::{Hash, log};
+pub use log_nodes::LogNodes;

@@ -11,6 +11,7 @@ mod editor;
 mod node;
 mod page;
 mod page_handle;
+mod partial;
 mod persistence;
 mod prefetch;
 mod prove;
@@ -28,6 +29,7 @@ pub use page::{PAGE_BYTES, PageFormat};
 pub use page_handle::{
     DirtyBytes, PageAccess, PageError, PageHandle, PageLocation, PageSource, PageSummary,
 };
+pub use partial::PartialTree;
 pub use persistence::PageDiff;
 pub use prefetch::{prefetch_paths, prefetch_records};
 pub use queued_read::QueuedRead;

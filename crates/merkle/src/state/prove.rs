@@ -29,28 +29,49 @@ impl StateTree {
         access: PageAccess,
     ) -> Result<(Vec<u8>, Vec<ProofPart>), PageError> {
         let Some(root) = &self.root_node else { return Ok((Vec::new(), Vec::new())) };
-        let (tracker, active) = QueryTracker::new(queries);
-        if active.is_empty() {
-            return Ok((self.root_hash.to_vec(), Vec::new()));
-        }
         if access == PageAccess::Load {
             self.read_ahead_pages(queries.iter().map(|query| query.first));
         }
-        let writer = ProofWriter::with_capacity(CAPACITY_BYTES_PER_QUERY * queries.len());
-        let mut prover = Prover { tracker, writer, access };
-        prover.expand_node(root, 0, active)?;
-        Ok(prover.writer.finish())
+        prove_from_root(root, &self.root_hash, queries, access)
     }
 }
 
+/// Proves `queries` in a tree that has a record.
+pub(super) fn prove_from_root(
+    root: impl TrieNode,
+    root_hash: &Hash,
+    queries: &[Query],
+    access: PageAccess,
+) -> Result<(Vec<u8>, Vec<ProofPart>), PageError> {
+    let (tracker, active) = QueryTracker::new(queries);
+    if active.is_empty() {
+        return Ok((root_hash.to_vec(), Vec::new()));
+    }
+    let writer = ProofWriter::with_capacity(CAPACITY_BYTES_PER_QUERY * queries.len());
+    let mut prover = Prover { tracker, writer, access };
+    prover.expand_node(root, 0, active)?;
+    Ok(prover.writer.finish())
+}
+
 /// In each method, `depth` is the length of the node's position and `active` is not empty.
-struct Prover<'a> {
+pub(super) struct Prover<'a> {
     tracker: QueryTracker<'a>,
     writer: ProofWriter,
     access: PageAccess,
 }
 
 impl Prover<'_> {
+    pub(super) fn write_leaf(
+        &mut self,
+        (key, value): (&Key, &[u8]),
+        depth: u16,
+        active: ActiveSet,
+        predicted: &Key,
+    ) {
+        self.writer.write_leaf(depth, key, value, predicted);
+        self.tracker.match_leaf(active, key);
+    }
+
     fn expand_node(
         &mut self,
         mut node: impl TrieNode,
@@ -85,8 +106,8 @@ impl Prover<'_> {
     }
 }
 
-/// A node above the pages, inside one or inside a block, so that one traversal serves all.
-trait TrieNode: Copy {
+/// A node above the pages, inside one, inside a block or in a partial tree, so that one traversal serves all.
+pub(super) trait TrieNode: Copy {
     /// For a branch, returns a key that has its prefix, and the prefix's length.
     fn get_branch_prefix(&self) -> Option<(&Key, u16)>;
 
@@ -221,9 +242,7 @@ impl TrieNode for BlockNode<'_> {
         active: ActiveSet,
         predicted: &Key,
     ) -> Result<(), PageError> {
-        let (key, value) = self.block.get_record(self.bounds[0]);
-        prover.writer.write_leaf(depth, key, value, predicted);
-        prover.tracker.match_leaf(active, key);
+        prover.write_leaf(self.block.get_record(self.bounds[0]), depth, active, predicted);
         Ok(())
     }
 }

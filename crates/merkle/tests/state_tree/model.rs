@@ -1,8 +1,8 @@
 //! Random batches of changes, applied to the tree and to a `BTreeMap`.
 
 use freshledger_merkle::state::{
-    EMPTY_ROOT, Editor, KEY_MAX, KEY_MIN, Key, PageAccess, Query, StateTree, VALUE_BYTES_MAX,
-    increment_key, verify_proof,
+    EMPTY_ROOT, Editor, KEY_MAX, KEY_MIN, Key, PageAccess, PartialTree, Query, StateTree,
+    VALUE_BYTES_MAX, increment_key, verify_proof,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -120,6 +120,39 @@ proptest! {
             prop_assert_eq!(proof, assert_proven(&build_tree(&model), &model, &queries));
         }
     }
+
+    #[test]
+    fn partial_tree_proves_every_subset_like_the_whole_tree(
+        operations in vec(generate_operation(60), 0..300),
+        query_sets in vec(vec(generate_query(), 0..4), 1..4),
+        other_query in generate_query(),
+    ) {
+        let (mut editor, mut model) = (StateTree::new().edit(), Model::new());
+        for operation in operations {
+            apply_operation(&mut editor, &mut model, operation);
+        }
+        let tree = editor.finish();
+        let prove = |queries: &[Query]| tree.prove_with_parts(queries, PageAccess::Load).unwrap();
+        let mut partial_tree = PartialTree::new(tree.root());
+        for queries in &query_sets {
+            let (proof, _) = prove(queries);
+            let mut altered_proof = [&proof[..], &[0]].concat();
+            altered_proof[proof.len() / 2] ^= 1;
+            altered_proof.truncate(proof.len().max(1));
+            prop_assert!(partial_tree.insert_proof(queries, &altered_proof).is_err());
+            let expected = verify_proof(&tree.root(), queries, &proof);
+            prop_assert_eq!(partial_tree.insert_proof(queries, &proof), expected);
+        }
+        let queries = query_sets.concat();
+        for mask in 0..1_u32 << queries.len() {
+            let indexes = (0..queries.len()).filter(|index| mask >> index & 1 == 1);
+            let subset = Vec::from_iter(indexes.map(|index| queries[index]));
+            prop_assert_eq!(partial_tree.prove_with_parts(&subset), Some(prove(&subset)));
+        }
+        if let Some(proof) = partial_tree.prove_with_parts(&[other_query]) {
+            prop_assert_eq!(proof, prove(&[other_query]));
+        }
+    }
 }
 
 #[test]
@@ -167,4 +200,16 @@ fn increment_key_carries_and_stops_at_the_highest_key() {
     assert_eq!(increment_key(&key), None);
     (key[0], expected[0]) = (7, 8);
     assert_eq!(increment_key(&key), Some(expected));
+}
+
+#[test]
+fn partial_tree_has_no_proof_of_an_unexpanded_path() {
+    let tree = build_tree(&make_documents(300, 4));
+    let (known, unknown) = (make_check_queries(0, 1), make_check_queries(1, 1));
+    let mut partial_tree = PartialTree::new(tree.root());
+    partial_tree.insert_proof(&known, &tree.prove(&known, PageAccess::Load).unwrap()).unwrap();
+    assert!(partial_tree.prove_with_parts(&known).is_some());
+    assert_eq!(partial_tree.prove_with_parts(&unknown), None);
+    partial_tree.reset(tree.root());
+    assert_eq!(partial_tree.prove_with_parts(&known), None);
 }

@@ -13,7 +13,7 @@ use super::{Frontier, Subtree, hash_children};
 use crate::Hash;
 
 /// Lists the leaf range of each hash of a prefix proof. Returns `None` unless `0 < old_size < new_size`.
-fn list_proof_ranges(old_size: u64, new_size: u64) -> Option<impl Iterator<Item = Range<u64>>> {
+pub fn list_proof_ranges(old_size: u64, new_size: u64) -> Option<impl Iterator<Item = Range<u64>>> {
     let last = (1..new_size).contains(&old_size).then(|| find_last_subtree(old_size))?;
     Some(once(last.leaf_range()).chain(last.list_siblings(new_size)))
 }

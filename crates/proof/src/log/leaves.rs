@@ -60,7 +60,8 @@ pub fn compute_leaves_root(
     Ok(computed)
 }
 
-fn collect_proof_ranges(node: Range<u64>, indexes: &[u64], ranges: &mut Vec<Range<u64>>) {
+/// Appends the leaf range of each hash that proves the increasing `indexes` within `node`.
+pub fn collect_proof_ranges(node: Range<u64>, indexes: &[u64], ranges: &mut Vec<Range<u64>>) {
     if indexes.is_empty() {
         ranges.push(node);
     } else if (indexes.len() as u64) < node.end - node.start {
@@ -92,6 +93,6 @@ fn compute_node(
 }
 
 /// Returns the first leaf index of the right child of a node that covers at least two leaves.
-fn find_split(node: &Range<u64>) -> u64 {
+pub fn find_split(node: &Range<u64>) -> u64 {
     node.start + (1 << (node.end - node.start - 1).ilog2())
 }

@@ -13,10 +13,14 @@ mod reader;
 mod subtree;
 
 pub use consistency::{prove_consistency, prove_prefix, verify_consistency, verify_prefix};
-pub use extension::{compute_new_root, extend_frontier, extract_old_frontier, split_prefix_proof};
+pub use extension::{
+    compute_new_root, extend_frontier, extract_old_frontier, list_proof_ranges, split_prefix_proof,
+};
 pub use frontier::Frontier;
 pub use inclusion::{compute_inclusion_root, prove_inclusion, verify_inclusion};
-pub use leaves::{compute_leaves_root, prove_leaves, verify_leaves};
+pub use leaves::{
+    collect_proof_ranges, compute_leaves_root, find_split, prove_leaves, verify_leaves,
+};
 pub use memory::{MemoryLog, MemoryTree};
 pub use reader::{HashReader, LeafReader, ReadError, read_frontier};
 pub use subtree::Subtree;

@@ -15,4 +15,6 @@ pub use key::{KEY_BYTES, KEY_MAX, KEY_MIN, Key, increment_key};
 pub use prefix::Prefix;
 pub use proof_codec::{ProofError, ProofPart};
 pub use query::Query;
-pub use verify::{ProvenRecords, Record, compute_proof_root, verify_proof};
+pub use verify::{
+    NodeVisitor, ProvenRecords, Record, compute_proof_root, verify_proof, visit_proof,
+};

@@ -2,7 +2,7 @@
 
 use std::ops::Index;
 
-use super::hashing::{hash_branch, hash_leaf};
+use super::hashing::{hash_branch_of_key, hash_leaf};
 use super::prefix::{get_bit, set_bit};
 use super::proof_codec::{NodeHeader, ProofReader};
 use super::query::{ActiveSet, MatchRange, QueryTracker};
@@ -56,6 +56,32 @@ impl<'a> Index<usize> for ProvenRecords<'a> {
     }
 }
 
+/// Receives the nodes that a proof expands, each after its children, before the root is compared.
+pub trait NodeVisitor {
+    /// Identifies a visited node. The default stands for a subtree of which the proof has only the hash.
+    type NodeId: Copy + Default;
+
+    /// Visits a record, which need not match a query.
+    fn visit_leaf(&mut self, key: &Key, value: &[u8]) -> Self::NodeId;
+
+    /// Visits the branch whose prefix is the first `bit_count` bits of `key`.
+    fn visit_branch(
+        &mut self,
+        key: &Key,
+        bit_count: u16,
+        child_hashes: &[Hash; 2],
+        children: [Self::NodeId; 2],
+    ) -> Self::NodeId;
+}
+
+impl NodeVisitor for () {
+    type NodeId = ();
+
+    fn visit_leaf(&mut self, _: &Key, _: &[u8]) {}
+
+    fn visit_branch(&mut self, _: &Key, _: u16, _: &[Hash; 2], _: [(); 2]) {}
+}
+
 /// Verifies that `proof` answers `queries` in the tree whose hash is `root`.
 ///
 /// Exactly one byte string is valid for a given root and set of queries. Recursion is bounded by
@@ -65,43 +91,58 @@ pub fn verify_proof<'a>(
     queries: &[Query],
     proof: &'a [u8],
 ) -> Result<ProvenRecords<'a>, ProofError> {
-    let (computed_root, records) = read_proof(queries, proof)?;
+    visit_proof(root, queries, proof, &mut ()).map(|(records, ())| records)
+}
+
+/// Like [`verify_proof`], and also returns the root's id from `visitor`.
+pub fn visit_proof<'a, V: NodeVisitor>(
+    root: &Hash,
+    queries: &[Query],
+    proof: &'a [u8],
+    visitor: &mut V,
+) -> Result<(ProvenRecords<'a>, V::NodeId), ProofError> {
+    let ((computed_root, root_id), records) = read_proof(queries, proof, visitor)?;
     if computed_root != *root {
         return Err(ProofError::RootMismatch);
     }
-    Ok(records)
+    Ok((records, root_id))
 }
 
 /// Returns the only root against which `proof` answers `queries`.
 pub fn compute_proof_root(queries: &[Query], proof: &[u8]) -> Result<Hash, ProofError> {
-    read_proof(queries, proof).map(|(root, _)| root)
+    read_proof(queries, proof, &mut ()).map(|((root, ()), _)| root)
 }
 
-fn read_proof<'a>(
+type HashedNode<V> = (Hash, <V as NodeVisitor>::NodeId);
+
+fn read_proof<'a, V: NodeVisitor>(
     queries: &[Query],
     proof: &'a [u8],
-) -> Result<(Hash, ProvenRecords<'a>), ProofError> {
+    visitor: &mut V,
+) -> Result<(HashedNode<V>, ProvenRecords<'a>), ProofError> {
     let (tracker, active) = QueryTracker::new(queries);
     let mut verifier = Verifier {
         tracker,
         reader: ProofReader::new(proof),
+        visitor,
         key: KEY_MIN,
         siblings: Vec::with_capacity(TYPICAL_DEPTH),
         records: Vec::with_capacity(queries.len()),
         root_branch: None,
     };
-    let computed_root = match proof {
-        [] => EMPTY_ROOT,
+    let root = match proof {
+        [] => (EMPTY_ROOT, V::NodeId::default()),
         _ => verifier.read_subtree(0, active)?,
     };
     let Verifier { tracker, reader, records, root_branch, .. } = verifier;
     reader.finish()?;
-    Ok((computed_root, ProvenRecords { records, matches: tracker.into_matches(), root_branch }))
+    Ok((root, ProvenRecords { records, matches: tracker.into_matches(), root_branch }))
 }
 
-struct Verifier<'a, 'q> {
+struct Verifier<'a, 'q, V> {
     tracker: QueryTracker<'q>,
     reader: ProofReader<'a>,
+    visitor: &'q mut V,
     /// Starts with the current node's position. A node changes only the bits after its position.
     key: Key,
     /// The prefix length and sibling hash of each common-path branch that awaits its child's hash.
@@ -111,32 +152,25 @@ struct Verifier<'a, 'q> {
     root_branch: Option<RootBranch>,
 }
 
-fn hash_and_record_branch(
-    prefix: Prefix,
-    child_hashes: [Hash; 2],
-    root_branch: &mut Option<RootBranch>,
-) -> Hash {
-    if u32::from(prefix.bit_count()) < u8::BITS {
-        *root_branch = Some((prefix, child_hashes));
-    }
-    hash_branch(&prefix, &child_hashes)
-}
-
-impl<'a> Verifier<'a, '_> {
-    /// Reads the subtree at a position of `depth` bits, and returns its hash.
-    fn read_subtree(&mut self, mut depth: u16, active: ActiveSet) -> Result<Hash, ProofError> {
+impl<'a, V: NodeVisitor> Verifier<'a, '_, V> {
+    /// Reads the subtree at a position of `depth` bits.
+    fn read_subtree(
+        &mut self,
+        mut depth: u16,
+        active: ActiveSet,
+    ) -> Result<HashedNode<V>, ProofError> {
         if active.is_empty() {
-            return self.reader.read_array().copied();
+            return Ok((*self.reader.read_array()?, V::NodeId::default()));
         }
         let (path, sibling_count) = (self.tracker.find_common_path(active), self.siblings.len());
-        let mut hash = loop {
+        let mut node = loop {
             let bit_count = match self.reader.read_node(depth, &mut self.key, path.key)? {
                 NodeHeader::Branch { bit_count } => bit_count,
                 NodeHeader::Leaf { value } => {
                     if self.tracker.match_leaf(active, &self.key) {
                         self.records.push(Record { key: self.key, value });
                     }
-                    break hash_leaf(&self.key, value);
+                    break (hash_leaf(&self.key, value), self.visitor.visit_leaf(&self.key, value));
                 }
             };
             if !path.passes_branch(depth, &self.key, bit_count) {
@@ -146,16 +180,15 @@ impl<'a> Verifier<'a, '_> {
             self.siblings.push((bit_count, self.reader.read_array()?));
             depth = bit_count + 1;
         };
-        for (bit_count, sibling) in self.siblings.drain(sibling_count..).rev() {
-            let mut child_hashes = [*sibling; 2];
-            child_hashes[get_bit(&self.key, bit_count)] = hash;
-            hash = hash_and_record_branch(
-                Prefix::new(&self.key, bit_count),
-                child_hashes,
-                &mut self.root_branch,
-            );
+        for index in (sibling_count..self.siblings.len()).rev() {
+            let (bit_count, sibling) = self.siblings[index];
+            let (mut child_hashes, mut children) = ([*sibling; 2], [V::NodeId::default(); 2]);
+            let side = get_bit(&self.key, bit_count);
+            (child_hashes[side], children[side]) = node;
+            node = self.finish_branch(bit_count, &child_hashes, children);
         }
-        Ok(hash)
+        self.siblings.truncate(sibling_count);
+        Ok(node)
     }
 
     fn read_children(
@@ -163,7 +196,7 @@ impl<'a> Verifier<'a, '_> {
         depth: u16,
         bit_count: u16,
         mut active: ActiveSet,
-    ) -> Result<Hash, ProofError> {
+    ) -> Result<HashedNode<V>, ProofError> {
         if bit_count > depth {
             active = self.tracker.enter_prefix(active, &Prefix::new(&self.key, bit_count));
         }
@@ -172,11 +205,22 @@ impl<'a> Verifier<'a, '_> {
             set_bit(&mut self.key, bit_count, side);
             self.read_subtree(bit_count + 1, child_active)
         };
-        let child_hashes = [read_child(0)?, read_child(1)?];
-        Ok(hash_and_record_branch(
-            Prefix::new(&self.key, bit_count),
-            child_hashes,
-            &mut self.root_branch,
-        ))
+        let (left, right) = (read_child(0)?, read_child(1)?);
+        Ok(self.finish_branch(bit_count, &[left.0, right.0], [left.1, right.1]))
+    }
+
+    /// Hashes and visits the branch whose prefix is the first `bit_count` bits of `self.key`.
+    #[inline]
+    fn finish_branch(
+        &mut self,
+        bit_count: u16,
+        child_hashes: &[Hash; 2],
+        children: [V::NodeId; 2],
+    ) -> HashedNode<V> {
+        if u32::from(bit_count) < u8::BITS {
+            self.root_branch = Some((Prefix::new(&self.key, bit_count), *child_hashes));
+        }
+        let id = self.visitor.visit_branch(&self.key, bit_count, child_hashes, children);
+        (hash_branch_of_key(&self.key, bit_count, child_hashes), id)
     }
 }
