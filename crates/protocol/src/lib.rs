@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 pub mod account_filter;
+pub mod call;
 mod certificate;
 mod change;
 mod characters;

@@ -52,6 +52,8 @@ pub const INDIRECT_GRANTS_MAX: usize = DOCUMENT_GROUPS_MAX + 1;
 /// header, `anyone` and the groups, so a valid result is below it and proves the whole range.
 pub const ACCESS_RECORD_LIMIT: u32 = DOCUMENT_GROUPS_MAX as u32 + 3;
 
+/// Checks in one [`Call`](crate::call::Call).
+pub const CALL_CHECKS_MAX: usize = 8_192;
 /// Reads of one shard in one request.
 pub const SHARD_READS_MAX: usize = 512;
 /// Reads in one [`Response::GroupHints`](crate::wire::Response::GroupHints).

@@ -56,4 +56,8 @@ pub struct Greeting {
     /// The cell's learners that serve clients, if any. It is present only after `has_complete_filter`.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub learners: Option<Arc<[Endpoint]>>,
+    /// The cluster's dedicated gateways and spares. It is present, after `learners`, if this node serves
+    /// [`Call`](crate::call::Call)s, which begins with format version 5.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub gateways: Option<Arc<[Endpoint]>>,
 }

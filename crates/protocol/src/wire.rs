@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 
+use crate::call::{Call, CallPart, Forwarded, LogLink};
 use crate::compact::{Declaration, EncodingHints, ProofParts};
 use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,
@@ -110,6 +111,10 @@ pub enum Request {
     ReportHead(Box<HeadEvidence>),
     /// States that the next request begins a restore, which the node admits whole. It has no response.
     BeginCall(CallHeader),
+    /// Work on any shards, for a node whose greeting has listed the gateways.
+    Call(Call),
+    /// A gateway's merged work. Needs the TLS certificate of a listed node.
+    Forwarded(Forwarded),
 }
 
 /// Reads at the heads that the node certifies for a request of the restore class on this connection.
@@ -138,14 +143,18 @@ pub struct CertifiedRequest {
 impl CertifiedRequest {
     /// Checks the request against the limits, and returns its shards.
     pub fn validate(&self, shard_count: u8) -> Result<ShardMask, InputError> {
-        if self.shards.is_empty() || !self.shards.is_sorted_by(|a, b| a.shard < b.shard) {
-            return Err(InputError::new("shards", "expected 1 or more shards in ascending order"));
-        }
-        self.shards
-            .iter()
-            .map(|request| request.validate(shard_count).map(|()| request.shard))
-            .collect()
+        validate_shards(&self.shards, shard_count)
     }
+}
+
+pub(crate) fn validate_shards(
+    shards: &[ShardRequest],
+    shard_count: u8,
+) -> Result<ShardMask, InputError> {
+    if shards.is_empty() || !shards.is_sorted_by(|a, b| a.shard < b.shard) {
+        return Err(InputError::new("shards", "expected 1 or more shards in ascending order"));
+    }
+    shards.iter().map(|request| request.validate(shard_count).map(|()| request.shard)).collect()
 }
 
 /// The work for one shard. Without reads and writes it asks for a certified head alone.
@@ -285,6 +294,13 @@ pub enum Response {
     /// and then their groups. Before a [`Self::GroupHints`] for a [`Request::Certified`], it begins with the
     /// document itself. It proves nothing.
     AncestorHints(Vec<Vec<ObjectKey>>),
+    /// Answers a [`Request::Call`], any number of times.
+    CallPart(Box<CallPart>),
+    /// Precedes the answers of the shards in [`Forwarded::links`].
+    Links(Vec<LogLink>),
+    /// Precedes the first answer to a [`Request::Forwarded`], if any of its credentials is invalid or
+    /// revoked. It has their indexes.
+    RefusedCredentials(Vec<u16>),
 }
 
 /// Answers for one or more shards under one certificate.

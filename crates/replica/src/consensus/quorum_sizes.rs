@@ -49,6 +49,7 @@ impl Consensus {
             shares: Some(shares),
             has_complete_filter: None,
             learners: self.context.learners.find_advertised(),
+            gateways: None,
         }
     }
 

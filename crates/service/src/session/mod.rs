@@ -243,6 +243,8 @@ impl<Address: Clone> Session<Address> {
             Request::GetConsistencyProof { shard, from, to } => {
                 Ok(Work::Query(Query::ConsistencyProof { shard, from, to }))
             }
+            Request::Call(_) => Err(Refusal::Invalid("this node is no gateway".into())),
+            Request::Forwarded(_) => Err(Refusal::Invalid("the client is no gateway".into())),
             Request::GetManifest => Ok(Work::Query(Query::Manifest)),
             Request::GetStatus => Ok(Work::Query(Query::Status)),
             Request::GetDetailedStatus => Ok(Work::Query(Query::DetailedStatus)),

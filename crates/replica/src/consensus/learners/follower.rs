@@ -442,7 +442,7 @@ impl Follower {
             shares.0.push((self.node, AvoidedShares::PERCENT_MAX));
         }
         let learners = self.roster.find_advertised();
-        Greeting { sizes, statement, shares: Some(shares), has_complete_filter: None, learners }
+        Greeting { sizes, statement, shares: Some(shares), learners, ..Greeting::default() }
     }
 
     pub(crate) fn status(&self) -> NodeStatus {
