@@ -13,8 +13,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{
-    Cell, FormatVersion, Manifest, Member, NodeId, ShardId, Signed, SigningKey,
+use freshledger_protocol::{Chain, 
+    Cell, FormatVersion, Manifest, Member, NodeId, ShardId, SigningKey,
 };
 use freshledger_replica::Time;
 use freshledger_replica::consensus::{Startup, Tuning, WalReplay, format_record};
@@ -89,7 +89,7 @@ pub fn build_startup(node: u8) -> Startup {
         node: NodeId(node.into()),
         signing_key: derive_key(node),
         root_key,
-        manifest: Signed::new(manifest, &derive_key(0)),
+        manifest: Chain::new(manifest, &derive_key(0)),
         tuning: Tuning::default(),
         seed: [node; 32],
         now: build_time(0),

@@ -55,6 +55,10 @@ impl Serialize for Change {
                 map.serialize_entry("request_id", &hex::encode(write.request_id.0))?;
                 map.serialize_entry("previous_leaf_index", previous_leaf_index)?;
             }
+            LeafContent::Membership(command) => {
+                map.serialize_entry("kind", "membership")?;
+                map.serialize_entry("description", &command.to_string())?;
+            }
             LeafContent::Epoch(_) => map.serialize_entry("kind", "epoch")?,
             LeafContent::Activation(epoch, _) => {
                 map.serialize_entry("kind", "activation")?;

@@ -22,6 +22,7 @@ pub(crate) fn format_change_row(Change { index, leaf, .. }: &Change) -> String {
             let actor = write.actor.as_ref().map(|actor| format!(" (actor {})", quote_id(actor)));
             write!(row, "{credential}\t{outcome}\t{body}{}", actor.unwrap_or_default())
         }
+        LeafContent::Membership(command) => write!(row, "none\tchanged\tmembership\t{command}"),
         LeafContent::Epoch(_) => write!(row, "none\tchanged\tmembership\tbegin an epoch"),
         LeafContent::Activation(epoch, _) => {
             write!(row, "none\tchanged\tmembership\tactivate epoch {epoch}")

@@ -8,9 +8,9 @@ use freshledger_merkle::log::{MemoryLog, hash_leaf};
 use freshledger_protocol::account_filter::{FilterChange, FilterStage};
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH, WINDOW_DEFAULT};
 use freshledger_protocol::{
-    Cell, Command, Credential, CredentialId, CredentialRole, FormatVersion, Head, LearnerList,
-    Manifest, Member, NodeId, NodeLocation, RequestId, ShardId, Signed, SignedCredential,
-    SigningKey, Write, WriteBody, encode,
+    Cell, Chain, Command, Credential, CredentialId, CredentialRole, FormatVersion, Head,
+    LearnerList, Manifest, Member, NodeId, NodeLocation, RequestId, ShardId, Signed,
+    SignedCredential, SigningKey, Write, WriteBody, encode,
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion};
@@ -65,7 +65,7 @@ fn build_manifest(config: &Config, root_key: &SigningKey) -> TrustedManifest {
         WINDOW_DEFAULT,
         cells.collect(),
     );
-    TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, root_key))
+    TrustedManifest::open(&root_key.public_key(), Chain::new(manifest, root_key))
         .expect("cell_count is between 1 and 64")
 }
 

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    ClusterId, CredentialId, Epoch, FormatVersion, NodeId, ShardId, Signable, Signature,
-    SignedManifest, Write,
+    ChainLink, ClusterId, CredentialId, Enrollment, Epoch, FormatVersion, Hold, NodeId, Release,
+    Removal, ShardId, Signable, Signature, Signed, SignedManifest, Transition, Write,
 };
 
 /// An input of a shard's state machine. It adds at most one leaf.
@@ -23,6 +23,50 @@ pub enum Command {
     /// Applies the rest of its Raft entry as if no write had a send time, because this leaf or a
     /// recent one may be stamped too early. It adds no leaf, and can only cause rejections.
     IgnoreSendTimes,
+    /// Changes the cell's hosts or members. It needs format version 5.
+    Membership(Box<MembershipCommand>),
+}
+
+/// A step of the membership in the log. It adds a leaf only if it has an effect.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "commands and leaves hold it in a box")]
+pub enum MembershipCommand {
+    /// Records the members of the shard's epoch from a chained manifest. All other commands need that.
+    Members(SignedManifest),
+    /// On the ordering shard, enrolls a host or gives it further identities.
+    Enroll(Signed<Enrollment>),
+    /// On the ordering shard, removes a host.
+    Remove(Signed<Removal>),
+    /// On the ordering shard, fixes the only transition to the next epoch that members may sign.
+    Decide(Transition),
+    /// Starts the shard's next epoch, like [`Command::Epoch`].
+    LinkEpoch(ChainLink),
+    /// On the ordering shard, stops decisions.
+    Hold(Signed<Hold>),
+    /// On the ordering shard, resumes decisions.
+    Release(Signed<Release>),
+}
+
+impl std::fmt::Display for MembershipCommand {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&match self {
+            Self::Members(_) => "record the members".to_owned(),
+            Self::Enroll(it) => format!("enroll host {}", it.value.host),
+            Self::Remove(it) => format!("remove host {}", it.value.host),
+            Self::Decide(it @ Transition { retired, reason, .. }) => {
+                format!("replace node {retired} by node {} ({reason})", it.get_successor().id)
+            }
+            Self::LinkEpoch(link) => format!("begin epoch {}", link.get_transition().epoch),
+            Self::Hold(it) => format!("hold for manifest version {}", it.value.manifest.version),
+            Self::Release(it) => format!("release manifest version {}", it.value.version),
+        })
+    }
+}
+
+impl From<MembershipCommand> for Command {
+    fn from(command: MembershipCommand) -> Self {
+        Self::Membership(Box::new(command))
+    }
 }
 
 /// One entry of a shard's log tree. Its encoding is the RFC 6962 leaf input.
@@ -42,7 +86,9 @@ impl Leaf {
     pub fn previous_leaf_index(&self) -> Option<u64> {
         match self.content {
             LeafContent::Write { previous_leaf_index, .. } => previous_leaf_index,
-            LeafContent::Epoch(_) | LeafContent::Activation(..) => None,
+            LeafContent::Epoch(_) | LeafContent::Activation(..) | LeafContent::Membership(_) => {
+                None
+            }
         }
     }
 }
@@ -65,6 +111,8 @@ pub enum LeafContent {
     Epoch(SignedManifest),
     /// See [`Command::Activation`].
     Activation(Epoch, Vec<(NodeId, Signature)>),
+    /// See [`Command::Membership`].
+    Membership(Box<MembershipCommand>),
 }
 
 /// The result of a write that reached the log.

@@ -7,6 +7,7 @@
 pub mod account_filter;
 pub mod call;
 mod certificate;
+mod chain;
 mod change;
 mod characters;
 pub mod compact;
@@ -19,6 +20,7 @@ mod expiry;
 mod format_version;
 mod head;
 mod identifier;
+mod identity;
 mod ids;
 mod leaf;
 mod learners;
@@ -32,6 +34,7 @@ mod read;
 mod record;
 mod recovery_reset;
 mod replacement;
+mod roster;
 pub mod schedule;
 mod shard_move;
 mod signing;
@@ -43,6 +46,7 @@ pub mod wire;
 mod write;
 
 pub use certificate::{Certificate, NodeSignature, RoundStatement};
+pub use chain::{Chain, ChainLink, ChainPosition, MemberKeys, Transition, TransitionReason};
 pub use change::{Access, Assignment, DocumentChange, GroupChange, NewParent};
 pub use characters::{is_invisible, is_normalized};
 pub use credential::{Credential, CredentialRole, SignedCredential};
@@ -55,8 +59,9 @@ pub use format_version::FormatVersion;
 pub use freshledger_proof::Hash;
 pub use head::{ABSENT_HEAD_HASH, Head, build_heads_tree};
 pub use identifier::Identifier;
+pub use identity::{Enrollment, Hold, HostRole, IDENTITY_ID_STEP, Identity, Release, Removal};
 pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId, ShardMask};
-pub use leaf::{Command, EpochStatement, Leaf, LeafContent, Outcome, Rejection};
+pub use leaf::{Command, EpochStatement, Leaf, LeafContent, MembershipCommand, Outcome, Rejection};
 pub use learners::{
     CELL_LEARNER_COUNT_MAX, Endpoint, LearnerList, NodeLocation, NodeRole, SignedLearnerList,
 };
@@ -70,6 +75,7 @@ pub use record::{
 };
 pub use recovery_reset::{AppliedResets, DiscardedHistory, RecoveryReset};
 pub use replacement::Replacement;
+pub use roster::{Decision, MembershipChange, Roster};
 pub use shard_move::{MovePhase, ShardMove};
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use slow_members::{AvoidedShares, SlowCause, SlowMember};

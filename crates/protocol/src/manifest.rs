@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_proof::hash_concatenation;
 
 use crate::limits::{CELL_SIZE, QUORUM, SHARD_COUNT_MAX, WINDOW_MAX};
 use crate::{
-    ClusterId, Epoch, InputError, MovePhase, NodeId, PublicKey, Replacement, ShardId, ShardMask,
-    ShardMove, Signable, Signed,
+    Chain, ClusterId, Epoch, Hash, InputError, MovePhase, NodeId, PublicKey, Replacement, ShardId,
+    ShardMask, ShardMove, Signable, encode,
 };
 
 /// A node, as a member of a cell.
@@ -43,6 +44,11 @@ impl Cell {
     /// Returns the member with id `node`.
     pub fn find_member(&self, node: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == node)
+    }
+
+    /// Returns the shard whose log orders the cell's replacements. No move takes it.
+    pub fn get_ordering_shard(&self) -> ShardId {
+        self.shards.iter().next().expect("a valid cell has a shard")
     }
 
     fn validate(&self, cell_index: usize) -> Result<(), InputError> {
@@ -86,7 +92,13 @@ pub struct Manifest {
     pub moves: Vec<ShardMove>,
     /// The progress of the newest move.
     pub move_phase: MovePhase,
+    /// Whether the cells replace their members by the links of a [`Chain`]. Such a manifest needs
+    /// format version 5, has its own signature domain, and succeeds all others.
+    pub is_chained: bool,
 }
+
+/// Precedes the `shard_count` of a chained manifest. No cluster has that many shards.
+const CHAINED_TAG: u8 = 0x7f;
 
 /// Set in the encoded `shard_count` if `moves` and `move_phase` follow `cells`.
 const MOVES_FLAG: u8 = 0x80;
@@ -94,18 +106,23 @@ const MOVES_FLAG: u8 = 0x80;
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let flagged_count = self.shard_count | if self.has_moves() { MOVES_FLAG } else { 0 };
-        (self.cluster_id, self.version, flagged_count, self.window, &self.cells)
-            .serialize(writer)?;
+        (self.cluster_id, self.version).serialize(writer)?;
+        if self.is_chained {
+            CHAINED_TAG.serialize(writer)?;
+        }
+        (flagged_count, self.window, &self.cells).serialize(writer)?;
         if self.has_moves() { (&self.moves, &self.move_phase).serialize(writer) } else { Ok(()) }
     }
 }
 
 impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (cluster_id, version, flagged_count, window, cells): (_, _, u8, _, _) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        let mut manifest =
-            Self { version, ..Self::new(cluster_id, flagged_count & !MOVES_FLAG, window, cells) };
+        let (cluster_id, version, tag): (_, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        let is_chained = tag == CHAINED_TAG;
+        let flagged_count = if is_chained { u8::deserialize_reader(reader)? } else { tag };
+        let (window, cells) = BorshDeserialize::deserialize_reader(reader)?;
+        let first = Self::new(cluster_id, flagged_count & !MOVES_FLAG, window, cells);
+        let mut manifest = Self { version, is_chained, ..first };
         if flagged_count & MOVES_FLAG != 0 {
             (manifest.moves, manifest.move_phase) = BorshDeserialize::deserialize_reader(reader)?;
             if !manifest.has_moves() {
@@ -116,15 +133,31 @@ impl BorshDeserialize for Manifest {
     }
 }
 
+const CHAINED_DOMAIN: &[u8] = b"freshledger/v5/manifest\0";
+
 impl Signable for Manifest {
     const DOMAIN: &[u8] = b"freshledger/v1/manifest\0";
+
+    fn to_message(&self) -> Vec<u8> {
+        [if self.is_chained { CHAINED_DOMAIN } else { Self::DOMAIN }, &encode(self)].concat()
+    }
 }
 
 impl Manifest {
     /// Creates the first version of a cluster's manifest.
     pub fn new(cluster_id: ClusterId, shard_count: u8, window: u64, cells: Vec<Cell>) -> Self {
-        let (moves, move_phase) = Default::default();
-        Self { cluster_id, version: 1, shard_count, window, cells, moves, move_phase }
+        let (moves, move_phase, is_chained) = Default::default();
+        Self { cluster_id, version: 1, shard_count, window, cells, moves, move_phase, is_chained }
+    }
+
+    /// Returns a key that orders root-signed manifests by succession.
+    pub fn get_rank(&self) -> (bool, u64) {
+        (self.is_chained, self.version)
+    }
+
+    /// Returns the hash by which a [`Hold`](crate::Hold) names this root-signed manifest.
+    pub fn compute_digest(&self) -> Hash {
+        hash_concatenation([&self.to_message()])
     }
 
     /// Returns all shards of the cluster.
@@ -157,7 +190,8 @@ impl Manifest {
         self.cells.iter().flat_map(|cell| &cell.members)
     }
 
-    /// Checks the shard assignment, the zones, and that no id, key or address appears twice.
+    /// Checks the shard assignment, the zones, and that no id, key or address appears twice. These
+    /// are the rules for the root key: links may later fill a zone, or admit one spare to two cells.
     pub fn validate(&self) -> Result<(), InputError> {
         if !(1..=SHARD_COUNT_MAX).contains(&self.shard_count) {
             let reason = format!("{} is not between 1 and {SHARD_COUNT_MAX}", self.shard_count);
@@ -198,8 +232,8 @@ impl Manifest {
     }
 }
 
-/// A manifest signed by the root key.
-pub type SignedManifest = Signed<Manifest>;
+/// A manifest with the signatures that lead to it from the root key.
+pub type SignedManifest = Chain;
 
 /// Why a signed manifest is not accepted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -210,16 +244,15 @@ pub enum ManifestError {
     /// Its contents break a rule.
     #[error(transparent)]
     Invalid(#[from] InputError),
-}
-
-impl SignedManifest {
-    /// Returns the manifest if `root_key` signed it and it is valid.
-    pub fn open(&self, root_key: &PublicKey) -> Result<&Manifest, ManifestError> {
-        let manifest = self.verify(root_key).map_err(|_| ManifestError::WrongRootKey)?;
-        if manifest.cluster_id != root_key.to_cluster_id() {
-            return Err(ManifestError::WrongRootKey);
-        }
-        manifest.validate()?;
-        Ok(manifest)
-    }
+    /// The root key signed two different manifests of one version.
+    #[error("two different manifests have version {0}")]
+    RepeatedVersion(u64),
+    /// A quorum signed a transition that contradicts the known history.
+    #[error("cell {cell} has two different transitions to epoch {epoch}")]
+    Fork {
+        /// The index of the cell.
+        cell: u32,
+        /// The epoch that both transitions start.
+        epoch: Epoch,
+    },
 }

@@ -44,6 +44,21 @@ impl Cell {
         self.list_members_since(FIRST_EPOCH).find(|member| member.id == node)
     }
 
+    /// Starts the next epoch, in which `successor` has the index of the member `retired`.
+    pub(crate) fn replace_member(
+        &mut self,
+        retired: NodeId,
+        successor: Member,
+    ) -> Result<(), InputError> {
+        let not_member = || InputError::new("node", format!("node {retired} is not a member"));
+        let slot = self.members.iter_mut().find(|it| it.id == retired).ok_or_else(not_member)?;
+        let successor_id = successor.id;
+        let retired = std::mem::replace(slot, successor);
+        self.replacements.push(Replacement { retired, successor: successor_id });
+        self.epoch = self.epoch.next();
+        Ok(())
+    }
+
     /// Returns this cell as it was before its last replacement, if it has had one.
     pub fn undo_replacement(&self) -> Option<Self> {
         let mut cell = self.clone();
@@ -68,17 +83,10 @@ impl Manifest {
     /// Returns the next version, in which `successor` replaces the member `retired`.
     pub fn replace_member(&self, retired: NodeId, successor: Member) -> Result<Self, InputError> {
         self.check_move_complete()?;
-        let not_member = || InputError::new("node", format!("node {retired} is not a member"));
         let mut manifest = self.clone();
-        let cell = &mut manifest.cells[self.find_node_cell(retired).ok_or_else(not_member)?];
-        let slot =
-            cell.members.iter_mut().find(|member| member.id == retired).ok_or_else(not_member)?;
-        let successor_id = successor.id;
-        cell.replacements.push(Replacement {
-            retired: std::mem::replace(slot, successor),
-            successor: successor_id,
-        });
-        cell.epoch = cell.epoch.next();
+        // Any cell reports a node that is no member.
+        manifest.cells[self.find_node_cell(retired).unwrap_or(0)]
+            .replace_member(retired, successor)?;
         manifest.version += 1;
         manifest.validate()?;
         Ok(manifest)
@@ -103,11 +111,20 @@ impl Manifest {
                 return Err(InputError::new("replacements", reason));
             }
         }
-        for Replacement { retired, .. } in self.cells.iter().flat_map(|cell| &cell.replacements) {
+        let replacements = self
+            .cells
+            .iter()
+            .flat_map(|cell| cell.replacements.iter().zip(std::iter::repeat(cell)));
+        for (Replacement { retired, .. }, cell) in replacements {
             let is_same = |member: &&Member| {
                 member.id == retired.id || member.public_key == retired.public_key
             };
-            if self.list_all_members().filter(is_same).count() > 1 {
+            // Links may have admitted one identity to two cells.
+            let use_count = match self.is_chained {
+                true => cell.list_members_since(FIRST_EPOCH).filter(is_same).count(),
+                false => self.list_all_members().filter(is_same).count(),
+            };
+            if use_count > 1 {
                 let reason = format!("the id or key of retired node {} is used again", retired.id);
                 return Err(InputError::new("replacements", reason));
             }

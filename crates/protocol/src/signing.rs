@@ -93,7 +93,7 @@ impl fmt::Debug for SigningKey {
     }
 }
 
-/// A value with its signature. Only [`Signed::verify`] reveals the value.
+/// A value with its signature.
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Signed<T> {
     pub(crate) value: T,
@@ -109,6 +109,13 @@ impl<T: Signable> Signed<T> {
     /// Returns the value if `key` signed it.
     pub fn verify(&self, key: &PublicKey) -> Result<&T, InvalidSignature> {
         key.verify(&self.value, &self.signature).map(|()| &self.value)
+    }
+}
+
+impl<T> Signed<T> {
+    /// Returns the value without checking its signature.
+    pub fn get_unverified(&self) -> &T {
+        &self.value
     }
 }
 

@@ -16,8 +16,9 @@ use crate::schedule::{
     deserialize_trailer, serialize_trailer,
 };
 use crate::{
-    Certificate, Head, HeadEvidence, InputError, LeafRead, NodeId, NodeStatus, Nonce, ObjectKey,
-    Read, ShardId, ShardMask, SignedCredential, SignedLearnerList, SignedManifest, Write, encode,
+    Certificate, ChainLink, ChainPosition, Head, HeadEvidence, InputError, LeafRead,
+    MembershipChange, NodeId, NodeStatus, Nonce, ObjectKey, Read, Roster, ShardId, ShardMask,
+    SignedCredential, SignedLearnerList, SignedManifest, Write, encode,
 };
 
 /// The version of these messages.
@@ -115,6 +116,12 @@ pub enum Request {
     Call(Call),
     /// A gateway's merged work. Needs the TLS certificate of a listed node.
     Forwarded(Forwarded),
+    /// The hosts, decisions and hold that the node has applied.
+    GetRoster,
+    /// Submits a change to a voter's cell. Needs an admin credential.
+    ChangeMembership(Box<MembershipChange>),
+    /// States the client's chain, so that [`Response::ChainLinks`] precede later answers. It has no response.
+    FollowChain(ChainPosition),
 }
 
 /// Reads at the heads that the node certifies for a request of the restore class on this connection.
@@ -301,6 +308,15 @@ pub enum Response {
     /// Precedes the first answer to a [`Request::Forwarded`], if any of its credentials is invalid or
     /// revoked. It has their indexes.
     RefusedCredentials(Vec<u16>),
+    /// Answers [`Request::GetRoster`].
+    Roster(Box<Roster>),
+    /// Answers [`Request::ChangeMembership`].
+    MembershipChange {
+        /// Whether the node's applied state has the change. Otherwise the client repeats the request.
+        is_applied: bool,
+    },
+    /// Precedes an answer, with the links that a client of [`Request::FollowChain`] lacks.
+    ChainLinks(Vec<ChainLink>),
 }
 
 /// Answers for one or more shards under one certificate.

@@ -109,7 +109,7 @@ fn credential_role_cannot_be_raised() {
 fn manifest_needs_the_root_key_and_a_valid_layout() {
     let root_key = build_key(0).public_key();
     let open_manifest = |manifest: Manifest, seed| {
-        Signed::new(manifest, &build_key(seed)).open(&root_key).map(drop)
+        freshledger_protocol::Chain::new(manifest, &build_key(seed)).open(&root_key).map(drop)
     };
     assert_eq!(open_manifest(build_manifest(), 0), Ok(()));
     assert_eq!(open_manifest(build_manifest(), 1), Err(ManifestError::WrongRootKey));

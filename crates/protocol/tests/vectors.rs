@@ -170,7 +170,7 @@ fn manifest_and_membership_leaves_match_their_vectors() {
     let cluster_id = ClusterId([1; 32]);
     let manifest = Manifest { version: 2, ..Manifest::new(cluster_id, 3, 4, cells) };
     assert_hex(
-        encode(&LeafContent::Epoch(Signed::new(manifest, &build_key()))),
+        encode(&LeafContent::Epoch(freshledger_protocol::Chain::new(manifest, &build_key()))),
         "0101010101010101010101010101010101010101010101010101010101010101010200000000000000030400\
          0000000000000100000005000000000000000700000000000000010000000800000009090909090909090909\
          09090909090909090909090909090909090909090909010000007a03000000683a3103000000683a32010000\

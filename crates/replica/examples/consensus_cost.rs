@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::state::StateTree;
 use freshledger_protocol::{
-    Cell, Epoch, FormatVersion, Head, Manifest, Member, NodeId, ShardId, ShardMask, Signed,
+    Cell, Chain, Epoch, FormatVersion, Head, Manifest, Member, NodeId, ShardId, ShardMask,
     SigningKey,
 };
 use freshledger_replica::consensus::{Consensus, Startup, Tuning, WalReplay, format_record};
@@ -77,7 +77,7 @@ fn start_node(node: u8) -> Consensus {
         node: NodeId(node.into()),
         signing_key: derive_key(node),
         root_key,
-        manifest: Signed::new(manifest, &derive_key(0)),
+        manifest: Chain::new(manifest, &derive_key(0)),
         tuning: parse_tuning(),
         seed: [node; 32],
         now: Time::default(),

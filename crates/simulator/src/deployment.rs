@@ -2,8 +2,8 @@
 
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH};
 use freshledger_protocol::{
-    Cell, Credential, CredentialId, CredentialRole, Manifest, Member, NodeId, ShardId, Signed,
-    SignedCredential, SigningKey,
+    Cell, Chain, Credential, CredentialId, CredentialRole, Manifest, Member, NodeId, ShardId,
+    Signed, SignedCredential, SigningKey,
 };
 use freshledger_verifier::TrustedManifest;
 
@@ -52,6 +52,6 @@ pub(crate) fn build_manifest(config: &Config) -> TrustedManifest {
 
 pub(crate) fn sign_manifest(manifest: Manifest) -> TrustedManifest {
     let root_key = derive_key(NodeId(0));
-    TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, &root_key))
+    TrustedManifest::open(&root_key.public_key(), Chain::new(manifest, &root_key))
         .expect("shard_count and window are within the manifest's limits")
 }

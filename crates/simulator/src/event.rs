@@ -14,6 +14,7 @@ use freshledger_verifier::TrustedManifest;
 
 use crate::Fault;
 
+#[expect(clippy::large_enum_variant, reason = "most events are messages")]
 pub(crate) enum Event {
     Host(NodeId, HostEvent),
     Client(ClientAddress, ClientEvent),

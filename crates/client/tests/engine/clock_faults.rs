@@ -6,7 +6,7 @@ use freshledger_client::engine::Runtime;
 use freshledger_client::{Error, Receipt, Unavailable};
 use freshledger_protocol::limits::ATTEMPT_LIFETIME_MAX;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{DocumentChange, NodeId, RequestId, ShardId, Signed, WriteBody};
+use freshledger_protocol::{Chain, DocumentChange, NodeId, RequestId, ShardId, WriteBody};
 
 use crate::caller_checks::{build_harness, stop_nodes};
 use crate::harness::{Harness, NodeState, Received, build_member};
@@ -124,7 +124,7 @@ fn send_time_from_one_cell_reaches_another_only_while_they_compare_clocks() {
         if is_move_complete {
             manifest = manifest.finish_move().unwrap();
         }
-        let manifest = Signed::new(manifest, &derive_node_key(NodeId(0)));
+        let manifest = Chain::new(manifest, &derive_node_key(NodeId(0)));
         harness.send_refusal(&request, Refusal::ManifestOutdated(manifest.into()));
         let mut requests = harness.requests.iter().flat_map(Received::list_shard_requests);
         assert_eq!(requests.all(|request| request.writes.is_empty()), is_move_complete);

@@ -14,8 +14,8 @@ use freshledger_protocol::wire::{
     Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
 };
 use freshledger_protocol::{
-    AvoidedShares, Cell, Credential, CredentialId, CredentialRole, Epoch, Greeting, Manifest,
-    Member, NodeId, ShardId, ShardMask, Signed, decode, encode,
+    AvoidedShares, Cell, Chain, Credential, CredentialId, CredentialRole, Epoch, Greeting,
+    Manifest, Member, NodeId, ShardId, ShardMask, Signed, decode, encode,
 };
 
 use crate::ledger::{Ledger, derive_node_key};
@@ -60,7 +60,7 @@ fn build_client_parts(window: u64, order_index: usize) -> ClientParts {
     let root_key = derive_node_key(NodeId(0));
     let cluster_id = root_key.public_key().to_cluster_id();
     let manifest = Manifest::new(cluster_id, 3, window, cells.into());
-    let manifest = TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, &root_key));
+    let manifest = TrustedManifest::open(&root_key.public_key(), Chain::new(manifest, &root_key));
     let credential = Credential { id: CredentialId(1), role: CredentialRole::Writer };
     ClientParts {
         credential: Signed::new(credential, &root_key),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{NodeId, Signed};
+use freshledger_protocol::{Chain, NodeId};
 
 use crate::harness::{Harness, NodeState, build_member};
 use crate::ledger::derive_node_key;
@@ -55,7 +55,7 @@ fn sent_and_queued_jobs_follow_their_shard_to_a_new_cell_without_a_delay() {
     let mut harness = Harness::new(0);
     let members = (11..=15).map(NodeId).map(build_member).collect();
     let manifest = harness.client.manifest().begin_move(members).unwrap();
-    let manifest = Signed::new(manifest.hand_over_shards().unwrap(), &derive_node_key(NodeId(0)));
+    let manifest = Chain::new(manifest.hand_over_shards().unwrap(), &derive_node_key(NodeId(0)));
     // The last two calls wait for the answers to the first two.
     let _calls = [1, 0, 1, 0].map(|shard| harness.start_head_call(shard));
     assert_eq!(harness.requests.len(), 2);

@@ -12,8 +12,8 @@ use freshledger_protocol::wire::{
     CertifiedRequest, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame,
 };
 use freshledger_protocol::{
-    Cell, Credential, CredentialId, CredentialRole, Epoch, Manifest, Member, NodeId, ShardId,
-    ShardMask, Signed, SignedCredential, SignedManifest, Write,
+    Cell, Chain, Credential, CredentialId, CredentialRole, Epoch, Manifest, Member, NodeId,
+    ShardId, ShardMask, Signed, SignedCredential, SignedManifest, Write,
 };
 use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, FrameReader, FrameWriter, NodeTls, PrivateKey, TextFile,
@@ -318,7 +318,7 @@ async fn bind_members_from(first_id: u32) -> (Vec<Member>, Vec<TcpListener>) {
 }
 
 fn sign_manifest(root_key: &PrivateKey, manifest: Manifest) -> TrustedManifest {
-    let signed = Signed::new(manifest, &root_key.to_signing_key());
+    let signed = Chain::new(manifest, &root_key.to_signing_key());
     TrustedManifest::open(&root_key.to_public_key(), signed).unwrap()
 }
 

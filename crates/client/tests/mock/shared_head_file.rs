@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshledger_client::{Client, ClientConfig, Error, SavedHeads, TrustedManifest, save_cursor};
 use freshledger_protocol::wire::Request;
-use freshledger_protocol::{Member, NodeId, ShardId, Signed};
+use freshledger_protocol::{Chain, Member, NodeId, ShardId};
 use freshledger_transport::TextFile;
 use freshledger_verifier::HeadTracker;
 
@@ -91,7 +91,7 @@ fn build_conflicting_manifests(cluster: &Cluster) -> [TrustedManifest; 2] {
         let successor = Member { id, public_key, ..retired.clone() };
         let mut manifest = first.replace_member(retired.id, successor).unwrap();
         manifest.version = version;
-        let signed = Signed::new(manifest, &cluster.root_key.to_signing_key());
+        let signed = Chain::new(manifest, &cluster.root_key.to_signing_key());
         TrustedManifest::open(first.root_key(), signed).unwrap()
     })
 }

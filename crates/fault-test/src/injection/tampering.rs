@@ -11,7 +11,7 @@ use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Hello, Refusal, Request, RequestFrame, Response,
     ResponseFrame,
 };
-use freshledger_protocol::{Greeting, Manifest, NodeId, Read, ShardId, ShardMask, Signed};
+use freshledger_protocol::{Chain, Greeting, Manifest, NodeId, Read, ShardId, ShardMask};
 use freshledger_transport::{NodeTls, PrivateKey, TextFile};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -103,8 +103,7 @@ impl TamperingProxy {
             member.address = listener.local_addr()?.to_string();
         }
         let root_key = PrivateKey::load(&cluster.path().join("root.key"))?.to_signing_key();
-        let manifest =
-            TrustedManifest::open(&cluster.root_key(), Signed::new(manifest, &root_key))?;
+        let manifest = TrustedManifest::open(&cluster.root_key(), Chain::new(manifest, &root_key))?;
         let client_parts = ClientParts { heads: SavedHeads::new(manifest, []), ..parts.clone() };
         let state = Arc::<Mutex<State>>::default();
         let tls = load_node_tls(cluster, node)?;

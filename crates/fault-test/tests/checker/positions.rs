@@ -5,7 +5,7 @@ use freshledger_fault_test::checker::Property::{Linearizability, P4, R1, R2, R3,
 use freshledger_fault_test::history::{Call, Failure, ReadValue, Reply};
 use freshledger_fault_test::model::WriteCall;
 use freshledger_protocol::{
-    Epoch, LeafContent, Manifest, NodeId, ObjectStatus, Outcome, Signed, SigningKey,
+    Chain, Epoch, LeafContent, Manifest, NodeId, ObjectStatus, Outcome, SigningKey,
 };
 
 use crate::script::{DOCUMENT, Script};
@@ -37,7 +37,7 @@ fn build_replaced() -> Script {
     let cluster = ClusterDirectory::init(directory.path(), InitOptions::default()).unwrap();
     let mut manifest = Manifest::clone(&cluster.load_manifest().unwrap());
     manifest.cells[0].members[4].id = NodeId(6);
-    let manifest = Signed::new(manifest, &SigningKey::from_seed(&[0; 32]));
+    let manifest = Chain::new(manifest, &SigningKey::from_seed(&[0; 32]));
     build_granted().append_content(None, LeafContent::Epoch(manifest))
 }
 

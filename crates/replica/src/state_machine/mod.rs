@@ -192,6 +192,7 @@ impl StateMachine {
             Command::Activation(epoch, signatures) => {
                 self.execute_activation(batch, epoch, signatures)?
             }
+            Command::Membership(_) => None,
             Command::Upgrade(version) => {
                 batch.raise_format_version(version);
                 None

@@ -50,6 +50,7 @@ impl StateMachine {
             );
             let command = match leaf.content {
                 LeafContent::Write { credential, write, .. } => Command::Write(credential, write),
+                LeafContent::Membership(command) => Command::Membership(command),
                 LeafContent::Epoch(manifest) => Command::Epoch(manifest),
                 LeafContent::Activation(epoch, signatures) => {
                     Command::Activation(epoch, signatures)

@@ -245,6 +245,9 @@ impl<Address: Clone> Session<Address> {
             }
             Request::Call(_) => Err(Refusal::Invalid("this node is no gateway".into())),
             Request::Forwarded(_) => Err(Refusal::Invalid("the client is no gateway".into())),
+            Request::GetRoster | Request::ChangeMembership(_) | Request::FollowChain(_) => {
+                Err(Refusal::Invalid("the node does not support this request".to_owned()))
+            }
             Request::GetManifest => Ok(Work::Query(Query::Manifest)),
             Request::GetStatus => Ok(Work::Query(Query::Status)),
             Request::GetDetailedStatus => Ok(Work::Query(Query::DetailedStatus)),

@@ -124,7 +124,9 @@ impl ShardHistory {
                 let effect = self.check_outcome(write, outcome, window, conflict_start)?;
                 Some(LoggedWrite { write: write.clone(), outcome, effect })
             }
-            LeafContent::Epoch(_) | LeafContent::Activation(..) => None,
+            LeafContent::Epoch(_) | LeafContent::Activation(..) | LeafContent::Membership(_) => {
+                None
+            }
         };
         self.leaves.push(TrueLeaf {
             logged,

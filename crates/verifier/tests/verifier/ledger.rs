@@ -1,5 +1,6 @@
 //! An in-memory cluster that certifies every request at once, and a client for it.
 
+use freshledger_protocol::Chain;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -60,7 +61,7 @@ pub(crate) fn build_manifest(shard_count: u8, version: u64, epoch: u64) -> Manif
 }
 
 pub(crate) fn sign_manifest(manifest: Manifest) -> TrustedManifest {
-    TrustedManifest::open(&get_root_key(), Signed::new(manifest, &build_key(0))).unwrap()
+    TrustedManifest::open(&get_root_key(), Chain::new(manifest, &build_key(0))).unwrap()
 }
 
 pub(crate) fn sign_round(

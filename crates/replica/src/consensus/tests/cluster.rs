@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freshledger_protocol::{
-    Cell, Epoch, FormatVersion, Manifest, Member, NodeId, ReplicaState, ShardId, Signed,
-    SignedManifest, SigningKey, decode, encode,
+    Cell, Epoch, FormatVersion, Manifest, Member, NodeId, ReplicaState, ShardId, SignedManifest,
+    SigningKey, decode, encode,
 };
 
 use super::host::{Disk, Host};
@@ -91,7 +91,7 @@ impl Cluster {
         };
         Self {
             hosts: NODES.map(format_host).into(),
-            manifest: Signed::new(manifest, &derive_key(0)),
+            manifest: SignedManifest::new(manifest, &derive_key(0)),
             tuning,
             now_ms: 0,
             clock_offsets_ms: [0; 5],

@@ -1,7 +1,7 @@
 //! Validation of manifests and membership commands. The simulator tests whole replacements.
 
 use freshledger_protocol::{
-    Command, Epoch, EpochStatement, Manifest, ManifestError, Member, NodeId, ReplicaState, Signed,
+    Command, Epoch, EpochStatement, Manifest, ManifestError, Member, NodeId, ReplicaState,
     SignedManifest, encode,
 };
 
@@ -19,7 +19,7 @@ fn replace_nodes(retired_nodes: &[u32]) -> Manifest {
 }
 
 pub(super) fn sign_manifest(retired_nodes: &[u32]) -> SignedManifest {
-    Signed::new(replace_nodes(retired_nodes), &derive_key(0))
+    SignedManifest::new(replace_nodes(retired_nodes), &derive_key(0))
 }
 
 /// Each of `signers` is a claimed node id and the node whose key signs.
@@ -84,7 +84,7 @@ fn epochs_advance_one_at_a_time_and_only_by_valid_commands() {
         window: 64,
     });
     let (start_epoch, quorum) = (Command::Epoch(sign_manifest(&[1, 2])), [(2, 2), (3, 3), (4, 4)]);
-    let forged = Command::Epoch(Signed::new(replace_nodes(&[1]), &derive_key(1)));
+    let forged = Command::Epoch(SignedManifest::new(replace_nodes(&[1]), &derive_key(1)));
     for command in [forged, Command::Epoch(sign_manifest(&[])), build_activation(Epoch(1), &quorum)]
     {
         assert_eq!(apply_command(machine, &command), (0, 1, true), "{command:?}");
@@ -124,7 +124,7 @@ fn conflicting_manifests_are_refused_and_their_holders_ignore_each_other() {
     cluster.run_for_ms(100);
     cluster.driver_mut(3).handle_manifest(sign_manifest(&[4])).unwrap();
     let driver = cluster.driver_mut(2);
-    let forged = Signed::new(replace_nodes(&[5]), &derive_key(1));
+    let forged = SignedManifest::new(replace_nodes(&[5]), &derive_key(1));
     assert_eq!(driver.handle_manifest(forged), Err(ManifestError::WrongRootKey.into()));
     for retired_nodes in [&[5][..], &[5], &[]] {
         driver.handle_manifest(sign_manifest(retired_nodes)).unwrap();
