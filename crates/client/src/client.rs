@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::{InputError, NodeLocation, Principal, ShardId, SignedCredential};
-use freshledger_transport::TextFile;
+use freshledger_protocol::{
+    InputError, NodeId, NodeLocation, Principal, ShardId, SignedCredential, SignedManifest,
+};
+use freshledger_transport::{ClientTls, TextFile};
 use freshledger_verifier::{SavedHeads, TrustedManifest};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -15,6 +17,8 @@ use crate::credential_reload::reload_periodically;
 use crate::engine::{Engine, Runtime, Step};
 use crate::frontier_file::load_frontiers;
 use crate::head_store::HeadStore;
+use crate::job::{Job, Work};
+use crate::relay::{Relay, RelayedRequest};
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, report_recorded_forks, resolve_names};
 use crate::{
@@ -99,6 +103,14 @@ impl Client {
         Ok(client)
     }
 
+    /// Creates the client with which a gateway [relays](Self::relay_request) its rounds. `tls` presents
+    /// the node's certificate.
+    pub fn for_gateway(parts: ClientParts, tls: ClientTls) -> Self {
+        let state = Arc::new(ClientState::new(parts, None));
+        let runtime = Arc::new(TokioRuntime::new(Arc::clone(&state), Some(tls)));
+        Self::new(state, ClientOptions::default(), runtime)
+    }
+
     /// Like [`Self::from_parts`], for a `runtime` that drives the returned engine itself. Only an
     /// operator's requests and [`Self::resolve_names`] then need Tokio.
     pub fn with_runtime(
@@ -130,7 +142,7 @@ impl Client {
 
     fn on_tokio(parts: ClientParts, options: ClientOptions) -> Self {
         let state = Arc::new(ClientState::new(parts, options.coordinator));
-        Self::new(Arc::clone(&state), options, Arc::new(TokioRuntime::new(state)))
+        Self::new(Arc::clone(&state), options, Arc::new(TokioRuntime::new(state, None)))
     }
 
     fn new(state: Arc<ClientState>, options: ClientOptions, runtime: Arc<dyn Runtime>) -> Self {
@@ -253,6 +265,28 @@ impl Client {
     /// Begins to connect to every cell, so that the first call need not wait for a handshake.
     pub fn open_connections(&self) {
         self.runtime.submit_step(Step { jobs: Vec::new(), is_first: false });
+    }
+
+    /// Sends a gateway's request as it is, once, to a node of its cell. Nothing in the responses is verified.
+    ///
+    /// # Panics
+    /// If the request names no shard.
+    pub fn relay_request(&self, RelayedRequest { class, deadline, request, sink }: RelayedRequest) {
+        let relay = Box::new(Relay::new(request, sink));
+        let shard = relay.unanswered_shards.iter().next().expect("a relayed request has a shard");
+        let jobs = vec![Job::new(shard, class, deadline, Work::Relay(relay))];
+        self.runtime.submit_step(Step { jobs, is_first: false });
+    }
+
+    /// Closes the connection to `node`, which has answered a relayed request with an invalid proof.
+    pub fn avoid_node(&self, node: NodeId) {
+        self.state.avoided_nodes.lock().push(node);
+        self.open_connections();
+    }
+
+    /// Verifies `manifest`, and adopts it if it is newer than the client's.
+    pub fn update_manifest(&self, manifest: SignedManifest) -> Result<(), Error> {
+        self.state.update_manifest(manifest).map(drop)
     }
 
     /// Returns the time since this client sent the nonce of its newest head of `shard`, or `None` if

@@ -14,6 +14,7 @@ use freshledger_verifier::{
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::relay::Relay;
 use crate::{CallTrace, Error};
 
 /// Returns why a write must not be sent any more.
@@ -53,6 +54,8 @@ pub(crate) enum Work {
     FetchLogRoot(CertifiedHead, u64, Reply<Hash>),
     /// A connection for the shard, and those of the other cells, with their greetings. It sends nothing, and has the restore class.
     Connect(Reply<()>),
+    /// A gateway's request for any shards of the cell. It is never retried.
+    Relay(Box<Relay>),
 }
 
 impl Work {
@@ -104,6 +107,7 @@ impl Job {
             Work::Record(pending, _) => pending.request().shards[0].estimate_cost(),
             Work::ProveConsistency(..) | Work::FetchLogRoot(..) => HEAD_COST,
             Work::Connect(_) => 0,
+            Work::Relay(relay) => relay.estimate_cost(),
         };
         Self {
             shard,
@@ -127,6 +131,7 @@ impl Job {
             Work::ProveConsistency(_, reply) => reply,
             Work::FetchLogRoot(.., reply) => reply,
             Work::Connect(reply) => reply,
+            Work::Relay(relay) => &**relay,
         }
     }
 

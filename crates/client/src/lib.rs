@@ -20,6 +20,7 @@ mod frontier_file;
 mod head_merge;
 mod head_store;
 mod job;
+mod relay;
 mod runtime;
 mod shard_growth;
 mod state;
@@ -44,6 +45,7 @@ pub use freshledger_verifier::{
     SavedCheck, SavedHeads, SavedHistory, TrustedHead, TrustedManifest, WriteRequest,
 };
 pub use frontier_file::save_frontiers;
+pub use relay::{RelayEvent, RelayedRequest};
 pub use state::ClientParts;
 pub use statistics::Statistics;
 pub use trace::{CallTrace, NodeTraffic, TraceRecord};

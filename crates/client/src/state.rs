@@ -58,6 +58,8 @@ pub(crate) struct ClientState {
     filter_state: AtomicU8,
     pub(crate) filter_cache: Mutex<FilterCache>,
     pub(crate) parent_hints: ParentHints,
+    /// The nodes whose connections the engine must close at its next step without jobs.
+    pub(crate) avoided_nodes: Mutex<Vec<NodeId>>,
     pub(crate) dictionary: Dictionary,
     pub(crate) statistics: Mutex<Statistics>,
     pub(crate) clock_alert: ClockAlert,
@@ -110,6 +112,7 @@ impl ClientState {
             filter_state: AtomicU8::new(0),
             filter_cache: Mutex::default(),
             parent_hints: ParentHints::default(),
+            avoided_nodes: Mutex::default(),
             dictionary: Dictionary::default(),
             clock_alert: ClockAlert::default(),
             fork_reports: ForkReports::default(),

@@ -19,6 +19,7 @@ use super::hedge_policy::HedgePolicy;
 use super::pool::Pool;
 use super::probe_results::Probes;
 use super::queue::{Batch, JobQueue};
+use super::relays::Relays;
 use super::requests::{SentRequest, SentRequests};
 use super::timers::Timer;
 use super::tuning::{
@@ -39,6 +40,7 @@ pub(super) struct CellClient {
     pub(super) waiting_since: Option<Instant>,
     pub(super) hedges: HedgePolicy,
     pub(super) probes: Probes,
+    pub(super) relays: Relays,
     queues: PerClass<JobQueue>,
     /// Failed jobs, with the time of their retry.
     delayed: Vec<(Instant, Vec<Job>)>,
@@ -59,6 +61,7 @@ impl CellClient {
             waiting_since: None,
             hedges: HedgePolicy::new(now),
             probes: Probes::default(),
+            relays: Relays::default(),
             queues: PerClass::default(),
             delayed: Vec::new(),
             scan_at: now,
@@ -84,6 +87,9 @@ impl CellClient {
     pub(super) fn queue_job(&mut self, context: &mut Context, job: Job) {
         if !self.shards.contains(job.shard) {
             return context.moved_jobs.push(job);
+        }
+        if matches!(job.work, Work::Relay(_)) {
+            return self.relays.jobs.push(job);
         }
         self.waiting_since.get_or_insert(context.now);
         match &mut self.queues[job.class] {
@@ -123,6 +129,7 @@ impl CellClient {
         }
         self.move_late_requests(context);
         loop {
+            self.send_relays(context);
             for class in Class::ALL {
                 self.send_class(context, class, held_class == Some(class));
             }
@@ -137,7 +144,10 @@ impl CellClient {
         self.delayed
             .iter()
             .for_each(|(retry_at, _)| _ = context.has_reached(Timer::Backoff, *retry_at));
-        if !self.requests.is_empty() || self.queues.0.iter().any(|queue| queue.len() > 0) {
+        if !self.requests.is_empty()
+            || !self.relays.jobs.is_empty()
+            || self.queues.0.iter().any(|queue| queue.len() > 0)
+        {
             context.has_reached(Timer::Expiry, self.scan_at);
         } else {
             self.waiting_since = None;
@@ -361,6 +371,7 @@ impl CellClient {
         let is_final = matches!(error, Error::Unauthorized(_) | Error::InvalidInput(_));
         let is_fenced = matches!(error, Error::Unavailable(Unavailable::Fenced(..)));
         let error = Arc::new(error);
+        jobs.retain(|job| !matches!(job.work, Work::Relay(_)));
         jobs.retain_mut(|job| {
             // The client's own proof takes precedence over a node's claim.
             let find_fork = || context.state.trust.lock().tracker.find_fork(job.shard);

@@ -197,7 +197,8 @@ fn deliver_answer(context: &mut Context, recipient: Recipient, answer: Certified
             Work::FollowUp(..)
             | Work::ProveConsistency(..)
             | Work::FetchLogRoot(..)
-            | Work::Connect(_) => None,
+            | Work::Connect(_)
+            | Work::Relay(_) => None,
         });
     }
 }
@@ -221,7 +222,11 @@ pub(super) fn deliver_proof(
         Work::FetchLogRoot(head, size, reply) => {
             reply.send_result(head.verify_prefix(*size, &proof)?.0)
         }
-        Work::Certify(..) | Work::FollowUp(..) | Work::Record(..) | Work::Connect(_) => {
+        Work::Certify(..)
+        | Work::FollowUp(..)
+        | Work::Record(..)
+        | Work::Connect(_)
+        | Work::Relay(_) => {
             return Err(InvalidProof::UnrequestedData(job.shard).into());
         }
     };

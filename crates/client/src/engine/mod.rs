@@ -18,6 +18,7 @@ mod pool;
 mod probe_results;
 mod probes;
 mod queue;
+mod relays;
 mod requests;
 mod restore;
 mod roster;
@@ -52,6 +53,7 @@ use self::timers::TimerTable;
 use self::tuning::AVOIDANCE_DURATION;
 use crate::credential::CurrentCredential;
 pub use crate::job::Step;
+use crate::job::Work;
 pub use crate::runtime::Runtime;
 use crate::state::ClientState;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};
@@ -256,6 +258,12 @@ impl Engine {
         self.context.timers = TimerTable::default();
         self.adopt_manifest();
         self.adopt_credential();
+        if self.steps.iter().any(|step| step.jobs.is_empty()) {
+            let nodes = std::mem::take(&mut *self.context.state.avoided_nodes.lock());
+            nodes
+                .into_iter()
+                .for_each(|node| self.close_connection(node, "it sent an invalid proof"));
+        }
         let Self { context, cells, call_queues, .. } = self;
         self.deliveries.advance_links(context, cells);
         cells.iter_mut().for_each(|cell| cell.handle_timers(context));
@@ -311,7 +319,13 @@ impl Engine {
         }
         let nodes = self.cells.iter().flat_map(|cell| cell.pool.list_connected_nodes());
         for node in Vec::from_iter(nodes) {
-            self.handle_failure(node, "the client has a new credential");
+            self.close_connection(node, "the client has a new credential");
+        }
+    }
+
+    fn close_connection(&mut self, node: NodeId, reason: &str) {
+        if self.cells.iter_mut().any(|cell| cell.pool.find_connection(node).is_some()) {
+            self.handle_failure(node, reason);
         }
     }
 
@@ -381,6 +395,10 @@ fn handle_response(
     cell.credits[class] = credit.map_or(cell.credits[class], |credit| credit.max(1) as usize);
     cell.requests.usage[class].count_since_credit = 0;
     cell.waiting_since = Some(context.now);
+    if matches!(cell.requests.find_request(node, id)?.jobs[0].work, Work::Relay(_)) {
+        cell.handle_relayed_response(context, node, id, response);
+        return None;
+    }
     let mut request = match response {
         Response::Pending => return None,
         Response::GroupHints(reads) => {

@@ -5,15 +5,15 @@
 
 use std::time::Instant;
 
-use freshledger_protocol::{Endpoint, NodeId, ShardId};
+use freshledger_protocol::{Endpoint, NodeId, ShardMask};
 
 use super::connection::Connection;
 use super::tuning::CONNECTION_COUNT_MAX;
 
-/// Returns the best node for `shard`, and whether a new connection would be better.
-pub(super) fn choose_node(connections: &[Connection], shard: ShardId) -> Option<(NodeId, bool)> {
+/// Returns the best node for `shards`, and whether a new connection would be better.
+pub(super) fn choose_node(connections: &[Connection], shards: ShardMask) -> Option<(NodeId, bool)> {
     let ranked = connections.iter().map(|it| {
-        let refused_at = it.refused_at.filter(|_| it.refused_shards.contains(shard));
+        let refused_at = it.refused_at.filter(|_| !(it.refused_shards & shards).is_empty());
         ((it.is_down(), refused_at, it.is_unresponsive()), it.is_slow(), it.node)
     });
     let (defects, _, node) = ranked.min_by_key(|&(defects, is_slow, _)| (defects, is_slow))?;

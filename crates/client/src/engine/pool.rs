@@ -118,7 +118,7 @@ impl Pool {
 
     /// Returns the node for the requests of `shard`, or `None` to wait for a new connection.
     pub(super) fn route_shard(&mut self, context: &mut Context, shard: ShardId) -> Option<NodeId> {
-        let best = choose_node(&self.connections, shard);
+        let best = choose_node(&self.connections, shard.into());
         if let Some((node, false)) = best {
             return Some(node);
         }
@@ -133,6 +133,24 @@ impl Pool {
             !context.has_reached(Timer::Wait, connector.started_at + SUSPICION_DELAY)
         });
         best.filter(|_| !may_connect_soon).map(|(node, _)| node)
+    }
+
+    /// Like [`Self::route_shard`], for one request on all `shards`. It takes a node that has refused
+    /// some of them instead of waiting, so that a stalled shard does not delay the others.
+    pub(super) fn route_without_delay(
+        &mut self,
+        context: &mut Context,
+        shards: ShardMask,
+    ) -> Option<NodeId> {
+        let best = choose_node(&self.connections, shards).filter(|_| self.is_connected());
+        if best.is_none_or(|(_, has_defect)| has_defect) {
+            self.request_connection(context);
+        }
+        let may_connect_soon = best.is_none()
+            && self.find_connector().is_some_and(|connector| {
+                !context.has_reached(Timer::Wait, connector.started_at + SUSPICION_DELAY)
+            });
+        choose_node(&self.connections, shards).filter(|_| !may_connect_soon).map(|(node, _)| node)
     }
 
     /// Returns when to try a cell again that only refuses. The delay doubles up to `delay_max`, or the

@@ -8,7 +8,7 @@ use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{
     CertifiedRequest, FollowUpRequest, Request, RequestFrame, Response, encode_certified_frame,
 };
-use freshledger_protocol::{NodeId, Nonce, ShardMask, encode};
+use freshledger_protocol::{NodeId, Nonce, ShardId, ShardMask, encode};
 use freshledger_verifier::PendingRequest;
 
 use super::connection::Connection;
@@ -37,8 +37,27 @@ impl SentRequest {
     }
 
     pub(super) fn list_shards(&self) -> ShardMask {
-        self.jobs.iter().map(|job| job.shard).collect()
+        match self.jobs.first().map(|job| &job.work) {
+            Some(Work::Relay(relay)) => relay.unanswered_shards,
+            _ => self.jobs.iter().map(|job| job.shard).collect(),
+        }
     }
+}
+
+/// Returns the `unanswered` shards that `response` names, or all if it names none of them.
+pub(super) fn list_named_shards(response: &Response, unanswered: ShardMask) -> ShardMask {
+    let is_unanswered = |shard: &ShardId| unanswered.contains(*shard);
+    let named = match response {
+        Response::Certified(response) => {
+            response.answers.iter().map(|answer| answer.head.shard).filter(is_unanswered).collect()
+        }
+        Response::StateProofs(proofs, _) => {
+            proofs.iter().map(|(shard, _)| *shard).filter(is_unanswered).collect()
+        }
+        Response::Refused(shards, _) => *shards & unanswered,
+        _ => unanswered,
+    };
+    if named.is_empty() { unanswered } else { named }
 }
 
 fn sum_costs(jobs: &[Job]) -> usize {
@@ -91,7 +110,11 @@ impl SentRequests {
     }
 
     pub(super) fn find_certified(&self, node: NodeId, id: u64) -> Option<&CertifiedRequest> {
-        Some(self.requests.get(&(node, id))?.pending.as_ref()?.request())
+        let request = self.requests.get(&(node, id))?;
+        match &request.jobs[0].work {
+            Work::Relay(relay) => relay.find_certified(),
+            _ => Some(request.pending.as_ref()?.request()),
+        }
     }
 
     pub(super) fn send_batch(
@@ -124,6 +147,15 @@ impl SentRequests {
                 (encode_frame(Request::FollowUp(FollowUpRequest { nonce, reads })), None)
             }
             Work::Connect(_) => unreachable!("a cell with a route finishes these jobs first"),
+            Work::Relay(relay) => {
+                let certified = relay.find_certified();
+                context.statistics.request_count += u64::from(certified.is_some());
+                context.statistics.follow_up_count += u64::from(relay.find_follow_up().is_some());
+                let declaration = certified.and_then(|it| connection.decoder.build_declaration(it));
+                let mut payload = encode(&(id, &relay.request, schedule));
+                payload.extend(declaration.iter().flat_map(encode));
+                (payload, None)
+            }
             Work::Record(pending, _) => encode_certified(Arc::clone(pending)),
             Work::Certify(..) => {
                 // The batch is closed, so the nonce is created after all of its calls began.
@@ -163,19 +195,8 @@ impl SentRequests {
     ) -> Option<SentRequest> {
         let request = self.requests.get_mut(&(node, id))?;
         let unanswered = request.list_shards();
-        let named = match response {
-            Response::Certified(response) => {
-                let shards = response.answers.iter().map(|answer| answer.head.shard);
-                shards.filter(|shard| unanswered.contains(*shard)).collect()
-            }
-            Response::StateProofs(proofs, _) => {
-                let shards = proofs.iter().map(|(shard, _)| *shard);
-                shards.filter(|shard| unanswered.contains(*shard)).collect()
-            }
-            Response::Refused(shards, _) => *shards & unanswered,
-            _ => unanswered,
-        };
-        if named.is_empty() || named == unanswered {
+        let named = list_named_shards(response, unanswered);
+        if named == unanswered {
             return self.remove_request(node, id);
         }
         let jobs: Vec<_> = request.jobs.extract_if(.., |job| named.contains(job.shard)).collect();

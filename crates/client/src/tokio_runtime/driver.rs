@@ -96,11 +96,12 @@ struct Driver {
 /// Serves `engine` until the task is aborted.
 pub(super) async fn run_driver(
     state: Arc<ClientState>,
+    tls: ClientTls,
     engine: Engine,
     mut steps: UnboundedReceiver<Step>,
 ) {
     let mut driver = Driver {
-        tls: ClientTls::new(state.get_manifest().root_key()).with_greeting(),
+        tls: tls.with_greeting(),
         state,
         engine,
         sockets: Vec::new(),

@@ -9,6 +9,7 @@ mod lookup;
 use std::sync::{Arc, OnceLock};
 use std::time::{Instant, SystemTime};
 
+use freshledger_transport::ClientTls;
 use futures_util::future::BoxFuture;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::task::AbortOnDropHandle;
@@ -25,14 +26,16 @@ use crate::state::ClientState;
 /// Dropping it closes the connections.
 pub(crate) struct TokioRuntime {
     state: Arc<ClientState>,
+    /// A gateway's configuration, with its node's certificate.
+    node_tls: Option<ClientTls>,
     /// The tasks start with the first call, so a client can be created outside a runtime. The queue
     /// holds at most one step for each waiting call.
     driver: OnceLock<(UnboundedSender<Step>, [AbortOnDropHandle<()>; 3])>,
 }
 
 impl TokioRuntime {
-    pub(crate) fn new(state: Arc<ClientState>) -> Self {
-        Self { state, driver: OnceLock::new() }
+    pub(crate) fn new(state: Arc<ClientState>, node_tls: Option<ClientTls>) -> Self {
+        Self { state, node_tls, driver: OnceLock::new() }
     }
 }
 
@@ -65,7 +68,8 @@ impl Runtime for TokioRuntime {
             let (sender, receiver) = unbounded_channel();
             let engine =
                 Engine::new(Arc::clone(&self.state), self.get_time(), Box::new(generate_seed));
-            let driver = tokio::spawn(run_driver(Arc::clone(&self.state), engine, receiver));
+            let tls = self.node_tls.clone().unwrap_or_else(|| ClientTls::new(&self.state.root_key));
+            let driver = tokio::spawn(run_driver(Arc::clone(&self.state), tls, engine, receiver));
             let reporter = tokio::spawn(report_forks_persistently(Arc::clone(&self.state)));
             let resolver = tokio::spawn(resolve_manifest_disputes(Arc::clone(&self.state)));
             (sender, [driver, reporter, resolver].map(AbortOnDropHandle::new))

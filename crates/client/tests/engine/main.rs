@@ -16,6 +16,7 @@ mod heads;
 mod ledger;
 mod node_changes;
 mod pings;
+mod relays;
 mod restores;
 mod revoke_all;
 mod runtime;

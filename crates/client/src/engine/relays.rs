@@ -1,0 +1,108 @@
+//! Sends a gateway's [relayed requests](crate::relay), and passes their responses on.
+//!
+//! They wait for neither credit nor a batch, because a gateway bounds its own rounds.
+
+use std::collections::VecDeque;
+
+use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal, Response};
+use freshledger_protocol::{NodeId, Nonce, ShardMask};
+
+use super::cell::CellClient;
+use super::context::Context;
+use super::queue::Batch;
+use super::requests::list_named_shards;
+use crate::job::{Job, Work};
+use crate::relay::{Relay, RelayEvent};
+
+/// Exceeds the rounds of one cell that a gateway has open.
+const RECENT_NONCE_COUNT_MAX: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Relays {
+    /// They wait only while the cell has no connection.
+    pub(super) jobs: Vec<Job>,
+    /// The node that got each nonce, the newest first.
+    recent_nonces: VecDeque<(Nonce, NodeId)>,
+}
+
+impl CellClient {
+    pub(super) fn send_relays(&mut self, context: &mut Context) {
+        for job in std::mem::take(&mut self.relays.jobs) {
+            let Work::Relay(relay) = &job.work else { unreachable!("only relays are queued here") };
+            if context.now >= job.deadline {
+                continue;
+            }
+            let follow_up_nonce = relay.find_follow_up().map(|request| request.nonce);
+            let mut recent_nonces = self.relays.recent_nonces.iter();
+            let node = follow_up_nonce
+                .and_then(|nonce| recent_nonces.find(|(other, _)| *other == nonce))
+                .map(|(_, node)| *node)
+                .filter(|node| self.pool.find_connection(*node).is_some())
+                .or_else(|| self.pool.route_without_delay(context, relay.unanswered_shards));
+            let Some(node) = node else {
+                self.relays.jobs.push(job);
+                continue;
+            };
+            if let Some(request) = relay.find_certified() {
+                self.relays.recent_nonces.truncate(RECENT_NONCE_COUNT_MAX - 1);
+                self.relays.recent_nonces.push_front((request.nonce, node));
+            }
+            let (class, mut batch) = (job.class, Batch::default());
+            batch.add_job(job);
+            self.send_batch(context, node, class, batch);
+            self.pool.maintain_connections(context);
+        }
+    }
+
+    /// Takes a `response` to the relayed request `id`.
+    pub(super) fn handle_relayed_response(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        id: u64,
+        response: Response,
+    ) {
+        let Some(request) = self.requests.find_request(node, id) else { return };
+        let Work::Relay(relay) = &mut request.jobs[0].work else { return };
+        let shards = match response {
+            Response::Pending => return,
+            Response::Certified(_)
+            | Response::StateProofs(..)
+            | Response::ConsistencyProof(_)
+            | Response::Refused(..) => list_named_shards(&response, relay.unanswered_shards),
+            _ => ShardMask::EMPTY,
+        };
+        relay.unanswered_shards = relay.unanswered_shards - shards;
+        let is_refused = matches!(response, Response::Refused(..));
+        if let Response::Refused(_, refusal) = response {
+            if shows_faulty_node(context, relay, &refusal) {
+                self.pool.record_refusal(context, node, shards, refusal == Refusal::Lagging);
+            }
+            (relay.sink)(RelayEvent::Failed(shards, refusal));
+        } else {
+            if matches!(response, Response::Certified(_)) {
+                context.statistics.certificate_count += 1;
+                shards.iter().for_each(|shard| self.pool.record_answer(node, shard));
+            }
+            (relay.sink)(RelayEvent::Response(node, response));
+        }
+        if relay.unanswered_shards.is_empty()
+            && let Some(request) = self.requests.remove_request(node, id)
+        {
+            self.record_latency(context.now, id, &request, is_refused);
+        }
+    }
+}
+
+/// Returns whether another node might have answered `relay`. It adopts a manifest in `refusal`.
+fn shows_faulty_node(context: &Context, relay: &Relay, refusal: &Refusal) -> bool {
+    let Some(request) = relay.find_certified() else { return false };
+    match refusal {
+        Refusal::ManifestOutdated(signed) => !(context.state.update_manifest((**signed).clone()))
+            .is_ok_and(|manifest| manifest.version > request.manifest_version),
+        Refusal::Storage(reason) => reason != FULL_CELL_REASON,
+        // One client's credential or input must not replace the connections of all.
+        Refusal::Overloaded { .. } | Refusal::Unauthorized(_) | Refusal::Invalid(_) => false,
+        _ => true,
+    }
+}
