@@ -94,6 +94,7 @@ fn serialize_body<M: SerializeMap>(map: &mut M, body: &WriteBody) -> Result<(), 
             map.serialize_entry("kind", "resume_account")?;
             map.serialize_entry("account", account)
         }
+        WriteBody::Index(_) => map.serialize_entry("kind", "index"),
         WriteBody::ActivateFormat { version, .. } => {
             map.serialize_entry("kind", "activate_format")?;
             map.serialize_entry("activated_version", &version.0)
@@ -153,10 +154,14 @@ impl<'a> Operation<'a> {
             Assignment::Status(ObjectStatus::Trashed) => for_action("trash"),
             Assignment::Status(ObjectStatus::Deleted) => for_action("delete"),
             Assignment::Status(ObjectStatus::Suspended) => for_action("suspend"),
-            Assignment::Parent(Some(parent)) => {
+            Assignment::Parent(Some(parent), _) => {
                 Self { parent: Some(&parent.document), ..for_action("set_parent") }
             }
-            Assignment::Parent(None) => for_action("clear_parent"),
+            Assignment::Block(account, is_blocked) => Self {
+                principal: Some(account),
+                ..for_action(if is_blocked { "block" } else { "unblock" })
+            },
+            Assignment::Parent(None, _) => for_action("clear_parent"),
         }
     }
 }

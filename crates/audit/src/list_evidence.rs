@@ -156,12 +156,12 @@ impl ListEvidence {
             for (document, body) in changes.iter().filter_map(find_document_write) {
                 for assignment in body.list_assignments() {
                     match assignment {
-                        Assignment::Parent(Some(parent))
+                        Assignment::Parent(Some(parent), _)
                             if self.is_changed(&parent.document) && !self.is_changed(document) =>
                         {
                             children.insert(document.clone())
                         }
-                        Assignment::Parent(_) | Assignment::Status(ObjectStatus::Deleted) => {
+                        Assignment::Parent(..) | Assignment::Status(ObjectStatus::Deleted) => {
                             children.remove(document)
                         }
                         _ => continue,

@@ -54,6 +54,11 @@ fn format_body(body: &WriteBody) -> String {
                 DocumentChange::SetParent(parent) => {
                     format!("set-parent {}", quote_id(&parent.document))
                 }
+                DocumentChange::SetRestrictedParent(parent) => {
+                    format!("set-parent {} --no-inherit", quote_id(&parent.document))
+                }
+                DocumentChange::Block(account) => format!("block {}", quote_id(account)),
+                DocumentChange::Unblock(account) => format!("unblock {}", quote_id(account)),
                 DocumentChange::ClearParent => "clear-parent".to_owned(),
                 DocumentChange::Trash => "trash".to_owned(),
                 DocumentChange::Untrash => "untrash".to_owned(),
@@ -78,6 +83,7 @@ fn format_body(body: &WriteBody) -> String {
         WriteBody::DeleteAccount(account) => format!("{}\tdelete-account", quote_id(account)),
         WriteBody::SuspendAccount(account) => format!("{}\tsuspend-account", quote_id(account)),
         WriteBody::ResumeAccount(account) => format!("{}\tresume-account", quote_id(account)),
+        WriteBody::Index(_) => "index\tmaintain-index".to_owned(),
         WriteBody::ActivateFormat { version, .. } => {
             format!("format {}\tactivate-format", version.0)
         }

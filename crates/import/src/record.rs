@@ -54,6 +54,7 @@ pub(crate) enum Attribute {
     Status,
     Parent,
     Entry(Principal),
+    Block(Principal),
 }
 
 /// The first byte of the encoding of [`Attribute::Guard`].
@@ -114,8 +115,12 @@ pub(crate) fn split_assignment(assignment: Assignment<'_>) -> (Attribute, Option
         Assignment::Status(ObjectStatus::Active) => (Attribute::Status, Some(Value::Active)),
         Assignment::Status(ObjectStatus::Deleted) => (Attribute::Status, Some(Value::Deleted)),
         Assignment::Status(_) => (Attribute::Status, Some(Value::Disabled)),
-        Assignment::Parent(parent) => {
+        Assignment::Parent(parent, _) => {
             (Attribute::Parent, Some(Value::Parent(parent.map(|it| it.document.clone().into()))))
+        }
+        Assignment::Block(account, is_blocked) => {
+            let value = if is_blocked { Value::Disabled } else { Value::Active };
+            (Attribute::Block(account.clone()), Some(value))
         }
         Assignment::Entry(principal, None) if is_fence_principal(principal) => {
             (Attribute::Fence, None)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{ANCESTORS_MAX, HINTED_GROUPS_MAX};
+use crate::limits::{HINTED_ANCESTORS_MAX, HINTED_GROUPS_MAX};
 use crate::{Identifier, ObjectKey, ObjectStatus, Principal, Role, UnixTime};
 
 /// One change to a document.
@@ -26,6 +26,12 @@ pub enum DocumentChange {
     SetParent(Box<NewParent>),
     /// Removes the document's parent.
     ClearParent,
+    /// Like [`Self::SetParent`], but the document inherits no roles: only the status and the blocks.
+    SetRestrictedParent(Box<NewParent>),
+    /// Denies a user or service the document and its descendants, whatever their grants.
+    Block(Principal),
+    /// Ends the block of a user or service on this document.
+    Unblock(Principal),
 }
 
 /// The argument of [`DocumentChange::SetParent`].
@@ -46,7 +52,7 @@ impl NewParent {
         chain: impl Iterator<Item = &'a Identifier>,
         list_groups: impl FnMut(&'a Identifier) -> Groups,
     ) -> Vec<ObjectKey> {
-        let chain = Vec::from_iter(chain.take(ANCESTORS_MAX));
+        let chain = Vec::from_iter(chain.take(HINTED_ANCESTORS_MAX));
         let mut hints = Vec::from_iter(chain.iter().skip(1).map(|id| ObjectKey::for_document(id)));
         let groups = BTreeSet::from_iter(chain.into_iter().flat_map(list_groups));
         if groups.len() <= HINTED_GROUPS_MAX {
@@ -56,7 +62,7 @@ impl NewParent {
     }
 }
 
-/// One change to a group. Members are users and services.
+/// One change to a group. Members are users, services and other groups.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum GroupChange {
     /// Adds a member, or removes its expiry.
@@ -91,8 +97,10 @@ pub enum Assignment<'a> {
     Entry(&'a Principal, Option<Access>),
     /// The object's status.
     Status(ObjectStatus),
-    /// A document's parent, or its absence.
-    Parent(Option<&'a NewParent>),
+    /// A document's parent or its absence, and whether the document is restricted.
+    Parent(Option<&'a NewParent>, bool),
+    /// An account, and whether it is blocked on the document.
+    Block(&'a Principal, bool),
 }
 
 impl<'a> Assignment<'a> {
@@ -116,8 +124,14 @@ impl DocumentChange {
 
     /// Returns [`Self::SetParent`] without hints, or [`Self::ClearParent`].
     pub fn for_parent(parent: Option<Identifier>) -> Self {
+        Self::for_move(parent, false)
+    }
+
+    /// Like [`Self::for_parent`], with [`Self::SetRestrictedParent`] if `is_restricted`.
+    pub fn for_move(parent: Option<Identifier>, is_restricted: bool) -> Self {
+        let build_change = if is_restricted { Self::SetRestrictedParent } else { Self::SetParent };
         parent.map_or(Self::ClearParent, |document| {
-            Self::SetParent(Box::new(NewParent { document, ancestor_hints: Vec::new() }))
+            build_change(Box::new(NewParent { document, ancestor_hints: Vec::new() }))
         })
     }
 
@@ -132,8 +146,11 @@ impl DocumentChange {
             Self::Trash => Assignment::Status(ObjectStatus::Trashed),
             Self::Untrash => Assignment::Status(ObjectStatus::Active),
             Self::Delete => Assignment::Status(ObjectStatus::Deleted),
-            Self::SetParent(parent) => Assignment::Parent(Some(parent)),
-            Self::ClearParent => Assignment::Parent(None),
+            Self::SetParent(parent) => Assignment::Parent(Some(parent), false),
+            Self::ClearParent => Assignment::Parent(None, false),
+            Self::SetRestrictedParent(parent) => Assignment::Parent(Some(parent), true),
+            Self::Block(account) => Assignment::Block(account, true),
+            Self::Unblock(account) => Assignment::Block(account, false),
         }
     }
 }

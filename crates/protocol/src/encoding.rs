@@ -14,6 +14,12 @@ impl DecodeError {
     }
 }
 
+impl From<std::io::Error> for DecodeError {
+    fn from(error: std::io::Error) -> Self {
+        Self::new(error)
+    }
+}
+
 /// Returns the canonical encoding of `value`.
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     let length = borsh::object_length(value).expect("every length fits in a u32");

@@ -157,6 +157,19 @@ pub enum Rejection {
     /// The account to suspend or to resume is deleted.
     #[error("the account is deleted")]
     AccountDeleted,
+    /// The document to delete or to move has a [departure record](crate::ReverseRecord).
+    #[error("a move of another document through this one is in progress")]
+    HasDepartures,
+    /// The ancestor of a [`Depart`](crate::IndexWrite::Depart) has another parent.
+    #[error("the ancestor's parent differs from the one that the move has read")]
+    ParentChanged,
+    /// The ancestor of a [`Depart`](crate::IndexWrite::Depart) has just rejected a write as
+    /// [`Self::HasDepartures`].
+    #[error("the ancestor is about to be deleted or moved")]
+    Contended,
+    /// The edge of a [`ConfirmAbsent`](crate::IndexWrite::ConfirmAbsent) exists.
+    #[error("the membership exists")]
+    Present,
 }
 
 /// An old member's statement that it applied the epoch leaf and signs no older epoch again.

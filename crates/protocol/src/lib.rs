@@ -19,6 +19,8 @@ mod evidence;
 mod expiry;
 mod format_version;
 mod head;
+mod header;
+mod hierarchy;
 mod identifier;
 mod identity;
 mod ids;
@@ -58,6 +60,8 @@ pub use expiry::compute_expiry;
 pub use format_version::FormatVersion;
 pub use freshledger_proof::Hash;
 pub use head::{ABSENT_HEAD_HASH, Head, build_heads_tree};
+pub use header::{Header, HeaderExtension, ObjectStatus, Parent, Version};
+pub use hierarchy::{Edge, IndexState, IndexWrite, ReverseRecord};
 pub use identifier::Identifier;
 pub use identity::{Enrollment, Hold, HostRole, IDENTITY_ID_STEP, Identity, Release, Removal};
 pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId, ShardMask};
@@ -70,9 +74,7 @@ pub use manifest::{Cell, Manifest, ManifestError, Member, SignedManifest};
 pub use principal::{Principal, Role};
 pub use quorum_sizes::{Greeting, SignedSizes, SizeStatement};
 pub use read::{EntryPosition, LeafRead, Read};
-pub use record::{
-    Entry, Header, ObjectKey, ObjectKind, ObjectStatus, Parent, UntrashRecord, Version,
-};
+pub use record::{BlockRecord, Entry, ObjectKey, ObjectKind, UntrashRecord};
 pub use recovery_reset::{AppliedResets, DiscardedHistory, RecoveryReset};
 pub use replacement::Replacement;
 pub use roster::{Decision, MembershipChange, Roster};

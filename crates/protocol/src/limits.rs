@@ -41,6 +41,13 @@ pub const LINK_TOKEN_BYTES_MIN: usize = 16;
 pub const WRITE_CHANGES_MAX: usize = 1_000;
 /// Ancestors of one document. A check of a document with more denies.
 pub const ANCESTORS_MAX: usize = 16;
+/// Documents of the new chain that one move names, with its parent. Outcomes depend on it.
+pub const HINTED_ANCESTORS_MAX: usize = 16;
+/// Edges from an account to a group that it is a member of. A longer path gives no access.
+pub const GROUP_LEVELS_MAX: usize = 16;
+/// A document rejects departure records for this long after they have prevented its deletion or its
+/// move. Outcomes depend on it.
+pub const DEPARTURE_PAUSE_MS: u64 = 1_000;
 /// Groups in the hints of one move.
 pub const HINTED_GROUPS_MAX: usize = 4;
 /// Group grants on one document. Every check of the document proves all of them.
@@ -54,6 +61,9 @@ pub const ACCESS_RECORD_LIMIT: u32 = DOCUMENT_GROUPS_MAX as u32 + 3;
 
 /// Checks in one [`Call`](crate::call::Call).
 pub const CALL_CHECKS_MAX: usize = 8_192;
+/// The largest page of reverse records or of subgroups that counts as a point read.
+pub const CHECK_PAGE_MAX: u32 = 256;
+
 /// Reads of one shard in one request.
 pub const SHARD_READS_MAX: usize = 512;
 /// Reads in one [`Response::GroupHints`](crate::wire::Response::GroupHints).

@@ -28,6 +28,7 @@ pub fn build_header(first_version: u64) -> Header {
         last_leaf_index: first_version,
         version: None,
         parent: None,
+        extension: None,
     }
 }
 

@@ -5,15 +5,18 @@ use freshledger_proof::Hash;
 use freshledger_proof::state::{Key, Query};
 
 use crate::account_filter::{FilterStage, Fingerprint};
-use crate::limits::ACCESS_RECORD_LIMIT;
-use crate::{CredentialRole, ObjectKey, ObjectKind, Principal, principal_index};
+use crate::limits::{ACCESS_RECORD_LIMIT, CHECK_PAGE_MAX};
+use crate::{
+    CredentialRole, Identifier, IndexState, ObjectKey, ObjectKind, Principal, principal_index,
+};
 
 /// The position of a record inside its object: the last 33 bytes of its state key.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct EntryPosition {
-    /// 0 for the object's own records, 1 for `anyone` and groups, 2 for users, services and links.
+    /// 0 for the object's own records, 1 for `anyone` and groups, 2 for users, services and links,
+    /// 3 for blocks, 4 for reverse records, and 6 for departure records.
     pub section: u8,
     /// The principal's digest. In section 0, a tag byte and zeros.
     pub digest: Hash,
@@ -36,6 +39,13 @@ impl EntryPosition {
     /// The highest position of an entry.
     pub const LAST: Self = Self { section: 2, digest: [0xff; 32] };
 
+    /// The lowest position of a [`BlockRecord`](crate::BlockRecord).
+    pub const FIRST_BLOCK: Self = Self { section: 3, digest: [0; 32] };
+    /// The lowest position of a [reverse record](crate::ReverseRecord).
+    pub const FIRST_REVERSE: Self = Self { section: 4, digest: [0; 32] };
+    /// The lowest position of a [departure record](crate::ReverseRecord).
+    pub const FIRST_DEPARTURE: Self = Self { section: 6, digest: [0; 32] };
+
     /// The position of a document's [`ancestor_hints`](crate::NewParent::ancestor_hints). No read
     /// covers it.
     pub const ANCESTOR_HINTS: Self = Self { section: u8::MAX, digest: [0; 32] };
@@ -44,6 +54,21 @@ impl EntryPosition {
     pub fn for_principal(principal: &Principal) -> Self {
         let is_indirect = matches!(principal, Principal::Anyone | Principal::Group(_));
         Self { section: if is_indirect { 1 } else { 2 }, digest: principal.compute_digest() }
+    }
+
+    /// Returns the position of the block of `account`.
+    pub fn for_block(account: &Principal) -> Self {
+        Self { digest: account.compute_digest(), ..Self::FIRST_BLOCK }
+    }
+
+    /// Returns the position, in this one's section, of the reverse or departure record for `target`.
+    pub fn with_target(self, target: &Identifier) -> Self {
+        Self { digest: Principal::Group(target.clone()).compute_digest(), ..self }
+    }
+
+    /// Returns the highest position of this one's section.
+    pub fn to_section_end(self) -> Self {
+        Self { digest: [0xff; 32], ..self }
     }
 }
 
@@ -101,14 +126,88 @@ pub enum Read {
         /// Selects the shard. None of its records is read.
         object: ObjectKey,
     },
+    /// One account's block. Two queries: the header, and the block. A deletion drops a document's
+    /// blocks, so this proves an absence only if the header is not deleted.
+    Block {
+        /// The document to read.
+        object: ObjectKey,
+        /// The result of [`EntryPosition::for_block`]. Its section is ignored.
+        position: EntryPosition,
+    },
+    /// One page of a document's blocks, ended ones included. Two queries: the header, and the page.
+    Blocks {
+        /// The document to read.
+        object: ObjectKey,
+        /// The first position of the page, inclusive. Its section is ignored.
+        start: EntryPosition,
+        /// The most records to return. Fewer prove the end of the listing.
+        limit: u32,
+    },
+    /// One page of reverse or departure records. Two queries: the shard's [`IndexState`], and the page.
+    Reverse {
+        /// The result of [`ObjectKey::for_memberships`], or a document.
+        object: ObjectKey,
+        /// The first position of the page, inclusive. The object's kind decides its section.
+        start: EntryPosition,
+        /// The most records to return. Fewer prove the end of the listing.
+        limit: u32,
+    },
+    /// One page of the members of a group that are groups. Two queries: the header, and the page.
+    Subgroups {
+        /// The group to read.
+        object: ObjectKey,
+        /// The first position of the page, inclusive. Its section is ignored.
+        start: EntryPosition,
+        /// The most entries to return. Fewer prove the end of the listing.
+        limit: u32,
+    },
 }
 
 impl Read {
+    /// Returns the read of the first `limit` reverse records of `member`.
+    pub fn for_memberships(member: &Principal, limit: u32) -> Self {
+        let object = ObjectKey::for_memberships(member);
+        Self::Reverse { object, start: EntryPosition::FIRST_REVERSE, limit }
+    }
+
+    /// Returns the read of the first `limit` departure records of `ancestor`.
+    pub fn for_departures(ancestor: &Identifier, limit: u32) -> Self {
+        let object = ObjectKey::for_document(ancestor);
+        Self::Reverse { object, start: EntryPosition::FIRST_DEPARTURE, limit }
+    }
+
+    /// Returns whether a node of release 0.3.0 cannot decode this.
+    pub fn needs_version_5(&self) -> bool {
+        matches!(
+            self,
+            Self::Block { .. }
+                | Self::Blocks { .. }
+                | Self::Reverse { .. }
+                | Self::Subgroups { .. }
+        )
+    }
+
     /// Returns the most records that a listing returns, or `None` for any other read.
     pub fn get_limit(&self) -> Option<u32> {
         match *self {
-            Self::List { limit, .. } | Self::Accounts { limit, .. } => Some(limit),
+            Self::List { limit, .. }
+            | Self::Accounts { limit, .. }
+            | Self::Blocks { limit, .. }
+            | Self::Reverse { limit, .. }
+            | Self::Subgroups { limit, .. } => Some(limit),
             _ => None,
+        }
+    }
+
+    /// Returns what this read counts toward the entries of a request's listings.
+    pub fn count_listed_entries(&self) -> usize {
+        match *self {
+            Self::Reverse { limit, .. } | Self::Subgroups { limit, .. }
+                if limit <= CHECK_PAGE_MAX =>
+            {
+                0
+            }
+            _ => self.get_limit().unwrap_or(0) as usize,
         }
     }
 
@@ -120,8 +219,13 @@ impl Read {
             | Self::Access { .. }
             | Self::Mark { .. }
             | Self::Time { .. }
+            | Self::Block { .. }
+            | Self::Reverse { .. }
+            | Self::Subgroups { .. }
             | Self::List { object: principal_index::OBJECT, .. } => CredentialRole::Checker,
-            Self::List { .. } | Self::Accounts { .. } => CredentialRole::Reader,
+            Self::List { .. } | Self::Accounts { .. } | Self::Blocks { .. } => {
+                CredentialRole::Reader
+            }
         }
     }
 
@@ -133,6 +237,10 @@ impl Read {
         | Self::List { object, .. }
         | Self::Mark { object, .. }
         | Self::Accounts { object, .. }
+        | Self::Block { object, .. }
+        | Self::Blocks { object, .. }
+        | Self::Reverse { object, .. }
+        | Self::Subgroups { object, .. }
         | Self::Time { object }) = self;
         object
     }
@@ -140,14 +248,32 @@ impl Read {
     /// Returns the key at which this read's last query starts.
     #[inline]
     pub fn to_start_key(&self) -> Key {
-        self.object().to_entry_key(match self {
+        let (object, block) = (self.object(), EntryPosition::FIRST_BLOCK);
+        object.to_entry_key(&match *self {
             Self::Mark { fingerprint, .. } => return fingerprint.to_bucket_query().first,
             Self::Header { .. } | Self::Accounts { .. } | Self::Time { .. } => {
-                &EntryPosition::HEADER
+                EntryPosition::HEADER
             }
             Self::Entry { position, .. } | Self::Access { position, .. } => position,
             Self::List { start, .. } => start,
+            Self::Block { position: start, .. } | Self::Blocks { start, .. } => {
+                EntryPosition { digest: start.digest, ..block }
+            }
+            Self::Subgroups { start, .. } => {
+                EntryPosition { digest: start.digest, ..EntryPosition::FIRST }
+            }
+            Self::Reverse { start: EntryPosition { digest, .. }, .. } => match object.kind {
+                ObjectKind::Document => EntryPosition { digest, ..EntryPosition::FIRST_DEPARTURE },
+                _ => EntryPosition { digest, ..EntryPosition::FIRST_REVERSE },
+            },
         })
+    }
+
+    /// Returns the query from the start key to the end of its section.
+    fn build_section_query(&self, limit: u32) -> Query {
+        let (first, mut last) = (self.to_start_key(), self.to_start_key());
+        last[first.len() - size_of::<Hash>()..].fill(u8::MAX);
+        Query { first, last, limit }
     }
 
     /// Appends the state tree queries that answer this read.
@@ -185,6 +311,18 @@ impl Read {
                 ]);
             }
             Self::Time { .. } => {}
+            Self::Block { .. } => {
+                let key = self.to_start_key();
+                queries.extend([build_point(header), Query { first: key, last: key, limit: 1 }]);
+            }
+            Self::Blocks { limit, .. } | Self::Subgroups { limit, .. } => {
+                queries.extend([build_point(header), self.build_section_query(*limit)]);
+            }
+            Self::Reverse { limit, .. } => {
+                let key = IndexState::compute_key();
+                let index_state = Query { first: key, last: key, limit: 1 };
+                queries.extend([index_state, self.build_section_query(*limit)]);
+            }
             Self::Accounts { limit, .. } => {
                 let [first, last] = [object.digest, [u8::MAX; _]]
                     .map(|digest| ObjectKey { kind: ObjectKind::Account, digest }.to_header_key());

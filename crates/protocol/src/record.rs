@@ -6,7 +6,6 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::{KEY_BYTES, Key};
 use freshledger_proof::{Hash, hash_concatenation};
-use serde::Serialize;
 
 use crate::schedule::{deserialize_trailer, serialize_trailer};
 use crate::{Access, CredentialId, EntryPosition, Identifier, Principal, Role, ShardId, UnixTime};
@@ -28,6 +27,10 @@ pub enum ObjectKind {
     Membership,
     /// The shard's own [account filter](crate::account_filter).
     AccountFilter,
+    /// The [reverse records](crate::ReverseRecord) of an account, under that account's digest.
+    Memberships,
+    /// The shard's own [`IndexState`](crate::IndexState).
+    Index,
 }
 
 /// An object, as the common prefix of its state keys.
@@ -90,10 +93,29 @@ impl ObjectKey {
 
     /// Returns a key on `shard` that precedes those of all its accounts.
     pub fn for_first_account(shard: ShardId) -> Self {
+        Self::for_shard(ObjectKind::Account, shard)
+    }
+
+    /// Returns the key of a header that `shard` has if it has an [`IndexState`](crate::IndexState).
+    /// Unlike that record, a node of any release can prove its absence.
+    pub fn for_index_marker(shard: ShardId) -> Self {
+        Self::for_shard(ObjectKind::Membership, shard)
+    }
+
+    /// Returns the key of the object that holds the reverse records of `member`.
+    pub fn for_memberships(member: &Principal) -> Self {
+        match member {
+            Principal::Group(group) => Self::for_group(group),
+            account => Self { kind: ObjectKind::Memberships, ..Self::for_account(account) },
+        }
+    }
+
+    /// Returns the lowest key of `kind` on `shard`.
+    pub fn for_shard(kind: ObjectKind, shard: ShardId) -> Self {
         let mut digest = Hash::default();
         *digest.last_chunk_mut().expect("a digest has at least 8 bytes") =
             u64::from(shard.0).to_le_bytes();
-        Self { kind: ObjectKind::Account, digest }
+        Self { kind, digest }
     }
 
     /// Returns the shard of a document, group or account in a cluster of `shard_count` shards.
@@ -103,7 +125,7 @@ impl ObjectKey {
         ShardId((u64::from_le_bytes(*suffix) % u64::from(shard_count)) as u8)
     }
 
-    /// Returns the state key of the object's [`Header`].
+    /// Returns the state key of the object's [`Header`](crate::Header).
     pub fn to_header_key(&self) -> Key {
         self.to_entry_key(&EntryPosition::HEADER)
     }
@@ -118,59 +140,6 @@ impl ObjectKey {
         key[34..].copy_from_slice(&position.digest);
         key
     }
-}
-
-/// The life-cycle state of an object. An object without a header is active.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize,
-)]
-#[serde(rename_all = "lowercase")]
-pub enum ObjectStatus {
-    /// In use.
-    #[default]
-    Active,
-    /// A document in the trash; its ACL is kept.
-    Trashed,
-    /// A deleted document or account, or a revoked credential. Final.
-    Deleted,
-    /// An account that has no access until it is resumed.
-    Suspended,
-}
-
-/// The leaf index of an object's last effective change, or `None` if it has had none.
-pub type Version = Option<u64>;
-
-/// The value at an object's header key.
-///
-/// A client of format version 1 or 2 cannot decode a header with a parent or a suspension, nor an
-/// [`Entry`] with an expiry. So it never allows what one of them denies, whatever a node sends.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Header {
-    /// The object's status.
-    pub status: ObjectStatus,
-    /// Index of the object's newest leaf, whatever its outcome.
-    pub last_leaf_index: u64,
-    /// Index of the newest leaf that changed the object.
-    pub version: Version,
-    /// The parent of a document that is not deleted.
-    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
-    pub parent: Option<Box<Parent>>,
-}
-
-impl Header {
-    /// Returns whether a client of format version 1 or 2 cannot decode this.
-    pub fn needs_version_3(&self) -> bool {
-        self.parent.is_some() || self.status == ObjectStatus::Suspended
-    }
-}
-
-/// The document from which another inherits roles and status.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Parent {
-    /// The parent's id.
-    pub document: Identifier,
-    /// Index of the leaf since which it has been the parent.
-    pub added_index: u64,
 }
 
 /// The value of a document's grant or a group's membership.
@@ -200,7 +169,20 @@ impl Entry {
     }
 }
 
-/// The value at [`EntryPosition::UNTRASH`].
+/// Whether an account is denied a document and its descendants. Its position is
+/// [`EntryPosition::for_block`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockRecord {
+    /// The user or service.
+    pub principal: Principal,
+    /// `false` after an unblock.
+    pub is_blocked: bool,
+    /// Index of the leaf since which `is_blocked` has had its value.
+    pub changed_index: u64,
+}
+
+/// The value at [`EntryPosition::UNTRASH`], in a document without a
+/// [`HeaderExtension`](crate::HeaderExtension).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct UntrashRecord {
     /// No later leaf has untrashed the document or cleared its parent.

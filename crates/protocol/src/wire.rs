@@ -187,10 +187,8 @@ impl ShardRequest {
 
     /// Returns the expected cost of the answer.
     pub fn estimate_cost(&self) -> usize {
-        let read_costs = self
-            .reads
-            .iter()
-            .map(|read| ITEM_COST + read.get_limit().unwrap_or(0) as usize * LIST_ENTRY_COST);
+        let read_costs =
+            self.reads.iter().map(|read| ITEM_COST + read.count_listed_entries() * LIST_ENTRY_COST);
         let leaf_count = match self.leaf_read {
             Some(LeafRead::Range { count, .. } | LeafRead::History { count, .. }) => count,
             None => 0,
@@ -207,13 +205,10 @@ impl ShardRequest {
         }
         InputError::check_limit("reads", self.reads.len(), "reads", SHARD_READS_MAX)?;
         InputError::check_limit("writes", self.writes.len(), "writes", SHARD_WRITES_MAX)?;
-        let mut entry_count = 0;
-        for limit in self.reads.iter().filter_map(Read::get_limit) {
-            if limit == 0 {
-                return Err(InputError::new("limit", "expected at least 1 entry"));
-            }
-            entry_count += limit as usize;
+        if self.reads.iter().any(|read| read.get_limit() == Some(0)) {
+            return Err(InputError::new("limit", "expected at least 1 entry"));
         }
+        let entry_count = self.reads.iter().map(Read::count_listed_entries).sum();
         InputError::check_limit("limit", entry_count, "entries", SHARD_LIST_ENTRIES_MAX)?;
         if let Some(LeafRead::Range { count, .. } | LeafRead::History { count, .. }) =
             self.leaf_read
@@ -225,6 +220,7 @@ impl ShardRequest {
         for Write { body, .. } in &self.writes {
             body.validate()?;
             let object_shard = body.compute_shard(shard_count);
+            body.validate_members(shard_count)?;
             if object_shard != shard {
                 let reason = format!("a write to shard {object_shard} was sent to shard {shard}");
                 return Err(InputError::new("shard", reason));

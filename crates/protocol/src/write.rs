@@ -5,11 +5,11 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::account_filter::FilterChange;
-use crate::limits::{ANCESTORS_MAX, HINTED_GROUPS_MAX, WRITE_CHANGES_MAX};
+use crate::limits::{HINTED_ANCESTORS_MAX, HINTED_GROUPS_MAX, WRITE_CHANGES_MAX};
 use crate::{
     Access, Assignment, CredentialId, CredentialRole, DocumentChange, EntryPosition, FormatVersion,
-    GroupChange, Identifier, InputError, LinkHash, ObjectKey, ObjectStatus, Principal, Read,
-    RequestId, ShardId, Version,
+    GroupChange, Identifier, IndexWrite, InputError, LinkHash, ObjectKey, ObjectStatus, Principal,
+    Read, RequestId, ShardId, Version,
 };
 
 /// A write as a client sends it. A retry repeats it byte for byte.
@@ -58,20 +58,8 @@ impl Write {
     /// Returns the first format version that has this kind of write. Below it, a node refuses the
     /// write and a shard adds no leaf for it.
     pub fn required_version(&self) -> FormatVersion {
-        if let WriteBody::ActivateFormat { version, .. } = self.body {
-            return version;
-        }
-        let is_new = |assignment| match assignment {
-            Assignment::Entry(_, access) => access.is_some_and(|it| it.expires_at.is_some()),
-            Assignment::Parent(_) => true,
-            Assignment::Status(_) => {
-                matches!(self.body, WriteBody::SuspendAccount(_) | WriteBody::ResumeAccount(_))
-            }
-        };
-        match self.actor.is_some() || self.body.list_assignments().any(is_new) {
-            true => FormatVersion::V3,
-            false => FormatVersion::V1,
-        }
+        let version = self.body.required_version();
+        if self.actor.is_some() { version.max(FormatVersion::V3) } else { version }
     }
 }
 
@@ -113,6 +101,8 @@ pub enum WriteBody {
         /// The step.
         version: FormatVersion,
     },
+    /// Maintains reverse or departure records. The client library sends these by itself.
+    Index(Box<IndexWrite>),
 }
 
 /// A grant that must exist when a write is applied, because the write may only change its role.
@@ -128,13 +118,36 @@ pub struct WriteCondition {
     pub access: Access,
 }
 
+impl From<IndexWrite> for WriteBody {
+    fn from(write: IndexWrite) -> Self {
+        Self::Index(Box::new(write))
+    }
+}
+
 impl WriteBody {
+    /// Returns the first format version that has these changes.
+    pub fn required_version(&self) -> FormatVersion {
+        let get_version = |assignment| match (self, assignment) {
+            (Self::Group { .. }, Assignment::Entry(Principal::Group(_), _))
+            | (_, Assignment::Parent(_, true) | Assignment::Block(..)) => FormatVersion::V5,
+            (Self::SuspendAccount(_) | Self::ResumeAccount(_), _)
+            | (_, Assignment::Entry(_, Some(Access { expires_at: Some(_), .. })))
+            | (_, Assignment::Parent(..)) => FormatVersion::V3,
+            _ => FormatVersion::V1,
+        };
+        match self {
+            Self::ActivateFormat { version, .. } => *version,
+            Self::Index(_) => FormatVersion::V5,
+            _ => self.list_assignments().map(get_version).max().unwrap_or_default(),
+        }
+    }
+
     /// Lists the key and the value of each change, in order.
     pub fn list_assignments(&self) -> impl DoubleEndedIterator<Item = Assignment<'_>> {
         let change_count = match self {
             Self::Document { changes, .. } => changes.len(),
             Self::Group { changes, .. } => changes.len(),
-            Self::ActivateFormat { .. } => 0,
+            Self::ActivateFormat { .. } | Self::Index(_) => 0,
             _ => 1,
         };
         (0..change_count).map(move |index| match self {
@@ -145,7 +158,7 @@ impl WriteBody {
             }
             Self::SuspendAccount(_) => Assignment::Status(ObjectStatus::Suspended),
             Self::ResumeAccount(_) => Assignment::Status(ObjectStatus::Active),
-            Self::ActivateFormat { .. } => unreachable!("its change_count is 0"),
+            Self::ActivateFormat { .. } | Self::Index(_) => unreachable!("its change_count is 0"),
         })
     }
 
@@ -191,6 +204,7 @@ impl WriteBody {
             | Self::ResumeAccount(account) => ObjectKey::for_account(account),
             Self::RevokeCredential { credential, .. } => ObjectKey::for_credential(*credential),
             Self::ActivateFormat { .. } => ObjectKey::for_format(),
+            Self::Index(write) => write.compute_object_key(),
         }
     }
 
@@ -205,10 +219,15 @@ impl WriteBody {
     /// Returns whether no state of the ledger lets this write widen access. Clearing a parent can,
     /// because that parent may be in the trash.
     pub fn is_only_narrowing(&self) -> bool {
+        if let Self::Index(write) = self {
+            // These two are steps of a widening write. A deletion can need the others.
+            return !matches!(**write, IndexWrite::AddReverse { .. } | IndexWrite::Depart { .. });
+        }
         self.list_assignments().all(|assignment| match assignment {
             Assignment::Entry(_, access) => access.is_none(),
             Assignment::Status(status) => status != ObjectStatus::Active,
-            Assignment::Parent(_) => false,
+            Assignment::Parent(..) => false,
+            Assignment::Block(_, is_blocked) => is_blocked,
         })
     }
 
@@ -217,6 +236,11 @@ impl WriteBody {
         let is_raise = |change| matches!(change, FilterChange::Raise(_));
         match self {
             Self::RevokeCredential { .. } | Self::ActivateFormat { .. } => CredentialRole::Admin,
+            Self::Index(write)
+                if matches!(**write, IndexWrite::Begin { .. } | IndexWrite::Complete { .. }) =>
+            {
+                CredentialRole::Admin
+            }
             _ if FilterChange::list_changes(self).any(is_raise) => CredentialRole::Admin,
             _ => CredentialRole::Writer,
         }
@@ -243,8 +267,24 @@ impl WriteBody {
                 return Err(InputError::new("version", format!("{} is not 4 or 5", version.0)));
             }
             Self::RevokeCredential { .. } | Self::ActivateFormat { .. } => {}
+            Self::Index(write) => {
+                validate_change_count(write.count_changes())?;
+                write.list_reverse_edges().try_for_each(|edge| validate_member(&edge.member))?;
+            }
         }
         self.list_assignments().try_for_each(|assignment| self.validate_assignment(assignment))
+    }
+
+    /// Checks that each reverse record of this write belongs to the write's shard.
+    pub fn validate_members(&self, shard_count: u8) -> Result<(), InputError> {
+        let Self::Index(write) = self else { return Ok(()) };
+        let shard = self.compute_shard(shard_count);
+        match write.list_reverse_edges().find(|it| it.compute_reverse_shard(shard_count) != shard) {
+            Some(edge) => {
+                Err(InputError::new("edges", format!("{} is not on shard {shard}", edge.member)))
+            }
+            None => Ok(()),
+        }
     }
 
     fn validate_assignment(&self, assignment: Assignment<'_>) -> Result<(), InputError> {
@@ -252,16 +292,23 @@ impl WriteBody {
             time.validate("expires")?;
         }
         match (self, assignment) {
-            (Self::Group { .. }, Assignment::Entry(member, _)) => {
-                validate_account(member, "a group member must be user:ID or service:ID")
+            (Self::Group { group, .. }, Assignment::Entry(Principal::Group(member), Some(_)))
+                if member == group =>
+            {
+                let reason = "a group that is its own member would form a cycle";
+                Err(InputError::new("principal", reason))
             }
-            (Self::Document { document, .. }, Assignment::Parent(Some(parent))) => {
+            (Self::Group { .. }, Assignment::Entry(member, _)) => validate_member(member),
+            (_, Assignment::Block(account, _)) => {
+                validate_account(account, "a blocked principal must be user:ID or service:ID")
+            }
+            (Self::Document { document, .. }, Assignment::Parent(Some(parent), _)) => {
                 if parent.document == *document {
                     let reason = "a document that is its own parent would form a cycle";
                     return Err(InputError::new("parent", reason));
                 }
                 let hint_count = parent.ancestor_hints.len();
-                let limit = ANCESTORS_MAX - 1 + HINTED_GROUPS_MAX;
+                let limit = HINTED_ANCESTORS_MAX - 1 + HINTED_GROUPS_MAX;
                 InputError::check_limit("ancestor_hints", hint_count, "hints", limit)
             }
             _ => Ok(()),
@@ -274,6 +321,13 @@ fn validate_change_count(change_count: usize) -> Result<(), InputError> {
         return Err(InputError::new("changes", "a write needs at least 1 change"));
     }
     InputError::check_limit("changes", change_count, "changes", WRITE_CHANGES_MAX)
+}
+
+fn validate_member(member: &Principal) -> Result<(), InputError> {
+    match member {
+        Principal::Group(_) => Ok(()),
+        _ => validate_account(member, "a group member must be user:ID, service:ID or group:ID"),
+    }
 }
 
 fn validate_account(principal: &Principal, reason: &str) -> Result<(), InputError> {

@@ -87,6 +87,7 @@ fn state_keys_match_their_vectors() {
 #[test]
 fn state_values_match_their_vectors() {
     let header = Header {
+        extension: None,
         status: ObjectStatus::Trashed,
         last_leaf_index: 9,
         version: Some(8),
@@ -406,8 +407,13 @@ fn expiry_and_upgrade_command_have_fixed_bytes() {
 #[test]
 fn records_and_writes_of_format_version_3() {
     let parent = Some(Box::new(Parent { document: build_id("f"), added_index: 4 }));
-    let header =
-        Header { status: ObjectStatus::Active, last_leaf_index: 6, version: Some(5), parent };
+    let header = Header {
+        status: ObjectStatus::Active,
+        last_leaf_index: 6,
+        version: Some(5),
+        parent,
+        extension: None,
+    };
     assert_hex(encode(&header), "00060000000000000001050000000000000001000000660400000000000000");
     assert_hex(encode(&ObjectStatus::Suspended), "03");
     let entry = Entry {

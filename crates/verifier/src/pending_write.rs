@@ -415,7 +415,9 @@ fn list_written_keys(body: &WriteBody) -> impl Iterator<Item = impl Hash + Eq> {
     // A credential has only one possible change, so the order of its writes does not matter.
     let assignments = body.list_assignments().filter(move |_| id.is_some() || account.is_some());
     assignments.map(move |assignment| match assignment {
-        Assignment::Entry(principal, _) => (id, discriminant(&assignment), Some(principal)),
+        Assignment::Entry(principal, _) | Assignment::Block(principal, _) => {
+            (id, discriminant(&assignment), Some(principal))
+        }
         _ => (id, discriminant(&assignment), account),
     })
 }

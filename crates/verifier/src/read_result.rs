@@ -6,8 +6,8 @@ use freshledger_proof::state::{self, Record};
 use freshledger_protocol::account_filter::{Bucket, FilterStage};
 use freshledger_protocol::limits::INDIRECT_GRANTS_MAX;
 use freshledger_protocol::{
-    DecodeError, Entry, EntryPosition, Header, ObjectKey, ObjectStatus, Parent, Principal, Read,
-    UntrashRecord, Version, decode,
+    BlockRecord, DecodeError, Entry, EntryPosition, Header, IndexState, ObjectKey, ObjectStatus,
+    Parent, Principal, Read, ReverseRecord, UntrashRecord, Version, decode,
 };
 
 use crate::BrokenVariant;
@@ -34,6 +34,9 @@ pub struct ReadResult<Proof> {
     bucket: Option<Arc<Bucket>>,
     /// The result of a [`Read::Accounts`].
     accounts: Box<[(ObjectKey, Version)]>,
+    blocks: Box<[BlockRecord]>,
+    /// The result of a [`Read::Reverse`].
+    reverse: Option<Box<(Option<IndexState>, Vec<ReverseRecord>)>>,
     pub(crate) proof: Proof,
 }
 
@@ -54,6 +57,8 @@ impl<Proof> ReadResult<Proof> {
             mark,
             bucket,
             accounts,
+            blocks: Box::default(),
+            reverse: None,
             proof,
         }
     }
@@ -90,6 +95,16 @@ impl<Proof> ReadResult<Proof> {
                 });
                 result.accounts = accounts.collect::<Result<_, DecodeError>>()?;
             }
+            Read::Block { .. } | Read::Blocks { .. } => {
+                result.decode_object(first, &[])?;
+                let blocks = second.iter().map(|record| decode(record.value));
+                result.blocks = blocks.collect::<Result<_, _>>()?;
+            }
+            Read::Reverse { .. } => {
+                let state = first.first().map(|record| decode(record.value)).transpose()?;
+                let records = second.iter().map(|record| decode(record.value));
+                result.reverse = Some(Box::new((state, records.collect::<Result<_, _>>()?)));
+            }
             _ => result.decode_object(first, second)?,
         }
         Ok(result)
@@ -107,6 +122,9 @@ impl<Proof> ReadResult<Proof> {
         self.header = take_value(&EntryPosition::HEADER).map(decode).transpose()?;
         self.untrash_index = match take_value(&EntryPosition::UNTRASH) {
             Some(value) => Some(decode::<UntrashRecord>(value)?.leaf_index),
+            None if let Some(extension) = self.header().and_then(|header| header.extension) => {
+                extension.link_index
+            }
             // A document with that many indirect grants omits its untrash record.
             None => self.version().filter(|_| first.len() > INDIRECT_GRANTS_MAX),
         };
@@ -187,6 +205,26 @@ impl<Proof> ReadResult<Proof> {
         &self.entries
     }
 
+    /// Returns the record of a [`Read::Block`], if the account was ever blocked.
+    pub fn block(&self) -> Option<&BlockRecord> {
+        self.blocks.first()
+    }
+
+    /// Returns the page of a [`Read::Blocks`].
+    pub fn blocks(&self) -> &[BlockRecord] {
+        &self.blocks
+    }
+
+    /// Returns the page of a [`Read::Reverse`].
+    pub fn reverse_records(&self) -> &[ReverseRecord] {
+        self.reverse.as_ref().map_or(&[], |reverse| &reverse.1)
+    }
+
+    /// For a [`Read::Reverse`], returns the state of the shard's reverse records, if it has one.
+    pub fn index_state(&self) -> Option<IndexState> {
+        self.reverse.as_ref()?.0
+    }
+
     /// Returns the key of the principal of the entry at `index`, if that is a group.
     pub(crate) fn find_group_key(&self, index: usize) -> Option<ObjectKey> {
         match (self.group_keys.get(), &self.entries[index].principal) {
@@ -207,12 +245,20 @@ impl<Proof> ReadResult<Proof> {
         (0..self.entries.len()).filter_map(|index| self.find_group_key(index))
     }
 
-    /// Returns the `start` of the next page of a [`Read::List`], or `None` after the last page.
+    /// Returns the `start` of the next page of a listing of entries, blocks or reverse records, or
+    /// `None` after the last page.
     pub fn find_next_start(&self) -> Option<EntryPosition> {
-        let Read::List { object, limit, .. } = self.read else { return None };
-        let last_entry =
-            self.entries().last().filter(|_| self.entries().len() == limit as usize)?;
-        let last_key = object.to_entry_key(&EntryPosition::for_principal(&last_entry.principal));
+        let last_index = (self.read.get_limit()? as usize).checked_sub(1)?;
+        let last_position = match self.read {
+            Read::Blocks { .. } => {
+                EntryPosition::for_block(&self.blocks.get(last_index)?.principal)
+            }
+            Read::Reverse { start, .. } => {
+                start.with_target(&self.reverse_records().get(last_index)?.target)
+            }
+            _ => EntryPosition::for_principal(&self.entries().get(last_index)?.principal),
+        };
+        let last_key = self.read.object().to_entry_key(&last_position);
         let next_key = state::increment_key(&last_key)?;
         let position = &next_key[next_key.len() - size_of::<EntryPosition>()..];
         Some(decode(position).expect("a state key ends with a position"))

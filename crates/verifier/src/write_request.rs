@@ -57,7 +57,9 @@ impl WriteRequest {
             return None;
         };
         changes.iter_mut().rev().find_map(|change| match change {
-            DocumentChange::SetParent(parent) => Some(&mut **parent),
+            DocumentChange::SetParent(parent) | DocumentChange::SetRestrictedParent(parent) => {
+                Some(&mut **parent)
+            }
             _ => None,
         })
     }

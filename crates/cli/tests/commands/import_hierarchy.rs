@@ -249,7 +249,7 @@ async fn interrupted_import_deletes_no_folder_before_the_moves_out_of_it() {
         let client =
             InterceptingClient(cluster.open_client().await, move |_, writes: Vec<Write>| {
                 let is_failed = writes[0].body.compute_shard(4).0 >= failed_shard
-                    && has_assignment(&writes, |it| matches!(it, Assignment::Parent(_)));
+                    && has_assignment(&writes, |it| matches!(it, Assignment::Parent(..)));
                 async move {
                     if is_failed { Err(Error::Unauthorized("injected".into())) } else { Ok(()) }
                 }
@@ -267,7 +267,7 @@ async fn deletion_is_rejected_if_a_move_out_of_its_folder_loses_a_race() {
     write_tree(&cluster, "plan,new, old,,deleted");
     let client = cluster.open_client().await;
     let client = InterceptingClient(client, async |client: Client, writes: Vec<Write>| {
-        if has_assignment(&writes, |it| matches!(it, Assignment::Parent(_))) {
+        if has_assignment(&writes, |it| matches!(it, Assignment::Parent(..))) {
             client.set_parent(&build_id("plan"), &build_id("inner")).await?;
         }
         Ok(())

@@ -81,7 +81,8 @@ impl Model {
         for assignment in body.list_assignments() {
             match assignment {
                 Assignment::Status(status) => self.set_status(&object, status),
-                Assignment::Parent(it) => {
+                Assignment::Block(..) => unreachable!("the files have no blocks"),
+                Assignment::Parent(it, _) => {
                     self.set_parent(&object, it.map(|it| it.document.to_string()))
                 }
                 Assignment::Entry(principal, access) => {

@@ -91,7 +91,7 @@ async fn repetition_finishes_the_move_of_a_detached_document() {
     let client = InterceptingClient(cluster.open_client().await, |_, writes: Vec<Write>| {
         let is_move = has_assignment(
             &writes,
-            |it| matches!(it, Assignment::Parent(Some(parent)) if parent.document.as_str() != "import-placeholder-1-1"),
+            |it| matches!(it, Assignment::Parent(Some(parent), _) if parent.document.as_str() != "import-placeholder-1-1"),
         );
         std::future::ready(if is_move {
             Err(Error::Unauthorized("injected".into()))

@@ -234,7 +234,7 @@ async fn hints_name_the_ancestors_in_the_file_and_in_the_ledger() {
         let (client, read) = (cluster.open_client().await, LeafRead::Range { start, count: 1 });
         let leaf = client.read_leaves(ShardId(0), read).await.unwrap().leaves[0].decode().unwrap();
         let LeafContent::Write { write, .. } = leaf.content else { panic!("not a write") };
-        let Some(Assignment::Parent(Some(parent))) = write.body.list_assignments().next() else {
+        let Some(Assignment::Parent(Some(parent), _)) = write.body.list_assignments().next() else {
             panic!("{write:?} is not a move")
         };
         let ancestors = ["c", "d"].map(|id| ObjectKey::for_document(&build_id(id)));

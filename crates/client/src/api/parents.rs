@@ -156,7 +156,7 @@ impl CallContext<'_> {
             }
             if is_deferred {
                 deferred_documents.insert(document);
-                if !has_only(request, |it| matches!(it, Assignment::Parent(_))) {
+                if !has_only(request, |it| matches!(it, Assignment::Parent(..))) {
                     ordered_documents.insert(document);
                 }
                 validation.deferred_indexes.insert(index);
@@ -199,7 +199,7 @@ fn clone_parent(read: &ProvenRead) -> Option<Identifier> {
 pub(super) fn find_move(body: &WriteBody) -> Option<(&Identifier, Option<&Identifier>)> {
     let WriteBody::Document { document, .. } = body else { return None };
     body.list_assignments().rev().find_map(|assignment| match assignment {
-        Assignment::Parent(parent) => Some((document, parent.map(|parent| &parent.document))),
+        Assignment::Parent(parent, _) => Some((document, parent.map(|parent| &parent.document))),
         _ => None,
     })
 }

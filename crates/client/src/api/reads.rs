@@ -109,7 +109,7 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
                 let (mut tags, mut entry_count) = (JobTags::with_capacity(reads.capacity()), 0);
                 for equal_reads in remaining.chunk_by(|left, right| left.1 == right.1) {
                     let (_, read, _) = equal_reads[0];
-                    entry_count += read.get_limit().unwrap_or(0) as usize;
+                    entry_count += read.count_listed_entries();
                     if reads.len() == SHARD_READS_MAX || entry_count > SHARD_LIST_ENTRIES_MAX {
                         break;
                     }

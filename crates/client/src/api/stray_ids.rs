@@ -137,6 +137,7 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
         }
         WriteBody::RevokeCredential { .. }
         | WriteBody::ActivateFormat { .. }
+        | WriteBody::Index(_)
         | WriteBody::ResumeAccount(_) => return Vec::new(),
     };
     let find_entry =
@@ -152,7 +153,13 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
                 }
                 ids.extend(find_entry(principal).map(|id| StrayId { change, ..id }));
             }
-            Assignment::Entry(_, Some(_)) | Assignment::Status(ObjectStatus::Active) => {}
+            Assignment::Entry(_, Some(_))
+            | Assignment::Status(ObjectStatus::Active)
+            | Assignment::Block(_, false) => {}
+            Assignment::Block(account, true) => {
+                ids.extend(object.clone());
+                ids.extend(StrayId::for_principal(account, || None));
+            }
             Assignment::Entry(principal, None) => {
                 ids.extend(object.clone());
                 ids.extend(find_entry(principal));
@@ -160,7 +167,7 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
             Assignment::Status(_) => {
                 ids.extend(object.clone().map(|id| StrayId { change: ChangeKind::Status, ..id }));
             }
-            Assignment::Parent(parent) => {
+            Assignment::Parent(parent, _) => {
                 ids.extend(object.clone());
                 ids.extend(parent.and_then(|parent| {
                     StrayId::for_object("parent", &parent.document, ObjectKey::for_document)

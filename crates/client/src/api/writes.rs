@@ -77,6 +77,35 @@ impl Client {
         self.change_document(document, DocumentChange::for_parent(Some(parent.clone()))).await
     }
 
+    /// Like [`Self::set_parent`], but `document` inherits no roles: only the trash, the deletion and
+    /// the blocks.
+    pub async fn set_restricted_parent(
+        &self,
+        document: &Identifier,
+        parent: &Identifier,
+    ) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::for_move(Some(parent.clone()), true)).await
+    }
+
+    /// Denies a user's or service's `account` access to `document` and its descendants, whatever their
+    /// grants.
+    pub async fn block(
+        &self,
+        document: &Identifier,
+        account: &Principal,
+    ) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::Block(account.clone())).await
+    }
+
+    /// Ends the block of `account` on `document`. A block on an ancestor still applies.
+    pub async fn unblock(
+        &self,
+        document: &Identifier,
+        account: &Principal,
+    ) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::Unblock(account.clone())).await
+    }
+
     /// Removes the parent of `document`. It fails with [`Error::InvalidInput`] if an ancestor is deleted.
     pub async fn clear_parent(&self, document: &Identifier) -> Result<Receipt, Error> {
         self.change_document(document, DocumentChange::ClearParent).await
@@ -121,7 +150,8 @@ impl Client {
         self.write(WriteBody::ResumeAccount(account.clone())).await
     }
 
-    /// Adds `member` to `group`, whose id has no `group:` prefix.
+    /// Adds `member`, an account or a group, to `group`, whose id has no `group:` prefix. It fails with
+    /// [`Error::InvalidInput`] for a cycle of groups, or more than 16 levels.
     pub async fn add_member(
         &self,
         group: &Identifier,

@@ -36,7 +36,7 @@ pub(super) fn find_change(leaf: &Leaf) -> Option<&WriteBody> {
 pub(super) fn find_move(leaf: &Leaf) -> Option<ConcurrentMove> {
     let body @ WriteBody::Document { document, .. } = find_change(leaf)? else { return None };
     body.list_assignments().rev().find_map(|assignment| match assignment {
-        Assignment::Parent(parent) => Some(ConcurrentMove {
+        Assignment::Parent(parent, _) => Some(ConcurrentMove {
             document: document.clone(),
             parent: parent.map(|parent| parent.document.clone()),
         }),
@@ -81,7 +81,7 @@ pub(super) fn build_narrowing<E>(
     read_access: impl Fn(&Principal) -> Result<Option<Access>, E>,
 ) -> Result<Option<WriteBody>, E> {
     let (mut entries, mut status) = (Vec::new(), None);
-    let mut principals = HashSet::new();
+    let (mut principals, mut accounts, mut blocks) = (HashSet::new(), HashSet::new(), Vec::new());
     // Only the last change to each key counts.
     for assignment in body.list_assignments().rev() {
         match assignment {
@@ -90,7 +90,10 @@ pub(super) fn build_narrowing<E>(
                 let lowest = present.zip(access).map(|(left, right)| intersect_access(left, right));
                 entries.extend((lowest != present).then(|| (principal.clone(), lowest)));
             }
-            Assignment::Entry(..) | Assignment::Parent(_) => {}
+            Assignment::Block(account, is_blocked) if accounts.insert(account) && is_blocked => {
+                blocks.push(DocumentChange::Block(account.clone()));
+            }
+            Assignment::Entry(..) | Assignment::Parent(..) | Assignment::Block(..) => {}
             Assignment::Status(value) => _ = status.get_or_insert(value),
         }
     }
@@ -102,6 +105,7 @@ pub(super) fn build_narrowing<E>(
                 }
                 (grantee, _) => DocumentChange::Revoke(grantee),
             }));
+            changes.extend(blocks);
             changes.extend(match status {
                 Some(ObjectStatus::Trashed) => Some(DocumentChange::Trash),
                 Some(ObjectStatus::Deleted) => Some(DocumentChange::Delete),

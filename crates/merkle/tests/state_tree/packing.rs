@@ -60,7 +60,10 @@ fn generate_record() -> impl Strategy<Value = (Key, Vec<u8>)> {
     prop_oneof![
         (0..20_u32, status, generate_index(), generate_option()).prop_map(
             |(document, status, last_leaf_index, version)| {
-                make_header(document, &Header { status, last_leaf_index, version, parent: None })
+                make_header(
+                    document,
+                    &Header { status, last_leaf_index, version, parent: None, extension: None },
+                )
             }
         ),
         (0..20_u32, generate_principal(), role, generate_option()).prop_map(
@@ -114,7 +117,13 @@ fn make_ledger(format_id: fn(&str) -> String) -> Model {
     let mut model = Model::new();
     for document in 0..2000 {
         let (status, version) = (ObjectStatus::Active, Some(u64::from(document) << 20));
-        let header = Header { status, last_leaf_index: version.unwrap(), version, parent: None };
+        let header = Header {
+            status,
+            last_leaf_index: version.unwrap(),
+            version,
+            parent: None,
+            extension: None,
+        };
         model.extend([make_header(document, &header)]);
         model.extend((0..4).map(|index| {
             let digest = Sha256::digest((4 * document + index).to_le_bytes());

@@ -158,7 +158,7 @@ impl ResponseDecoder {
                 self.state.time.0 ^= reader.read_varint::<u64>()?;
             }
             let time = timed_count.map(|_| self.state.time);
-            Ok(NodeSignature { node, shard_mask, time, signature })
+            Ok::<_, DecodeError>(NodeSignature { node, shard_mask, time, signature })
         });
         Ok(Certificate {
             nonce_root,

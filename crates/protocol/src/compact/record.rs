@@ -5,14 +5,19 @@ use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 
 use super::primitives::{Reader, Writer};
-use crate::{DecodeError, Entry, Header, Identifier, Parent, Principal, Role, UnixTime, decode};
+use crate::header::EXTENSION_BIT;
+use crate::{
+    DecodeError, Entry, Header, HeaderExtension, Identifier, Parent, Principal, Role, UnixTime,
+    decode,
+};
 
 /// The number of values of `Option<Role>`.
 const ROLE_CODE_COUNT: usize = Role::ALL.len() + 1;
 /// Set in a header's status if its `version` is its `last_leaf_index`.
 const NEWEST_VERSION_BIT: u8 = 0x80;
-/// Set in a header's status if it has a parent, and if that is a lower-case hyphenated UUID.
-const PARENT_BIT: u8 = 0x40;
+/// Set in a header's status if it has a parent or flags, and if its parent is a lower-case hyphenated
+/// UUID.
+const TRAILER_BIT: u8 = 0x40;
 const PARENT_UUID_BIT: u8 = 0x20;
 // The tags of `Principal`, with the highest bit set for an id that is a lower-case hyphenated UUID.
 const USER_UUID_TAG: u8 = 0x81;
@@ -24,21 +29,31 @@ const EXPIRY_TAG: u8 = 0x40;
 pub(super) fn write_header(writer: &mut Writer, header: &Header) {
     let is_newest = header.version == Some(header.last_leaf_index);
     let parent = header.parent.as_ref().map(|parent| (parent, parse_uuid(&parent.document)));
-    let parent_bits =
-        parent.map_or(0, |(_, uuid)| PARENT_BIT | uuid.map_or(0, |_| PARENT_UUID_BIT));
-    writer
-        .0
-        .push(header.status as u8 | parent_bits | if is_newest { NEWEST_VERSION_BIT } else { 0 });
+    let flags = header.extension.map(|extension| extension.to_flags(parent.is_some()));
+    let bits = [
+        (is_newest, NEWEST_VERSION_BIT),
+        (flags.map_or(parent.is_some(), |flags| flags != 0), TRAILER_BIT),
+        (parent.is_some_and(|(_, uuid)| uuid.is_some()), PARENT_UUID_BIT),
+        (flags.is_some(), EXTENSION_BIT),
+    ];
+    let bits = bits.into_iter().filter(|(is_set, _)| *is_set).map(|(_, bit)| bit);
+    writer.0.push(header.status as u8 | bits.sum::<u8>());
     writer.write_varint(header.last_leaf_index);
     if !is_newest {
         writer.write_optional_varint(header.version);
+    }
+    writer.0.extend(flags.filter(|flags| *flags != 0));
+    if let Some(link_index) = header.extension.and_then(|extension| extension.link_index) {
+        writer.write_varint(link_index);
     }
     let Some((parent, uuid)) = parent else { return };
     match uuid {
         Some(bytes) => writer.write_value(&bytes),
         None => writer.write_value(&parent.document),
     }
-    writer.write_varint(parent.added_index);
+    if flags.is_none() {
+        writer.write_varint(parent.added_index);
+    }
 }
 
 pub(super) fn read_header(reader: &mut Reader) -> Result<Header, DecodeError> {
@@ -50,13 +65,20 @@ pub(super) fn read_header(reader: &mut Reader) -> Result<Header, DecodeError> {
     };
     let is_newest = take_bit(NEWEST_VERSION_BIT);
     let version = if is_newest { Some(last_leaf_index) } else { reader.read_optional_varint()? };
-    let mut parent = None;
-    if take_bit(PARENT_BIT) {
-        let document =
-            if take_bit(PARENT_UUID_BIT) { read_uuid(reader)? } else { reader.read_value()? };
+    let has_trailer = take_bit(TRAILER_BIT);
+    let is_uuid = has_trailer && take_bit(PARENT_UUID_BIT);
+    let read_id =
+        |reader: &mut Reader| if is_uuid { read_uuid(reader) } else { reader.read_value() };
+    let (mut extension, mut parent) = (None, None);
+    if take_bit(EXTENSION_BIT) {
+        let flags = if has_trailer { reader.read_value()? } else { 0 };
+        let fields = HeaderExtension::from_flags(flags, reader, Reader::read_varint, read_id)?;
+        (extension, parent) = (Some(fields.0), fields.1);
+    } else if has_trailer {
+        let document = read_id(reader)?;
         parent = Some(Box::new(Parent { document, added_index: reader.read_varint()? }));
     }
-    Ok(Header { status: decode(&[status])?, last_leaf_index, version, parent })
+    Ok(Header { status: decode(&[status])?, last_leaf_index, version, parent, extension })
 }
 
 /// Writes `entry`, and the number of trailing bytes of its principal's digest that precede it.

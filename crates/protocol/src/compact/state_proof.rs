@@ -7,6 +7,7 @@ use freshledger_proof::state::ProofPart;
 use super::cache::{ReceivedCache, SentCache};
 use super::primitives::{Reader, Writer};
 use super::record::{read_entry, read_header, write_entry, write_header};
+use crate::header::EXTENSION_BIT;
 use crate::{DecodeError, Entry, Header, decode};
 
 const KIND_BITS: u32 = 3;
@@ -22,6 +23,7 @@ const KIND_DECLARED: u64 = 7;
 
 /// The length of a header with a version and no parent.
 const HEADER_BYTES: usize = 18;
+const HEADER_VERSION_OFFSET: usize = 9;
 /// The longest entry whose principal has no id: a link with a role, an index and an expiry.
 const FIXED_ENTRY_BYTES_MAX: usize = 33 + 2 + 9 + 8;
 /// Holds the proof of one check.
@@ -131,6 +133,10 @@ pub fn may_prove_parent(proof: &[u8], parts: &[ProofPart]) -> bool {
 
 /// Compares the length of `value` with that of any parent's id, which spares entries a failed decoding.
 fn may_be_header(value: &[u8]) -> bool {
+    if value.first().is_some_and(|tag| tag & !3 == EXTENSION_BIT) {
+        // A group's entry has the same tag, and then the length of an id and no zero byte.
+        return value.get(HEADER_VERSION_OFFSET).is_some_and(|option_tag| *option_tag <= 1);
+    }
     match value.get(HEADER_BYTES..).and_then(|parent| parent.split_first_chunk()) {
         Some((length, rest)) => {
             u32::from_le_bytes(*length) as usize + size_of::<u64>() == rest.len()

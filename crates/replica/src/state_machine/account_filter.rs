@@ -9,7 +9,8 @@ use freshledger_protocol::account_filter::{
     ActivationId, Bucket, FilterChange, FilterStage, Fingerprint, compute_permit_key,
 };
 use freshledger_protocol::{
-    AppliedResets, FormatVersion, Header, ObjectKey, RecoveryReset, WriteBody, decode, encode,
+    AppliedResets, FormatVersion, Header, ObjectKey, RecoveryReset, ShardId, WriteBody, decode,
+    encode,
 };
 
 use super::Batch;
@@ -98,11 +99,18 @@ impl Batch {
         }
     }
 
-    pub(super) fn apply_reset(&mut self, reset: RecoveryReset) -> Result<(), PageError> {
+    /// Applies `reset`, which is in the leaf at `leaf_index` of `shard`.
+    pub(super) fn apply_reset(
+        &mut self,
+        reset: RecoveryReset,
+        shard: ShardId,
+        leaf_index: u64,
+    ) -> Result<(), PageError> {
         if self.format_version < FormatVersion::V3 {
             return Ok(());
         }
         if Arc::make_mut(&mut self.resets).add_reset(reset) {
+            self.invalidate_index(shard, reset.id, leaf_index)?;
             let stage_key = FilterStage::compute_key();
             let stage: FilterStage = read_record(&self.editor, &stage_key)?.unwrap_or_default();
             let stage = stage.clamp(FilterStage::Marking, FilterStage::Required);

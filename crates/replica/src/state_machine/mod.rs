@@ -4,6 +4,7 @@
 //! entries. `docs/reference/write-rules.md` describes the rules.
 
 mod account_filter;
+mod hierarchy;
 mod membership;
 mod narrowing;
 mod plan;
@@ -203,6 +204,9 @@ impl StateMachine {
             }
         };
         let Some(content) = content else { return Ok(None) };
+        if self.frontier.size() == 0 {
+            batch.initialize_index(self.config.shard)?;
+        }
         let leaf = Leaf { format_version: batch.format_version, timestamp_ms, content };
         self.leaf_bytes.clear();
         leaf.serialize(&mut self.leaf_bytes).expect("writing to a Vec cannot fail");

@@ -9,15 +9,16 @@ use freshledger_protocol::limits::{
     DOCUMENT_GROUPS_MAX, IDENTIFIER_BYTES_MAX, INDIRECT_GRANTS_MAX,
 };
 use freshledger_protocol::{
-    Access, Assignment, Entry, EntryPosition, FormatVersion, Header, Identifier, NewParent,
-    ObjectKey, ObjectStatus, Parent, Principal, UntrashRecord, WriteBody, decode, encode,
+    Access, Assignment, BlockRecord, Entry, EntryPosition, FormatVersion, Header, HeaderExtension,
+    Identifier, IndexWrite, NewParent, ObjectKey, ObjectKind, ObjectStatus, Parent, Principal,
+    UntrashRecord, WriteBody, decode, encode,
 };
 use smallvec::SmallVec;
 
 use crate::BrokenVariant;
 
 /// An identifier, and space for the fixed fields of a [`Header`] or an [`Entry`].
-const RECORD_BYTES_MAX: usize = IDENTIFIER_BYTES_MAX + 32;
+const RECORD_BYTES_MAX: usize = IDENTIFIER_BYTES_MAX + 40;
 
 /// The position that stands for an object's narrowings, in the window and in the state. No read
 /// covers its section.
@@ -33,6 +34,12 @@ struct EntryAssignment<'a> {
     access: Option<Access>,
 }
 
+struct BlockAssignment<'a> {
+    position: EntryPosition,
+    account: &'a Principal,
+    is_blocked: bool,
+}
+
 /// Returns whether `access` gives more than `other` at any time.
 fn exceeds_access(access: Option<Access>, other: Option<Access>) -> bool {
     if BrokenVariant::UncomparedExpiries.is_enabled() {
@@ -42,15 +49,28 @@ fn exceeds_access(access: Option<Access>, other: Option<Access>) -> bool {
 }
 
 /// The final value that a write gives each key it names.
+#[derive(Default)]
 pub(super) struct Assignments<'a> {
     status: Option<ObjectStatus>,
     parent: Option<Option<&'a NewParent>>,
+    /// Belongs to `parent`.
+    is_restricted: bool,
     entries: SmallVec<[EntryAssignment<'a>; 4]>,
+    blocks: Vec<BlockAssignment<'a>>,
+    /// The key that a confirmation counts as a write to.
+    confirmed_position: Option<EntryPosition>,
 }
 
 impl<'a> Assignments<'a> {
     pub(super) fn new(body: &'a WriteBody) -> Self {
-        let mut assignments = Self { status: None, parent: None, entries: SmallVec::new() };
+        let mut assignments = Self::default();
+        if let WriteBody::Index(write) = body {
+            assignments.confirmed_position = match &**write {
+                IndexWrite::ConfirmAbsent(edge) => Some(EntryPosition::for_principal(&edge.member)),
+                IndexWrite::ConfirmParent(_) => Some(PARENT_POSITION),
+                _ => None,
+            };
+        }
         for assignment in body.list_assignments().rev() {
             match assignment {
                 Assignment::Entry(principal, access) => {
@@ -58,12 +78,21 @@ impl<'a> Assignments<'a> {
                     assignments.entries.push(EntryAssignment { position, principal, access });
                 }
                 Assignment::Status(status) => _ = assignments.status.get_or_insert(status),
-                Assignment::Parent(parent) => _ = assignments.parent.get_or_insert(parent),
+                Assignment::Parent(..) if assignments.parent.is_some() => {}
+                Assignment::Parent(parent, is_restricted) => {
+                    (assignments.parent, assignments.is_restricted) = (Some(parent), is_restricted);
+                }
+                Assignment::Block(account, is_blocked) => {
+                    let position = EntryPosition::for_block(account);
+                    assignments.blocks.push(BlockAssignment { position, account, is_blocked });
+                }
             }
         }
         // The sort is stable, so the last change to a position comes first and is kept.
         assignments.entries.sort_by_key(|entry| entry.position);
         assignments.entries.dedup_by_key(|entry| entry.position);
+        assignments.blocks.sort_by_key(|block| block.position);
+        assignments.blocks.dedup_by_key(|block| block.position);
         assignments
     }
 
@@ -77,15 +106,18 @@ impl<'a> Assignments<'a> {
         let entries = self.entries.iter().map(|entry| &entry.position);
         let narrowing =
             (version >= FormatVersion::V2 && self.has_removal()).then_some(&NARROWING_POSITION);
-        header.into_iter().chain(parent).chain(entries).chain(narrowing)
+        let blocks = self.blocks.iter().map(|block| &block.position);
+        let positions = header.into_iter().chain(parent).chain(entries).chain(blocks);
+        positions.chain(&self.confirmed_position).chain(narrowing)
     }
 
-    /// Returns whether the write revokes a grant, removes a member, or trashes or moves the document.
-    /// The shard cannot tell what either parent gives, so every move both narrows and widens.
+    /// Returns whether the write revokes a grant, removes a member, blocks an account, or trashes or
+    /// moves the document. The shard cannot tell what either parent gives, so every move both narrows and widens.
     fn has_removal(&self) -> bool {
         self.status == Some(ObjectStatus::Trashed)
             || (self.parent.is_some() && !BrokenVariant::MoveNeverNarrows.is_enabled())
             || self.entries.iter().any(|entry| entry.access.is_none())
+            || self.blocks.iter().any(|block| block.is_blocked)
     }
 
     /// Replaces the hints of `object`, even if its parent stays the same, because an ancestor may
@@ -110,8 +142,12 @@ pub(super) struct Plan<'a> {
     pub(super) object: ObjectKey,
     old_status: ObjectStatus,
     pub(super) new_status: ObjectStatus,
-    /// The parent after the write, if that differs from the one before.
+    /// The parent after the write, if that or `is_restricted` differs from the one before.
     new_parent: Option<Option<&'a Identifier>>,
+    is_restricted: bool,
+    /// Whether `new_parent` is another document than before.
+    pub(super) is_move: bool,
+    blocks: Vec<&'a BlockAssignment<'a>>,
     /// Each changed entry with its current value.
     changes: SmallVec<[(&'a EntryAssignment<'a>, Option<Access>); 4]>,
 }
@@ -126,10 +162,20 @@ impl<'a> Plan<'a> {
         let (old_status, new_status) = (header.status, assignments.status.unwrap_or(header.status));
         let old_parent = header.parent.as_ref().map(|parent| &parent.document);
         let new_parent = assignments.parent.map(|parent| Some(&parent?.document));
-        let new_parent = new_parent
-            .filter(|parent| *parent != old_parent && new_status != ObjectStatus::Deleted);
-        let mut changes = SmallVec::new();
+        let is_restricted = assignments.is_restricted;
+        let new_parent = new_parent.filter(|parent| {
+            (*parent, is_restricted) != (old_parent, header.is_restricted())
+                && new_status != ObjectStatus::Deleted
+        });
+        let is_move = new_parent.is_some_and(|parent| parent != old_parent);
+        let (mut changes, mut blocks) = (SmallVec::new(), Vec::new());
         if new_status != ObjectStatus::Deleted {
+            for block in &assignments.blocks {
+                let record = read_record(editor, &object.to_entry_key(&block.position))?;
+                if record.is_some_and(|it: BlockRecord| it.is_blocked) != block.is_blocked {
+                    blocks.push(block);
+                }
+            }
             for assignment in assignments.entries.iter() {
                 let entry = read_record(editor, &object.to_entry_key(&assignment.position))?;
                 let old_access = entry.as_ref().map(Entry::to_access);
@@ -138,20 +184,39 @@ impl<'a> Plan<'a> {
                 }
             }
         }
-        Ok(Self { object, old_status, new_status, new_parent, changes })
+        Ok(Self {
+            object,
+            old_status,
+            new_status,
+            new_parent,
+            is_restricted,
+            is_move,
+            blocks,
+            changes,
+        })
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.old_status == self.new_status && self.new_parent.is_none() && self.changes.is_empty()
+        self.old_status == self.new_status
+            && self.new_parent.is_none()
+            && self.changes.is_empty()
+            && self.blocks.is_empty()
+    }
+
+    /// Returns whether the write needs reverse or departure records.
+    pub(super) fn needs_index(&self) -> bool {
+        let has_new_member = || self.changes.iter().any(|(entry, _)| entry.access.is_some());
+        self.is_move || (self.object.kind == ObjectKind::Group && has_new_member())
     }
 
     /// Lists the positions through which access may widen: a higher role, a later expiry, a new
-    /// member, an untrash, a resumption or a move.
+    /// member, an unblock, an untrash, a resumption or a move.
     pub(super) fn list_widened_positions(&self) -> impl Iterator<Item = &EntryPosition> {
         let widened = self.changes.iter().filter(|(entry, old)| exceeds_access(entry.access, *old));
         let new_parent = self.new_parent.filter(|_| !BrokenVariant::MoveNeverWidens.is_enabled());
         widened
             .map(|(entry, _)| &entry.position)
+            .chain(self.blocks.iter().filter(|it| !it.is_blocked).map(|it| &it.position))
             .chain(self.is_reactivation().then_some(&EntryPosition::HEADER))
             .chain(new_parent.map(|_| &PARENT_POSITION))
     }
@@ -184,6 +249,17 @@ impl<'a> Plan<'a> {
             let build_parent = |document| Box::new(Parent { document, added_index: leaf_index });
             header.parent = parent.cloned().map(build_parent);
         }
+        let Some(extension) = &mut header.extension else { return };
+        extension.has_blocks |= !self.blocks.is_empty();
+        extension.has_subgroups |=
+            self.object.kind == ObjectKind::Group && self.list_indirect_changes().next().is_some();
+        if self.new_parent.is_some() || self.new_status == ObjectStatus::Deleted {
+            extension.is_restricted = self.is_restricted && header.parent.is_some();
+        }
+        if self.new_parent.is_some() || self.is_untrash() {
+            extension.link_index = Some(leaf_index);
+            header.parent.iter_mut().for_each(|parent| parent.added_index = leaf_index);
+        }
     }
 
     pub(super) fn exceeds_group_limit(&self, editor: &Editor) -> Result<bool, PageError> {
@@ -191,7 +267,7 @@ impl<'a> Plan<'a> {
             self.changes.iter().filter(|(entry, _)| matches!(entry.principal, Principal::Group(_)));
         let added_count = groups.clone().filter(|(_, old_access)| old_access.is_none()).count();
         let removed_count = groups.filter(|(entry, _)| entry.access.is_none()).count();
-        if added_count <= removed_count {
+        if added_count <= removed_count || self.object.kind == ObjectKind::Group {
             return Ok(false);
         }
         let anyone = EntryPosition::for_principal(&Principal::Anyone);
@@ -249,14 +325,19 @@ impl<'a> Plan<'a> {
         version: FormatVersion,
     ) -> Result<(), PageError> {
         let has_start_indexes = version >= FormatVersion::V2;
-        let build_key = |position| self.object.to_entry_key(position);
+        let build_key = |position: &EntryPosition| self.object.to_entry_key(position);
         if self.new_status == ObjectStatus::Deleted {
             editor.remove_range(
                 &build_key(&EntryPosition::UNTRASH),
-                &build_key(&EntryPosition::LAST),
+                &build_key(&EntryPosition::FIRST_BLOCK.to_section_end()),
             )?;
-        } else if has_start_indexes {
+        } else if has_start_indexes && version < FormatVersion::V5 {
             self.update_untrash_record(editor, leaf_index)?;
+        }
+        for &&BlockAssignment { position, account, is_blocked } in &self.blocks {
+            let record =
+                BlockRecord { principal: account.clone(), is_blocked, changed_index: leaf_index };
+            write_record(editor, self.object.to_entry_key(&position), &record)?;
         }
         for (EntryAssignment { position, principal, access }, _) in &self.changes {
             if let Some(Access { role, expires_at }) = *access {
@@ -271,6 +352,24 @@ impl<'a> Plan<'a> {
         }
         Ok(())
     }
+}
+
+/// Gives the `header` of a document or a group the fields of format version 5, if it lacks them.
+pub(super) fn extend_header(
+    editor: &mut Editor,
+    object: &ObjectKey,
+    header: &mut Header,
+) -> Result<(), PageError> {
+    if header.extension.is_some() || object.kind > ObjectKind::Group {
+        return Ok(());
+    }
+    let link_index = header.version.filter(|_| object.kind == ObjectKind::Document);
+    header.extension = Some(HeaderExtension { link_index, ..HeaderExtension::default() });
+    if let Some(link_index) = link_index {
+        header.parent.iter_mut().for_each(|parent| parent.added_index = link_index);
+        editor.remove(&object.to_entry_key(&EntryPosition::UNTRASH))?;
+    }
+    Ok(())
 }
 
 /// Reads and decodes the record at `key`.

@@ -7,7 +7,7 @@ use freshledger_protocol::{
 };
 
 use super::account_filter::lacks_permit;
-use super::plan::{Assignments, Plan, read_record, write_record};
+use super::plan::{Assignments, Plan, extend_header, read_record, write_record};
 use super::{Batch, StateMachine};
 use crate::{BrokenVariant, WriteResult};
 
@@ -27,7 +27,7 @@ impl StateMachine {
             }
             _ => object.compute_shard(self.config.shard_count),
         };
-        if shard != self.config.shard || write.body.validate().is_err()
+        if shard != self.config.shard || write.body.validate().is_err() || write.body.validate_members(self.config.shard_count).is_err()
             // A replica of an earlier release skips such a write, which it cannot decode.
             || (batch.format_version < FormatVersion::NEWEST && batch.format_version < write.required_version())
         {
@@ -45,6 +45,31 @@ impl StateMachine {
         }
         batch.results.push(WriteResult { request_id, leaf_index: Some(size) });
 
+        let (outcome, previous_leaf_index) = match &write.body {
+            WriteBody::Index(index_write) if !index_write.is_confirmation() => {
+                let rejection = match batch.is_revoked(credential)? {
+                    true => Some(Rejection::CredentialRevoked),
+                    false => batch.execute_index_write(index_write, size, timestamp_ms)?,
+                };
+                let outcome = rejection.map_or(Outcome::Unchanged, Outcome::Rejected);
+                self.window.record_write(size, request_id, outcome, &object, std::iter::empty());
+                (outcome, None)
+            }
+            _ => self.change_object(batch, credential, object, &write, timestamp_ms)?,
+        };
+        Ok(Some(LeafContent::Write { credential, write, outcome, previous_leaf_index }))
+    }
+
+    /// Executes `write` as the next leaf. Returns its outcome, and the previous leaf of `object`.
+    fn change_object(
+        &mut self,
+        batch: &mut Batch,
+        credential: CredentialId,
+        object: ObjectKey,
+        write: &Write,
+        timestamp_ms: u64,
+    ) -> Result<(Outcome, Option<u64>), PageError> {
+        let size = self.frontier.size();
         batch.editor.unpack_block(&object.to_header_key())?;
         let editor = &batch.editor;
         let old_header: Option<Header> = read_record(editor, &object.to_header_key())?;
@@ -54,7 +79,11 @@ impl StateMachine {
         let plan = Plan::new(editor, object, &header, &assignments)?;
         let old_header = previous_leaf_index.map(|_| &header);
         let rejection =
-            self.find_rejection(batch, credential, &write, old_header, &plan, timestamp_ms)?;
+            self.find_rejection(batch, credential, write, old_header, &plan, timestamp_ms)?;
+        if batch.format_version >= FormatVersion::V5 {
+            extend_header(&mut batch.editor, &object, &mut header)?;
+            batch.update_departure_pause(&plan, rejection, timestamp_ms)?;
+        }
         let outcome = match rejection {
             Some(rejection) => Outcome::Rejected(rejection),
             None if plan.is_empty() => Outcome::Unchanged,
@@ -73,13 +102,11 @@ impl StateMachine {
             assignments.store_ancestor_hints(&mut batch.editor, &object)?;
             batch.update_filter(&write.body)?;
             RecoveryReset::list_resets(credential, &write.body)
-                .try_for_each(|it| batch.apply_reset(it))?;
+                .try_for_each(|it| batch.apply_reset(it, self.config.shard, size))?;
         }
         let positions = assignments.list_positions(batch.format_version);
-        self.window.record_write(size, request_id, outcome, &object, positions);
-        drop(plan);
-        drop(assignments);
-        Ok(Some(LeafContent::Write { credential, write, outcome, previous_leaf_index }))
+        self.window.record_write(size, write.request_id, outcome, &object, positions);
+        Ok((outcome, previous_leaf_index))
     }
 
     /// Returns the first reason to reject `write`.
@@ -96,8 +123,7 @@ impl StateMachine {
         let is_deleted = |header: Option<&Header>| {
             header.is_some_and(|header| header.status == ObjectStatus::Deleted)
         };
-        let credential_key = ObjectKey::for_credential(credential).to_header_key();
-        if is_deleted(read_record(editor, &credential_key)?.as_ref())
+        if batch.is_revoked(credential)?
             && RecoveryReset::list_resets(credential, &write.body).next().is_none()
         {
             return Ok(Some(Rejection::CredentialRevoked));
@@ -120,7 +146,10 @@ impl StateMachine {
         {
             return Ok(Some(Rejection::StaleBase));
         }
-        Ok(plan.exceeds_group_limit(editor)?.then_some(Rejection::TooManyGroups))
+        if plan.exceeds_group_limit(editor)? {
+            return Ok(Some(Rejection::TooManyGroups));
+        }
+        batch.find_index_rejection(write, plan)
     }
 
     /// Returns whether `write` widens access in conflict with its object's leaves since its base.
@@ -138,5 +167,13 @@ impl StateMachine {
         }
         Ok(plan.list_widened_positions().next().is_some()
             && self.has_conflicting_narrowing(batch, &plan.object, write, timestamp_ms)?)
+    }
+}
+
+impl Batch {
+    fn is_revoked(&self, credential: CredentialId) -> Result<bool, PageError> {
+        let key = ObjectKey::for_credential(credential).to_header_key();
+        let header: Option<Header> = read_record(&self.editor, &key)?;
+        Ok(header.is_some_and(|header| header.status == ObjectStatus::Deleted))
     }
 }

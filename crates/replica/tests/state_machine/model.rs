@@ -89,6 +89,7 @@ impl Object {
             }
             DocumentChange::SetParent(parent) => return self.set_parent(Some(parent.document)),
             DocumentChange::ClearParent => return self.set_parent(None),
+            _ => unreachable!("{change:?} needs format version 5"),
         };
         self.entries.remove(&principal);
         self.entries.extend(access.map(|(role, expires_at)| {
@@ -245,8 +246,13 @@ impl Model {
                 records.insert(key.to_entry_key(&position), encode(&index));
             }
             let parent = parent.map(|document| Parent { document, added_index: move_index }.into());
-            let header =
-                Header { status, last_leaf_index: last_leaf_index.unwrap(), version, parent };
+            let header = Header {
+                status,
+                last_leaf_index: last_leaf_index.unwrap(),
+                version,
+                parent,
+                extension: None,
+            };
             records.insert(key.to_header_key(), encode(&header));
             for (principal, entry) in entries {
                 records.insert(

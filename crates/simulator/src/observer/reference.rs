@@ -108,7 +108,7 @@ impl Object {
             }
             WriteBody::SuspendAccount(_) => object.set_status(ObjectStatus::Suspended),
             WriteBody::ResumeAccount(_) => object.set_status(ObjectStatus::Active),
-            WriteBody::ActivateFormat { .. } => {
+            WriteBody::ActivateFormat { .. } | WriteBody::Index(_) => {
                 return Effect {
                     object_key: body.compute_object_key(),
                     positions: Vec::new(),

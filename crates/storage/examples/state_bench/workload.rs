@@ -141,7 +141,13 @@ fn make_object(kind: ObjectKind, identifier: u64) -> ObjectKey {
 }
 
 fn encode_header(status: ObjectStatus, leaf_index: u64) -> Vec<u8> {
-    encode(&Header { status, last_leaf_index: leaf_index, version: Some(leaf_index), parent: None })
+    encode(&Header {
+        status,
+        last_leaf_index: leaf_index,
+        version: Some(leaf_index),
+        parent: None,
+        extension: None,
+    })
 }
 
 fn draw_leaf_index(seed: u64) -> u64 {

@@ -165,6 +165,7 @@ fn parent_expiry_and_suspension_have_short_forms() {
     );
     let reads = PlannedCheck::new(&build_id("d"), "user:u".parse().unwrap()).reads().to_vec();
     let suspension = encode(&Header {
+        extension: None,
         status: ObjectStatus::Suspended,
         last_leaf_index: 2,
         version: Some(2),

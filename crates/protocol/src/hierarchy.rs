@@ -1,0 +1,180 @@
+//! The records that link an object to one on another shard, and the writes that maintain them.
+//!
+//! - A **reverse record** is on a member's shard, and names a group. While a membership exists, so
+//!   does its record. It can only shorten a denial; no allow rests on it.
+//! - A **departure record** is on a folder, and names a document that may be about to move. The
+//!   folder rejects its own deletion and move until the record is pruned (R8).
+//!
+//! A writer chooses its base, writes the records, and then changes the membership or the parent on
+//! that base. A pruner reads a record, writes a confirmation to the key of that membership or parent,
+//! and removes the record if its `written_index` is unchanged. A writer whose record preceded that
+//! read has an older base than the confirmation, so it is either already applied or rejected (R7).
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_proof::state::Key;
+
+use crate::{Entry, Identifier, ObjectKey, ObjectKind, Principal, ShardId};
+
+/// A reverse record or a departure record. It is encoded like the [`Entry`] of a group with the id
+/// `target`, so that it is packed like one.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReverseRecord {
+    /// The id of the group, or of the moving document.
+    pub target: Identifier,
+    /// Index of the newest leaf that wrote the record.
+    pub written_index: u64,
+}
+
+impl BorshSerialize for ReverseRecord {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let (principal, added_index) = (Principal::Group(self.target.clone()), self.written_index);
+        Entry { principal, role: None, added_index: Some(added_index), expires_at: None }
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ReverseRecord {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match Entry::deserialize_reader(reader)? {
+            Entry {
+                principal: Principal::Group(target),
+                role: None,
+                added_index: Some(written_index),
+                expires_at: None,
+            } => Ok(Self { target, written_index }),
+            _ => Err(io::Error::other("the entry is not a reverse record")),
+        }
+    }
+}
+
+/// A direct membership, whether or not it exists.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Edge {
+    /// The group's id, without the `group:` prefix.
+    pub group: Identifier,
+    /// A user, a service or a group.
+    pub member: Principal,
+}
+
+impl Edge {
+    /// Returns the shard of this edge's reverse record in a cluster of `shard_count` shards.
+    pub fn compute_reverse_shard(&self, shard_count: u8) -> ShardId {
+        ObjectKey::for_memberships(&self.member).compute_shard(shard_count)
+    }
+}
+
+/// The state of a shard's reverse records. They are incomplete on a shard without this record.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IndexState {
+    /// An addition of a member or a move with a lower base is stale, because it may lack its records.
+    pub base_size_min: u64,
+    /// The id of the newest backfill, or of a later [reset](crate::RecoveryReset).
+    pub id: [u8; 16],
+    /// Whether every membership of this shard's accounts and groups has its reverse record.
+    pub is_complete: bool,
+}
+
+impl IndexState {
+    /// Returns the state key of the record, which is equal on all shards.
+    pub fn compute_key() -> Key {
+        ObjectKey { kind: ObjectKind::Index, digest: [0; 32] }.to_header_key()
+    }
+}
+
+/// A write that maintains reverse or departure records. It changes no object's version, and its
+/// outcome is never [`Changed`](crate::Outcome::Changed). Only a confirmation is in an object's history.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum IndexWrite {
+    /// Writes a reverse record for each edge, or renews its `written_index`.
+    AddReverse {
+        /// The shard of each edge's member.
+        shard: ShardId,
+        /// One or more edges.
+        edges: Vec<Edge>,
+    },
+    /// Is rejected if the edge exists, and otherwise counts as a write to its key.
+    ConfirmAbsent(Edge),
+    /// Removes the reverse record of each edge, if it has the given `written_index`.
+    PruneReverse {
+        /// The shard of each edge's member.
+        shard: ShardId,
+        /// One or more edges.
+        edges: Vec<(Edge, u64)>,
+    },
+    /// Writes a departure record for each of `documents`, or renews its `written_index`.
+    Depart {
+        /// The document that gets the records. It must not be deleted.
+        ancestor: Identifier,
+        /// The parent that `ancestor` must have.
+        parent: Option<Identifier>,
+        /// One or more moving documents.
+        documents: Vec<Identifier>,
+    },
+    /// Counts as a write to the key of this document's parent, and so aborts its moves in progress.
+    ConfirmParent(Identifier),
+    /// Removes the departure record of each document, if it has the given `written_index`.
+    PruneDepartures {
+        /// The document that has the records.
+        ancestor: Identifier,
+        /// One or more moving documents.
+        documents: Vec<(Identifier, u64)>,
+    },
+    /// Begins a backfill. An admin sends it only once every shard has certified format version 5.
+    Begin {
+        /// The shard whose [`IndexState`] becomes incomplete.
+        shard: ShardId,
+        /// The backfill's random id.
+        id: [u8; 16],
+    },
+    /// Ends a backfill. It is rejected as a version mismatch unless `id` is the shard's current one.
+    Complete {
+        /// The shard whose [`IndexState`] becomes complete.
+        shard: ShardId,
+        /// The backfill's id.
+        id: [u8; 16],
+    },
+}
+
+impl IndexWrite {
+    /// Returns the key of the written object.
+    pub fn compute_object_key(&self) -> ObjectKey {
+        match self {
+            Self::ConfirmAbsent(edge) => ObjectKey::for_group(&edge.group),
+            Self::ConfirmParent(document)
+            | Self::Depart { ancestor: document, .. }
+            | Self::PruneDepartures { ancestor: document, .. } => ObjectKey::for_document(document),
+            Self::AddReverse { shard, .. }
+            | Self::PruneReverse { shard, .. }
+            | Self::Begin { shard, .. }
+            | Self::Complete { shard, .. } => ObjectKey::for_shard(ObjectKind::Index, *shard),
+        }
+    }
+
+    /// Returns whether the write's leaf becomes the newest in its object's header.
+    pub fn is_confirmation(&self) -> bool {
+        matches!(self, Self::ConfirmAbsent(_) | Self::ConfirmParent(_))
+    }
+
+    /// Returns the number of records or keys that the write names.
+    pub fn count_changes(&self) -> usize {
+        match self {
+            Self::AddReverse { edges, .. } => edges.len(),
+            Self::PruneReverse { edges, .. } => edges.len(),
+            Self::Depart { documents, .. } => documents.len(),
+            Self::PruneDepartures { documents, .. } => documents.len(),
+            _ => 1,
+        }
+    }
+
+    /// Lists the edges whose reverse records this adds or prunes.
+    pub fn list_reverse_edges(&self) -> impl Iterator<Item = &Edge> {
+        let (added, pruned): (&[_], &[_]) = match self {
+            Self::AddReverse { edges, .. } => (edges, &[]),
+            Self::PruneReverse { edges, .. } => (&[], edges),
+            _ => (&[], &[]),
+        };
+        added.iter().chain(pruned.iter().map(|(edge, _)| edge))
+    }
+}
