@@ -1,6 +1,7 @@
 //! What all machines of a run share: the plan, the keys, the manifest and the initial state.
 
 use std::sync::Arc;
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use freshledger_client::TrustedManifest;
@@ -12,6 +13,7 @@ use freshledger_protocol::{
     LearnerList, Manifest, Member, NodeId, NodeLocation, RequestId, ShardId, Signed,
     SignedCredential, SigningKey, Write, WriteBody, encode,
 };
+use freshledger_replica::VerifiedCredential;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion};
 
@@ -21,6 +23,8 @@ use crate::{Config, Plan};
 pub(crate) const ZONE_COUNT: u32 = 3;
 pub(crate) const CREDENTIAL: Credential =
     Credential { id: CredentialId(1), role: CredentialRole::Writer };
+pub(crate) static VERIFIED_CREDENTIAL: LazyLock<VerifiedCredential> =
+    LazyLock::new(|| VerifiedCredential::issue(CREDENTIAL, &derive_key(NodeId(0))));
 
 /// Returns the key of `node`. Node ids start at 1, so id 0 names the root key.
 pub(crate) fn derive_key(node: NodeId) -> SigningKey {

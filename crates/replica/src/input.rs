@@ -36,6 +36,8 @@ pub struct EncodedWrite {
     pub request_id: RequestId,
     /// The encoded [`Command::Write`](freshledger_protocol::Command::Write).
     pub command: Vec<u8>,
+    /// The credential that `command` names.
+    pub credential: crate::VerifiedCredential,
 }
 
 /// The part of a client's request that certification needs. The runtime keeps the reads.

@@ -6,6 +6,7 @@
 mod broken_variant;
 pub mod certification;
 pub mod consensus;
+mod credentials;
 mod evidence;
 mod input;
 mod node;
@@ -16,6 +17,7 @@ mod version;
 mod voter;
 
 pub use broken_variant::BrokenVariant;
+pub use credentials::{CredentialVerifier, VerifiedCredential};
 pub use evidence::{HeadComparison, HeadConflict, VerifiedHead};
 pub use input::{ClientRequest, EncodedWrite, Mark, RequestHandle, Time};
 pub use node::{Node, NodeMetrics};

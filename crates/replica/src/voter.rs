@@ -106,8 +106,8 @@ impl LogAccess for Consensus {
         Consensus::leader(self, shard)
     }
 
-    fn propose(&mut self, shard: ShardId, command: Vec<u8>) {
-        Consensus::propose(self, shard, command);
+    fn propose_write(&mut self, write: &crate::EncodedWrite) {
+        self.propose(write.shard, write.command.clone());
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::{FormatVersion, Greeting, NodeRole, ShardId, ShardMask};
+use freshledger_protocol::{FormatVersion, Greeting, NodeId, NodeRole, ShardId, ShardMask};
 use freshledger_service::{Completion, Service};
 use freshledger_transport::NodeTls;
 use parking_lot::Mutex;
@@ -44,6 +44,14 @@ impl NodeContext {
     pub(crate) fn has_lease(&self, shard: ShardId) -> bool {
         let expiry = self.lease_expiries.lock()[shard.index()];
         expiry.is_some_and(|expiry| Instant::now() < expiry)
+    }
+
+    /// Returns whether the cluster no longer lists the host with the identity `node`.
+    pub(crate) fn is_removed(&self, node: NodeId) -> bool {
+        let manifest = self.manifests.get_newest();
+        let is_host = |id: NodeId| id.to_host() == node.to_host();
+        !manifest.contents.members().any(|member| is_host(member.id))
+            && !self.learners.list_learners().iter().any(|learner| is_host(learner.id))
     }
 
     pub(crate) fn deliver_notifications(&self) {

@@ -143,7 +143,7 @@ impl<Address> Admission<Address> {
     }
 
     /// The working set of one restore may exceed the window, and must not stop the rest of a herd.
-    fn reserve_window(&self, class: Class, cost: usize) -> Reservation {
+    pub(crate) fn reserve_window(&self, class: Class, cost: usize) -> Reservation {
         let cost_max = if class == Class::Restore { self.get_window_size() / 2 } else { cost };
         self.in_progress.reserve(class, cost.min(cost_max))
     }

@@ -10,10 +10,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use freshledger_merkle::log::{LeafReader, ReadError, prove_prefix};
+use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::call::LogLink;
 use freshledger_protocol::compact::ProofParts;
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer, ShardRequest};
-use freshledger_protocol::{ShardId, ShardMask};
-use freshledger_replica::prover::{build_response, prefetch_for_proofs};
+use freshledger_protocol::{ObjectKey, ShardId, ShardMask};
+use freshledger_replica::prover::{ProveError, build_response, prefetch_for_proofs, prove_shard};
 use freshledger_replica::{CertifiedRound, RequestHandle, ShardVersion};
 
 use crate::budget::Reservation;
@@ -47,6 +50,40 @@ pub struct AnswerJob {
     pub write_leaf_indexes: Vec<Option<u64>>,
     /// Where the consistency proof starts.
     pub linked_size: u64,
+    /// The sizes from which a gateway needs further consistency proofs.
+    pub link_sizes: Vec<u64>,
+}
+
+impl AnswerJob {
+    /// Builds the answer from the shard's log in `reader`. It omits a link that the log cannot supply,
+    /// which must not fail the other clients of a gateway.
+    pub fn prove(
+        &self,
+        reader: &(impl LeafReader + ?Sized),
+        access: PageAccess,
+    ) -> Result<ShardAnswer, ProveError> {
+        let Self { request, version, write_leaf_indexes, linked_size, link_sizes } = self;
+        let (shard, size, mut links) = (request.shard, version.head.size, Vec::new());
+        for &from in link_sizes.iter().filter(|from| (1..size).contains(from)) {
+            match prove_prefix(reader, from, size) {
+                Ok(proof) => links.push(LogLink { shard, from, proof }),
+                Err(error @ ReadError::NotCached) => return Err(error.into()),
+                Err(_) => {}
+            }
+        }
+        let mut answer =
+            prove_shard(request, version, write_leaf_indexes, *linked_size, reader, access)?;
+        answer.hints.links = links;
+        Ok(answer)
+    }
+}
+
+/// A response to some shards of a request, with what its answers send ahead of it.
+pub(crate) struct BuiltResponse {
+    pub(crate) shards: ShardMask,
+    pub(crate) response: Response,
+    pub(crate) ancestor_chains: Vec<Vec<ObjectKey>>,
+    pub(crate) links: Vec<LogLink>,
 }
 
 /// The result of an [`AnswerJob`].
@@ -77,7 +114,7 @@ struct Batch {
 impl Batch {
     /// Returns the answer's length.
     fn add_answer(&mut self, shard: ShardId, answer: Answer) -> usize {
-        let answer_bytes = answer.as_ref().map_or(0, count_bytes);
+        let answer_bytes = answer.as_ref().map_or(0, count_answer_bytes);
         match answer {
             Ok(answer) => self.answers.push(answer),
             Err(refusal) => self.refusals.push((shard, refusal)),
@@ -115,14 +152,19 @@ impl Batch {
         Response::Certified(build_response(round, *nonce_index, answers))
     }
 
-    fn take_response(&mut self, is_urgent: bool) -> Option<(ShardMask, Response)> {
+    fn take_response(&mut self, is_urgent: bool) -> Option<BuiltResponse> {
+        let (mut ancestor_chains, mut links) = (Vec::new(), Vec::new());
         let is_complete = self.answers.len() == self.unsent_shards.len();
         let (shards, response) = if let Some((shard, refusal)) = self.refusals.pop() {
             (shard.into(), Response::Refused(shard.into(), refusal))
         } else if !self.answers.is_empty()
             && (is_complete || is_urgent || self.hold_until.is_none())
         {
-            let answers = self.take_answers();
+            let mut answers = self.take_answers();
+            for ShardAnswer { hints, .. } in &mut answers {
+                ancestor_chains.append(&mut hints.ancestor_chains);
+                links.append(&mut hints.links);
+            }
             let shards = answers.iter().map(|answer| answer.head.shard).collect();
             (shards, self.build_response(answers))
         } else {
@@ -130,7 +172,7 @@ impl Batch {
         };
         self.unsent_shards = self.unsent_shards - shards;
         self.reservations.retain(|(shard, _)| !shards.contains(*shard));
-        Some((shards, response))
+        Some(BuiltResponse { shards, response, ancestor_chains, links })
     }
 
     /// Removes the answers that fit in one response.
@@ -138,12 +180,16 @@ impl Batch {
         let (mut answer_count, mut taken_bytes) = (self.answers.len(), self.answer_bytes);
         while taken_bytes > JOINED_BYTES_MAX && answer_count > 1 {
             answer_count -= 1;
-            taken_bytes -= count_bytes(&self.answers[answer_count]);
+            taken_bytes -= count_answer_bytes(&self.answers[answer_count]);
         }
         self.answer_bytes -= taken_bytes;
         let remaining = self.answers.split_off(answer_count);
         std::mem::replace(&mut self.answers, remaining)
     }
+}
+
+fn count_answer_bytes(answer: &ShardAnswer) -> usize {
+    count_bytes(answer) + answer.hints.links.iter().map(count_bytes).sum::<usize>()
 }
 
 pub(crate) fn count_bytes(value: &impl borsh::BorshSerialize) -> usize {
@@ -252,20 +298,18 @@ impl AnswerQueue {
     pub(crate) fn poll_response(
         &mut self,
         mut start_job: impl FnMut(RequestHandle, BatchId, &AnswerJob, bool) -> Option<Answer>,
-    ) -> Option<(RequestHandle, ShardMask, Response)> {
+    ) -> Option<(RequestHandle, BuiltResponse)> {
         let mut blocked_shards = ShardMask::EMPTY;
         for index in 0..self.batches.len() {
             self.start_jobs(index, blocked_shards, &mut start_job);
             let batch = &mut self.batches[index];
             let (handle, answer_bytes) = (batch.handle, batch.answer_bytes);
-            if let Some((shards, response)) =
-                batch.take_response(self.built_bytes >= BUILT_BYTES_MAX)
-            {
+            if let Some(response) = batch.take_response(self.built_bytes >= BUILT_BYTES_MAX) {
                 self.built_bytes -= answer_bytes - batch.answer_bytes;
                 if batch.unsent_shards.is_empty() {
                     self.batches.remove(index);
                 }
-                return Some((handle, shards, response));
+                return Some((handle, response));
             }
             if batch.block_until.is_none() {
                 self.overtake_batch(index, blocked_shards);

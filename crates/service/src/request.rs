@@ -2,13 +2,13 @@
 
 use std::sync::atomic::Ordering;
 
-use freshledger_protocol::schedule::{Class, REQUEST_COST};
+use freshledger_protocol::schedule::{Class, HEAD_COST, REQUEST_COST};
 use freshledger_protocol::wire::{CertifiedRequest, FollowUpRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
-    Command, Credential, CredentialRole, HeadEvidence, Nonce, Read, ShardId, ShardMask,
-    SignedLearnerList, SignedManifest, Write, encode,
+    Command, CredentialRole, HeadEvidence, Nonce, Read, ShardId, ShardMask, SignedLearnerList,
+    SignedManifest, Write, encode,
 };
-use freshledger_replica::{ClientRequest, EncodedWrite};
+use freshledger_replica::{ClientRequest, EncodedWrite, VerifiedCredential};
 
 use crate::service::Service;
 
@@ -43,6 +43,32 @@ pub(crate) struct UncertifiedShard {
     pub(crate) request: ShardRequest,
     /// Empty until the shard's writes are decided.
     pub(crate) write_leaf_indexes: Vec<Option<u64>>,
+    /// From a gateway, the credential of each undecided write. A write without one is not proposed.
+    pub(crate) forwarded_writers: Vec<Option<VerifiedCredential>>,
+    /// From a gateway, the sizes from which its clients need consistency proofs.
+    pub(crate) link_sizes: Vec<u64>,
+}
+
+impl UncertifiedShard {
+    pub(crate) fn new(request: ShardRequest) -> Self {
+        let (write_leaf_indexes, forwarded_writers, link_sizes) = Default::default();
+        Self { request, write_leaf_indexes, forwarded_writers, link_sizes }
+    }
+
+    /// Takes the leaf index of each proposed write from the core's `leaf_indexes`.
+    pub(crate) fn record_leaf_indexes(
+        &mut self,
+        leaf_indexes: &mut impl Iterator<Item = Option<u64>>,
+    ) {
+        for index in self.write_leaf_indexes.len()..self.request.writes.len() {
+            let is_proposed = self.forwarded_writers.get(index).is_none_or(Option::is_some);
+            self.write_leaf_indexes.extend(if is_proposed {
+                leaf_indexes.next()
+            } else {
+                Some(None)
+            });
+        }
+    }
 }
 
 pub(crate) enum Work {
@@ -79,12 +105,22 @@ impl Work {
         Ok(Self::FollowUp { nonce, shards: validate_shards(request, shard_count)? })
     }
 
-    pub(crate) fn list_shard_requests(&self) -> impl Iterator<Item = &ShardRequest> {
-        let shards = match self {
-            Self::Certified { shards, .. } | Self::FollowUp { shards, .. } => &shards[..],
+    fn get_shards(&self) -> &[UncertifiedShard] {
+        match self {
+            Self::Certified { shards, .. } | Self::FollowUp { shards, .. } => shards,
             Self::Query(_) => &[],
-        };
-        shards.iter().map(|shard| &shard.request)
+        }
+    }
+
+    pub(crate) fn get_shards_mut(&mut self) -> &mut [UncertifiedShard] {
+        match self {
+            Self::Certified { shards, .. } | Self::FollowUp { shards, .. } => shards,
+            Self::Query(_) => &mut [],
+        }
+    }
+
+    pub(crate) fn list_shard_requests(&self) -> impl Iterator<Item = &ShardRequest> {
+        self.get_shards().iter().map(|shard| &shard.request)
     }
 
     /// Returns whether this gets hints in the restore class. A follow-up does if it reads an ancestor.
@@ -128,17 +164,21 @@ impl Work {
         self.list_uncertified_shards().iter().try_for_each(check_hosted)
     }
 
-    pub(crate) fn find_required_role(&self) -> CredentialRole {
+    pub(crate) fn find_read_role(&self) -> CredentialRole {
         let roles = self.list_shard_requests().flat_map(|request| {
-            let write_roles = request.writes.iter().map(|write| write.body.required_role());
             let log_role = request.leaf_read.map(|_| CredentialRole::Reader);
-            request.reads.iter().map(Read::get_required_role).chain(write_roles).chain(log_role)
+            request.reads.iter().map(Read::get_required_role).chain(log_role)
         });
+        roles.max().unwrap_or(CredentialRole::Checker)
+    }
+
+    pub(crate) fn find_required_role(&self) -> CredentialRole {
+        let write_roles = self.list_writes().map(|write| write.body.required_role());
         match self {
             Self::Query(Query::InstallManifest(_) | Query::InstallLearners(_)) => {
                 CredentialRole::Admin
             }
-            _ => roles.max().unwrap_or(CredentialRole::Checker),
+            _ => write_roles.fold(self.find_read_role(), Ord::max),
         }
     }
 
@@ -164,7 +204,9 @@ impl Work {
     }
 
     pub(crate) fn estimate_cost(&self) -> usize {
-        REQUEST_COST + self.list_shard_requests().map(ShardRequest::estimate_cost).sum::<usize>()
+        let costs = (self.get_shards().iter())
+            .map(|shard| shard.request.estimate_cost() + shard.link_sizes.len() * HEAD_COST);
+        REQUEST_COST + costs.sum::<usize>()
     }
 }
 
@@ -173,25 +215,26 @@ fn validate_shards(
     shard_count: u8,
 ) -> Result<Vec<UncertifiedShard>, Refusal> {
     request.validate(shard_count).map_err(|error| Refusal::Invalid(error.to_string()))?;
-    let build_shard = |request| UncertifiedShard { request, write_leaf_indexes: Vec::new() };
-    Ok(request.shards.into_iter().map(build_shard).collect())
+    Ok(request.shards.into_iter().map(UncertifiedShard::new).collect())
 }
 
 /// Builds the core's part of a request. It proposes only the writes that are not yet decided.
+/// `credential` is that of the connection, which a gateway lacks.
 pub(crate) fn build_client_request(
     connection_id: u64,
-    credential: Credential,
+    credential: Option<&VerifiedCredential>,
     nonce: Nonce,
     is_timed: bool,
     class: Class,
     shards: &[UncertifiedShard],
 ) -> ClientRequest {
     let undecided = shards.iter().filter(|shard| shard.write_leaf_indexes.is_empty());
-    let writes = undecided.flat_map(|UncertifiedShard { request, .. }| {
-        request.writes.iter().map(|write| EncodedWrite {
-            shard: request.shard,
-            request_id: write.request_id,
-            command: encode(&Command::Write(credential.id, write.clone())),
+    let writes = undecided.flat_map(|UncertifiedShard { request, forwarded_writers, .. }| {
+        request.writes.iter().enumerate().filter_map(move |(index, write)| {
+            let credential = credential.or_else(|| forwarded_writers[index].as_ref())?.clone();
+            let command = encode(&Command::Write(credential.get_credential().id, write.clone()));
+            let (shard, request_id) = (request.shard, write.request_id);
+            Some(EncodedWrite { shard, request_id, command, credential })
         })
     });
     let shards = shards.iter().map(|shard| shard.request.shard).collect();

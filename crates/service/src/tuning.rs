@@ -115,6 +115,8 @@ pub(crate) const RETENTION_DURATION: Duration = Duration::from_millis(250);
 pub(crate) const RETENTION_LEAF_COUNT_MAX: u64 = 32_768;
 /// The certificates whose versions one connection retains. Further ones displace the oldest.
 pub(crate) const RETAINED_CERTIFICATES_MAX: usize = 64;
+/// The same for a gateway, which starts some hundred rounds in a second.
+pub(crate) const GATEWAY_RETAINED_CERTIFICATES_MAX: usize = 256;
 /// A member counts as down for this long after its silence, in which time it catches up.
 pub(crate) const MEMBER_RECOVERY_DELAY: Duration = Duration::from_secs(1);
 /// What a lost segment costs a client, whose connection is too idle for a fast retransmit.

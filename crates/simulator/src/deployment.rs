@@ -1,10 +1,13 @@
 //! The keys and the manifest of the simulated cell.
 
+use std::sync::LazyLock;
+
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH};
 use freshledger_protocol::{
     Cell, Chain, Credential, CredentialId, CredentialRole, Manifest, Member, NodeId, ShardId,
     Signed, SignedCredential, SigningKey,
 };
+use freshledger_replica::VerifiedCredential;
 use freshledger_verifier::TrustedManifest;
 
 use crate::Config;
@@ -12,6 +15,8 @@ use crate::Config;
 /// The credential of every client.
 pub(crate) const CREDENTIAL: Credential =
     Credential { id: CredentialId(1), role: CredentialRole::Admin };
+pub(crate) static VERIFIED_CREDENTIAL: LazyLock<VerifiedCredential> =
+    LazyLock::new(|| VerifiedCredential::issue(CREDENTIAL, &derive_key(NodeId(0))));
 
 /// Returns the key of `node`. Node ids start at 1, so id 0 names the root key.
 pub(crate) fn derive_key(node: NodeId) -> SigningKey {

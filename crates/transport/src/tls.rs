@@ -36,6 +36,8 @@ use crate::{ConnectStep, FrameReader, Socket, TlsIdentity, append_frame, resolve
 const CLIENT_WRITE_BYTES_MAX: usize = 256 << 10;
 /// The ALPN protocol with which a client asks for a [`Greeting`].
 const GREETING_PROTOCOL: &[u8] = b"freshledger/3";
+/// Like [`GREETING_PROTOCOL`], for a gateway, which authenticates with its node's certificate.
+const GATEWAY_PROTOCOL: &[u8] = b"freshledger-gateway/4";
 /// Enough for the most learners, with the longest addresses.
 const GREETING_BYTES_MAX: usize = 32 << 10;
 
@@ -190,6 +192,7 @@ pub struct NodeTls {
     resolver: Arc<CertificateResolver>,
     client_acceptor: Arc<ServerConfig>,
     greeting_acceptor: Arc<ServerConfig>,
+    gateway_acceptor: Arc<ServerConfig>,
     peer_acceptor: Arc<ServerConfig>,
     peer_connector: ClientTls,
 }
@@ -205,18 +208,30 @@ impl NodeTls {
         let peer_config = start_client_config(root_key).with_client_cert_resolver(resolver.clone());
         let client_acceptor =
             build_server_config(WebPkiClientVerifier::no_client_auth(), &resolver);
-        let mut greeting_acceptor = ServerConfig::clone(&client_acceptor);
-        greeting_acceptor.alpn_protocols = vec![GREETING_PROTOCOL.into()];
-        greeting_acceptor.send_half_rtt_data = true;
+        let peer_acceptor = build_server_config(peer_verifier, &resolver);
+        let add_greeting = |acceptor: &ServerConfig, protocol: &[u8]| {
+            let mut acceptor = acceptor.clone();
+            (acceptor.alpn_protocols, acceptor.send_half_rtt_data) = (vec![protocol.into()], true);
+            Arc::new(acceptor)
+        };
         Ok(Self {
             root_key: *root_key,
             node: identity.node(),
+            greeting_acceptor: add_greeting(&client_acceptor, GREETING_PROTOCOL),
+            gateway_acceptor: add_greeting(&peer_acceptor, GATEWAY_PROTOCOL),
             client_acceptor,
-            greeting_acceptor: Arc::new(greeting_acceptor),
-            peer_acceptor: build_server_config(peer_verifier, &resolver),
+            peer_acceptor,
             peer_connector: ClientTls::from_config(peer_config),
             resolver,
         })
+    }
+
+    /// Returns the configuration with which this node's gateway connects to the client address of
+    /// another. It asks for a greeting, and follows [`Self::replace_identity`].
+    pub fn build_gateway_connector(&self) -> ClientTls {
+        let mut connector = self.peer_connector.clone();
+        Arc::make_mut(&mut connector.0).alpn_protocols = vec![GATEWAY_PROTOCOL.into()];
+        connector
     }
 
     /// Uses `identity` for all later handshakes. After an error the previous one stays in use.
@@ -262,12 +277,16 @@ impl NodeTls {
         ClientHandshake(start): ClientHandshake,
         get_greeting: impl FnOnce() -> Greeting,
     ) -> io::Result<TlsStream> {
-        let accepts_greeting =
-            start.client_hello().alpn().into_iter().flatten().any(|name| name == GREETING_PROTOCOL);
-        let handshake = if accepts_greeting {
+        let acceptor =
+            start.client_hello().alpn().into_iter().flatten().find_map(|name| match name {
+                GREETING_PROTOCOL => Some(self.greeting_acceptor.clone()),
+                GATEWAY_PROTOCOL => Some(self.gateway_acceptor.clone()),
+                _ => None,
+            });
+        let handshake = if let Some(acceptor) = acceptor {
             let mut frame = Vec::new();
             append_frame(&mut frame, &get_greeting());
-            start.into_stream_with(self.greeting_acceptor.clone(), |connection| {
+            start.into_stream_with(acceptor, |connection| {
                 connection.writer().write_all(&frame).expect("a greeting fits in the TLS buffer");
             })
         } else {

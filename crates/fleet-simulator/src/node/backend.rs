@@ -10,7 +10,6 @@ use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response};
 use freshledger_protocol::{CredentialRole, Read, ShardId, ShardMask, encode};
 use freshledger_replica::ShardVersion;
-use freshledger_replica::prover::prove_shard;
 use freshledger_service::{Answer, AnswerJob, Backend, Query, StageTimes};
 
 use super::storage::Storage;
@@ -92,7 +91,7 @@ impl Backend for MeteredBackend<'_> {
 
 impl MeteredBackend<'_> {
     pub(super) fn prove_job(&self, job: &AnswerJob) -> Answer {
-        let AnswerJob { request, version, write_leaf_indexes, linked_size } = job;
+        let request = &job.request;
         // All marks of a shard are below one object, so they share a path.
         let mark_count =
             request.reads.iter().filter(|read| matches!(read, Read::Mark { .. })).count();
@@ -103,14 +102,7 @@ impl MeteredBackend<'_> {
         let padding_bytes = self.path_padding_bytes * (2 * state_path_count + log_path_count) / 2;
         self.padding_bytes.update(|total| total + padding_bytes);
         let log = &self.storage.shards[&request.shard].log;
-        let answer = prove_shard(
-            request,
-            version,
-            write_leaf_indexes,
-            *linked_size,
-            log,
-            PageAccess::CachedOnly,
-        );
+        let answer = job.prove(log, PageAccess::CachedOnly);
         Ok(answer.expect("the state and the log are in memory"))
     }
 }

@@ -15,7 +15,7 @@ use freshledger_service::{
 use super::backend::MeteredBackend;
 use super::core_thread::CoreThread;
 use super::events::{CoreInput, NodeMachine, Timer};
-use crate::deployment::CREDENTIAL;
+use crate::deployment::VERIFIED_CREDENTIAL;
 use crate::machine::{ConnectionId, Message, Wakeup, to_instant, to_virtual_time};
 use crate::{Counter, costs};
 
@@ -43,7 +43,12 @@ impl Connection {
             id,
             service: Arc::clone(&service),
             queued_call: None,
-            session: Session::new(to_instant(machine.now), service, id, CREDENTIAL),
+            session: Session::new(
+                to_instant(machine.now),
+                service,
+                id,
+                Some(VERIFIED_CREDENTIAL.clone()),
+            ),
             messages: VecDeque::new(),
             completions: Vec::new(),
             disk_jobs: Vec::new(),

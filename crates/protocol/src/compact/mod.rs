@@ -59,6 +59,8 @@ pub struct EncodingHints {
     pub write_locations: Vec<Option<WriteLocation>>,
     /// The answer's part of a [`Response::AncestorHints`](crate::wire::Response::AncestorHints).
     pub ancestor_chains: Vec<Vec<ObjectKey>>,
+    /// The answer's part of a [`Response::Links`](crate::wire::Response::Links).
+    pub links: Vec<crate::call::LogLink>,
 }
 
 impl PartialEq for EncodingHints {

@@ -14,8 +14,8 @@ pub(crate) trait LogAccess {
     /// Returns whether the replica may record floors, sign and answer.
     fn is_active(&self, shard: ShardId) -> bool;
     fn leader(&self, shard: ShardId) -> Option<NodeId>;
-    /// Hands `command` to the shard's leader. It may be lost.
-    fn propose(&mut self, shard: ShardId, command: Vec<u8>);
+    /// Hands `write` to its shard's leader. It may be lost.
+    fn propose_write(&mut self, write: &crate::EncodedWrite);
 
     /// Returns those of `shards` whose replica is not active.
     fn find_inactive_shards(&self, shards: ShardMask) -> ShardMask {

@@ -147,7 +147,7 @@ impl Requests {
                 shard_writes.leader = raft.leader(write.shard);
             }
             shard_writes.undecided.insert((write.request_id, handle, index));
-            raft.propose(write.shard, write.command.clone());
+            raft.propose_write(write);
         }
         let read_shards = request.shards - undecided_counts.keys().copied().collect();
         let live = LiveRequest {
@@ -289,7 +289,7 @@ impl Requests {
             if writes.leader.is_some() {
                 context.metrics.write_retry_count += writes.undecided.len() as u64;
                 for (_, handle, index) in &writes.undecided {
-                    raft.propose(shard, self.live[handle].request.writes[*index].command.clone());
+                    raft.propose_write(&self.live[handle].request.writes[*index]);
                 }
             }
         }
@@ -315,7 +315,7 @@ impl Requests {
             for (write, result) in live.request.writes.iter().zip(&live.results) {
                 if result.is_none() && live.request.shards.contains(write.shard) {
                     context.metrics.write_retry_count += 1;
-                    raft.propose(write.shard, write.command.clone());
+                    raft.propose_write(write);
                 }
             }
         }

@@ -82,6 +82,7 @@ pub fn prove_shard(
             state_proof_parts,
             write_locations,
             ancestor_chains,
+            links: Vec::new(),
         },
     })
 }

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::prove_prefix;
-use freshledger_merkle::state::{Key, PageAccess};
+use freshledger_merkle::state::{Key, PageAccess, PageError};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{
-    Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask, Write, WriteBody,
+    Credential, CredentialRole, FormatVersion, NodeId, NodeStatus, ObjectKey, ShardId, ShardMask,
+    SignedCredential, Write, WriteBody,
 };
-use freshledger_replica::ShardVersion;
-use freshledger_replica::prover::{ProveError, prove_shard};
+use freshledger_replica::prover::ProveError;
+use freshledger_replica::{ShardVersion, VerifiedCredential};
 use freshledger_service::{Answer, AnswerJob, Backend, BatchId, Completion, Query, StageTimes};
 use tokio::sync::oneshot;
 use tokio::task::{block_in_place, spawn_blocking};
@@ -27,9 +28,22 @@ pub(super) struct NodeBackend {
     pub(super) context: Arc<NodeContext>,
     pub(super) completions: CompletionSender,
     credentials: Arc<Credentials>,
-    credential: Credential,
-    /// The state key of the credential's header.
-    credential_key: Key,
+    caller: Caller,
+}
+
+/// Who is at the other end of a connection.
+#[derive(Clone, Copy)]
+pub(super) enum Caller {
+    /// With the state key of the credential's header.
+    Client(Credential, Key),
+    /// A node that forwards its clients' credentials, and has none itself.
+    Gateway(NodeId),
+}
+
+impl Caller {
+    pub(super) fn for_client(credential: Credential) -> Self {
+        Self::Client(credential, ObjectKey::for_credential(credential.id).to_header_key())
+    }
 }
 
 impl Backend for NodeBackend {
@@ -45,7 +59,40 @@ impl Backend for NodeBackend {
     }
 
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal> {
-        self.credentials.authorize(self.credential, role)
+        match self.caller {
+            Caller::Client(credential, _) => self.credentials.authorize(credential, role),
+            Caller::Gateway(node) if self.context.is_removed(node) => {
+                Err(Refusal::Unauthorized(format!("node {node} has been removed")))
+            }
+            Caller::Gateway(_) if role == CredentialRole::Checker => Ok(()),
+            Caller::Gateway(_) => Err(Refusal::Unauthorized(format!(
+                "the request needs a credential with role {role}"
+            ))),
+        }
+    }
+
+    fn authenticate(&self, credential: SignedCredential) -> Option<VerifiedCredential> {
+        self.credentials.authenticate(credential).ok().filter(|verified| {
+            self.credentials.authorize(verified.get_credential(), CredentialRole::Checker).is_ok()
+        })
+    }
+
+    fn is_revoked(
+        &self,
+        credential: Credential,
+        versions: &[Arc<ShardVersion>],
+    ) -> Result<bool, Refusal> {
+        let key = ObjectKey::for_credential(credential.id).to_header_key();
+        let look_up = |access| {
+            versions.iter().find_map(|version| {
+                self.credentials.authorize_in_state(credential, &key, &version.state, access).ok()
+            })
+        };
+        // Every round of a gateway reads this page, so it is cold only at first.
+        let result = look_up(PageAccess::CachedOnly)
+            .or_else(|| block_in_place(|| look_up(PageAccess::Load)));
+        let build_refusal = || Refusal::Storage("the revocations are unavailable".to_owned());
+        result.map(|result| result.is_err()).ok_or_else(build_refusal)
     }
 
     fn check_write(&self, write: &Write) -> Result<(), Refusal> {
@@ -110,15 +157,29 @@ impl NodeBackend {
         context: Arc<NodeContext>,
         completions: CompletionSender,
         credentials: Arc<Credentials>,
-        credential: Credential,
+        caller: Caller,
     ) -> Self {
-        let credential_key = ObjectKey::for_credential(credential.id).to_header_key();
-        Self { context, completions, credentials, credential, credential_key }
+        Self { context, completions, credentials, caller }
+    }
+
+    /// Refuses a client whose credential `version` revokes. The session checks those of a gateway.
+    fn authorize_in_version(
+        &self,
+        version: &ShardVersion,
+        access: PageAccess,
+    ) -> Result<Result<(), Refusal>, PageError> {
+        let Caller::Client(credential, key) = &self.caller else { return Ok(Ok(())) };
+        self.credentials.authorize_in_state(*credential, key, &version.state, access)
     }
 
     /// A node activates a version before `shard` could reject the write of a revoked credential. This
     /// may wait for one page, which only an admin's activation causes.
     fn authorize_activation(&self, shard: ShardId) -> Result<(), Refusal> {
+        // Gateways serve only an activated cluster, in which the write changes no version.
+        if let Caller::Gateway(_) = self.caller {
+            let is_activated = *self.context.format_version.borrow() == FormatVersion::NEWEST;
+            return is_activated.then_some(()).ok_or(Refusal::Lagging);
+        }
         // Read first, so that the credential is checked in a state that the lease covers.
         let has_lease = self.context.has_lease(shard);
         let unread_shards =
@@ -178,23 +239,17 @@ impl NodeBackend {
         access: PageAccess,
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Answer, ProveError> {
-        let AnswerJob { request, version, write_leaf_indexes, linked_size } = job;
-        if let Err(refusal) = self.credentials.authorize_in_state(
-            self.credential,
-            &self.credential_key,
-            &version.state,
-            access,
-        )? {
+        if let Err(refusal) = self.authorize_in_version(&job.version, access)? {
             return Ok(Err(refusal));
         }
-        let Some(log) = self.context.shards.find_log(request.shard) else {
+        let Some(log) = self.context.shards.find_log(job.request.shard) else {
             return Ok(Err(self.context.manifests.build_redirect()));
         };
         let reader = match access {
             PageAccess::CachedOnly => log.cached_reader(),
             PageAccess::Load => log.blocking_reader().with_cancellation(is_cancelled),
         };
-        prove_shard(request, version, write_leaf_indexes, *linked_size, &reader, access).map(Ok)
+        job.prove(&reader, access).map(Ok)
     }
 
     /// A failed task or channel means that the process is stopping.
@@ -279,12 +334,7 @@ impl NodeBackend {
                 unread_shards.insert(shard);
                 continue;
             };
-            match self.credentials.authorize_in_state(
-                self.credential,
-                &self.credential_key,
-                &version.state,
-                access,
-            ) {
+            match self.authorize_in_version(&version, access) {
                 Ok(result) => result?,
                 Err(_) => unread_shards.insert(shard),
             }

@@ -12,16 +12,16 @@ use freshledger_protocol::limits::REQUEST_BYTES_MAX;
 use freshledger_protocol::wire::{
     Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
 };
-use freshledger_protocol::{ShardMask, decode};
+use freshledger_protocol::{NodeId, ShardMask, decode};
 use freshledger_service::{Action, AdmittedCall, Completion, Session};
-use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
+use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream, get_remote_node};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::coop;
 use tokio::time::{Sleep, sleep, timeout};
 
-use super::backend::NodeBackend;
+use super::backend::{Caller, NodeBackend};
 use super::credentials::Credentials;
 use super::handshake::{HANDSHAKE_TIMEOUT, accept_handshake};
 use super::wire_versions::{
@@ -64,12 +64,14 @@ pub(super) async fn serve_connection(
 ) -> io::Result<()> {
     // Boxed, so that an established connection does not keep the memory of its handshake.
     let (stream, call) = Box::pin(accept_handshake(context, stream, eviction_entry)).await?;
+    // Only a gateway's handshake has a client certificate.
+    let gateway = get_remote_node(&stream).ok();
     let (reader, writer) = tokio::io::split(stream);
     let mut connection = Connection {
         reader: FrameReader::new(reader, HELLO_BYTES_MAX),
         writer: FrameWriter::new(writer),
     };
-    match connection.exchange_frames(context, credentials, call).await {
+    match connection.exchange_frames(context, credentials, gateway, call).await {
         Ok(()) => Ok(()),
         Err(CloseReason::Io(error)) => Err(error),
         Err(CloseReason::Refused(refusal)) => {
@@ -215,6 +217,7 @@ impl Connection {
         &mut self,
         context: &Arc<NodeContext>,
         credentials: Arc<Credentials>,
+        gateway: Option<NodeId>,
         call: Option<AdmittedCall>,
     ) -> Result<(), CloseReason> {
         let hello = timeout(HANDSHAKE_TIMEOUT, self.reader.read_frame()).await;
@@ -222,8 +225,14 @@ impl Connection {
             return Ok(());
         };
         let hello = decode_hello(hello, context)?;
-        let credential =
-            credentials.authenticate(hello.credential).map_err(CloseReason::Refused)?;
+        let (caller, credential) = match gateway {
+            Some(node) => (Caller::Gateway(node), None),
+            None => {
+                let verified =
+                    credentials.authenticate(hello.credential).map_err(CloseReason::Refused)?;
+                (Caller::for_client(verified.get_credential()), Some(verified))
+            }
+        };
         self.reader.set_limit(REQUEST_BYTES_MAX);
         let (sender, completions) = mpsc::unbounded_channel();
         let mut driver = SessionDriver {
@@ -235,12 +244,7 @@ impl Connection {
                 credential,
             )
             .with_wire_version(hello.wire_version),
-            backend: Arc::new(NodeBackend::new(
-                Arc::clone(context),
-                sender,
-                credentials,
-                credential,
-            )),
+            backend: Arc::new(NodeBackend::new(Arc::clone(context), sender, credentials, caller)),
             encoder: ResponseEncoder::for_prover(),
             completions,
             is_blocked: false,

@@ -1,6 +1,6 @@
 //! Authenticates credentials and remembers which are revoked.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use freshledger_merkle::state::{Key, PageAccess, PageError, StateTree};
 use freshledger_protocol::wire::Refusal;
@@ -8,13 +8,11 @@ use freshledger_protocol::{
     Credential, CredentialId, CredentialRole, Header, ObjectStatus, PublicKey, SignedCredential,
     decode,
 };
+use freshledger_replica::{CredentialVerifier, VerifiedCredential};
 use parking_lot::RwLock;
 
-/// Both collections are bounded by the number of credentials that the root key has signed.
 pub(super) struct Credentials {
-    root_key: PublicKey,
-    /// A herd shares few credentials, so this saves a signature check on most connections.
-    verified: RwLock<HashMap<SignedCredential, Credential>>,
+    verifier: CredentialVerifier,
     /// Only a shortcut: each answer is checked against its own certified state, every other response
     /// against the applied state, and the state machine rejects a revoked credential's writes.
     revoked: RwLock<HashSet<CredentialId>>,
@@ -22,18 +20,16 @@ pub(super) struct Credentials {
 
 impl Credentials {
     pub(super) fn new(root_key: PublicKey) -> Self {
-        Self { root_key, verified: RwLock::default(), revoked: RwLock::default() }
+        Self { verifier: CredentialVerifier::new(root_key), revoked: RwLock::default() }
     }
 
-    pub(super) fn authenticate(&self, signed: SignedCredential) -> Result<Credential, Refusal> {
-        if let Some(credential) = self.verified.read().get(&signed) {
-            return Ok(*credential);
-        }
-        let credential = *signed.verify(&self.root_key).map_err(|_| {
+    pub(super) fn authenticate(
+        &self,
+        signed: SignedCredential,
+    ) -> Result<VerifiedCredential, Refusal> {
+        self.verifier.verify(signed).map_err(|_| {
             Refusal::Unauthorized("this cluster's root key did not sign the credential".into())
-        })?;
-        self.verified.write().insert(signed, credential);
-        Ok(credential)
+        })
     }
 
     pub(super) fn authorize(

@@ -9,7 +9,7 @@ use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::{CertifiedShards, RequestHandle};
 
 use super::{Action, Backend, LiveRequest, OVERLOADED, Session, Stage};
-use crate::answer_queue::{Answer, AnswerJob, BatchId, count_bytes};
+use crate::answer_queue::{Answer, AnswerJob, BatchId, BuiltResponse, count_bytes};
 use crate::request::{UncertifiedShard, Work};
 use crate::service::Notification;
 use crate::stages::StageTimes;
@@ -84,10 +84,18 @@ impl<Address: Clone> Session<Address> {
             certified;
         let certified_shards: ShardMask =
             versions.iter().map(|version| version.head.shard).collect();
-        let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
-        if request.deadline.is_some_and(|deadline| now >= deadline) {
+        if self.requests[&handle].deadline.is_some_and(|deadline| now >= deadline) {
             return self.handle_refused(now, backend, handle, certified_shards, OVERLOADED);
         }
+        if !self.authorize_forwarded(now, backend, handle, &versions) {
+            return;
+        }
+        let is_gateway = self.is_gateway();
+        let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
+        let is_retained = match is_gateway {
+            true => request.work.list_writes().next().is_none(),
+            false => request.class == Class::Restore,
+        };
         (request.certified_at, request.core_times) = (certified_at, Some(times));
         let Work::Certified { nonce, ref mut shards, .. } = request.work else { return };
         let repeat_count = request.repeat_count;
@@ -96,8 +104,7 @@ impl<Address: Clone> Session<Address> {
         let certified =
             shards.extract_if(.., |shard| certified_shards.contains(shard.request.shard));
         for (mut shard, version) in certified.zip(versions) {
-            let undecided_count = shard.request.writes.len() - shard.write_leaf_indexes.len();
-            shard.write_leaf_indexes.extend(write_leaf_indexes.by_ref().take(undecided_count));
+            shard.record_leaf_indexes(&mut write_leaf_indexes);
             let Some(linked_size) = self.answers.advance_head(&shard.request, version.head.size)
             else {
                 overtaken.push(shard);
@@ -107,10 +114,10 @@ impl<Address: Clone> Session<Address> {
             if certified_size.load(Ordering::Relaxed) < version.head.size {
                 certified_size.fetch_max(version.head.size, Ordering::Relaxed);
             }
-            let UncertifiedShard { request, write_leaf_indexes } = shard;
-            jobs.push(AnswerJob { request, version, write_leaf_indexes, linked_size });
+            let UncertifiedShard { request, write_leaf_indexes, link_sizes, .. } = shard;
+            jobs.push(AnswerJob { request, version, write_leaf_indexes, linked_size, link_sizes });
         }
-        if request.class == Class::Restore {
+        if is_retained {
             // Without a lease, no later follow-up would be answered.
             let has_lease =
                 |job: &AnswerJob| backend.find_applied_version(job.request.shard).is_some();
@@ -134,6 +141,7 @@ impl<Address: Clone> Session<Address> {
             work,
             stage: Stage::Stalled,
             cost: 0,
+            credentials: original.credentials.clone(),
             repeat_count: original.repeat_count + 1,
             _memory: self.service.admission.request_bytes.reserve(original.class, REQUEST_COST),
             ..*original
@@ -169,8 +177,12 @@ impl<Address: Clone> Session<Address> {
         if let Some((handle, job)) =
             self.answers.add_disk_answer(batch, shard, answer, reserve_memory)
         {
-            let AnswerJob { request, write_leaf_indexes, .. } = job;
-            self.certify_again(handle, vec![UncertifiedShard { request, write_leaf_indexes }]);
+            let AnswerJob { request, write_leaf_indexes, link_sizes, .. } = job;
+            let shard = UncertifiedShard::new(request);
+            self.certify_again(
+                handle,
+                vec![UncertifiedShard { write_leaf_indexes, link_sizes, ..shard }],
+            );
         }
     }
 
@@ -259,7 +271,7 @@ impl<Address: Clone> Session<Address> {
         if self.disk_job_count > 0 {
             self.disk_busy_at = Some(now);
         }
-        let (handle, shards, mut response) =
+        let (handle, BuiltResponse { shards, response, ancestor_chains, links }) =
             self.answers.poll_response(|handle, batch, job, is_overtaken| {
                 let request = &self.requests[&handle];
                 let LiveRequest { class, certified_at, deadline, .. } = *request;
@@ -278,33 +290,32 @@ impl<Address: Clone> Session<Address> {
                 self.disk_job_count += 1;
                 None
             })?;
-        let (admission, class, bytes) =
-            (&self.service.admission, self.requests[&handle].class, count_bytes(&response));
+        let LiveRequest { id, class, deadline, .. } = self.requests[&handle];
+        let (admission, bytes) = (
+            &self.service.admission,
+            count_bytes(&response) + links.iter().map(count_bytes).sum::<usize>(),
+        );
         self.unflushed.push((
             admission.in_progress.reserve(class, bytes),
             admission.response_bytes.reserve(class, bytes),
         ));
-        let hints = self.take_ancestor_hints(handle, &mut response);
+        // A client's restore has had its hints before the round.
+        let has_hints = !ancestor_chains.is_empty()
+            && deadline.is_some()
+            && (self.is_gateway()
+                || (class != Class::Restore && matches!(response, Response::Certified(_))));
         let frame = self.answer_shards(now, backend, handle, shards, response);
-        let Some(hints) = hints else { return Some(frame) };
-        self.responses.push_front(frame);
-        Some(hints)
-    }
-
-    /// Returns the frame that precedes `response`, if that has hints.
-    fn take_ancestor_hints(
-        &self,
-        handle: RequestHandle,
-        response: &mut Response,
-    ) -> Option<ResponseFrame> {
-        let Response::Certified(response) = response else { return None };
-        let mut chains = Vec::new();
-        response.answers.iter_mut().for_each(|it| chains.append(&mut it.hints.ancestor_chains));
-        if chains.is_empty() {
-            return None;
+        if !has_hints && links.is_empty() {
+            return Some(frame);
         }
-        let LiveRequest { id, class, deadline, .. } = self.requests[&handle];
-        (class != Class::Restore && deadline.is_some())
-            .then(|| ResponseFrame::new(id, Response::AncestorHints(chains)))
+        self.responses.push_front(frame);
+        if has_hints {
+            let hints = Response::AncestorHints(ancestor_chains);
+            self.responses.push_front(ResponseFrame::new(id, hints));
+        }
+        if !links.is_empty() {
+            self.responses.push_front(ResponseFrame::new(id, Response::Links(links)));
+        }
+        self.responses.pop_front()
     }
 }

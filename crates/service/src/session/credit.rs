@@ -7,14 +7,19 @@ use freshledger_protocol::wire::{Response, ResponseFrame};
 use freshledger_replica::RequestHandle;
 
 use super::{LiveRequest, Session};
-use crate::tuning::QUEUE_DELAY_MAX;
+use crate::tuning::{CREDIT_MAX, QUEUE_DELAY_MAX};
 
 impl<Address: Clone> Session<Address> {
     pub(super) fn compute_credit(&self, now: Instant, class: Class) -> u32 {
         // A connection delivers in order, so bulk work beside other calls gets one request at a time.
         let must_yield = class == Class::Bulk
             && self.interactive_at.is_some_and(|at| now < at + 2 * QUEUE_DELAY_MAX);
-        let share = if must_yield { 1 } else { self.service.admission.compute_credit(class) };
+        let share = match (must_yield, self.is_gateway()) {
+            (true, _) => 1,
+            // It stands for many clients, and limits its own rounds.
+            (false, true) => CREDIT_MAX,
+            (false, false) => self.service.admission.compute_credit(class),
+        };
         // Requests for a stalled shard must not use up the credit that the other shards need.
         (share + self.classes[class].stalled_cost).try_into().unwrap_or(u32::MAX)
     }

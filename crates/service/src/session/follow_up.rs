@@ -20,10 +20,11 @@ use crate::answer_queue::AnswerJob;
 use crate::budget::Reservation;
 use crate::request::Work;
 use crate::tuning::{
-    RETAINED_CERTIFICATES_MAX, RETENTION_DURATION, RETENTION_LEAF_COUNT_MAX, WAIT_TIMEOUT,
+    GATEWAY_RETAINED_CERTIFICATES_MAX, RETAINED_CERTIFICATES_MAX, RETENTION_DURATION,
+    RETENTION_LEAF_COUNT_MAX, WAIT_TIMEOUT,
 };
 
-/// The versions of one certificate for a request of the restore class.
+/// The versions of one certificate for a request of the restore class, or for a gateway's reads.
 pub(super) struct RetainedVersions {
     nonce: Nonce,
     versions: Vec<Arc<ShardVersion>>,
@@ -83,7 +84,11 @@ impl<Address: Clone> Session<Address> {
         deadline: Option<Instant>,
         jobs: &[AnswerJob],
     ) {
-        if self.retained_versions.len() == RETAINED_CERTIFICATES_MAX {
+        let count_max = match self.is_gateway() {
+            true => GATEWAY_RETAINED_CERTIFICATES_MAX,
+            false => RETAINED_CERTIFICATES_MAX,
+        };
+        if self.retained_versions.len() == count_max {
             self.retained_versions.pop_front();
         }
         let budget = &self.service.admission.request_bytes;
@@ -151,17 +156,20 @@ impl<Address: Clone> Session<Address> {
             }
         }
         let refused = unanswered - certified - self.list_shards_in_rounds(nonce);
+        let is_authorized = self.authorize_forwarded(now, backend, handle, &versions);
         let Some(Work::FollowUp { shards, .. }) =
             self.requests.get_mut(&handle).map(|request| &mut request.work)
         else {
             return false;
         };
-        shards.retain(|shard| !refused.contains(shard.request.shard));
+        let ended = if is_authorized { refused } else { refused | certified };
+        shards.retain(|shard| !ended.contains(shard.request.shard));
         let ready = shards.extract_if(.., |shard| certified.contains(shard.request.shard));
         let jobs = ready.zip(versions).map(|(shard, version)| AnswerJob {
             request: shard.request,
             write_leaf_indexes: Vec::new(),
             linked_size: version.head.size,
+            link_sizes: shard.link_sizes,
             version,
         });
         self.answers.push_batch(now, handle, None, jobs.collect(), 0);
@@ -192,7 +200,7 @@ impl<Address: Clone> Session<Address> {
     /// does not count, or its follow-up could hold the part that it needs.
     fn list_shards_in_rounds(&self, nonce: Nonce) -> ShardMask {
         let requests = self.requests.values().filter(|request| {
-            request.class == Class::Restore
+            (request.class == Class::Restore || self.is_gateway())
                 && !matches!(request.stage, Stage::Unadmitted | Stage::Waiting)
                 && matches!(request.work, Work::Certified { nonce: other, .. } if other == nonce)
         });

@@ -4,6 +4,7 @@ mod calls;
 mod completion;
 mod credit;
 mod follow_up;
+mod forwarded;
 mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,18 +12,25 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::call::ForwardedRequest;
 use freshledger_protocol::schedule::{
     CallHeader, Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule,
 };
 use freshledger_protocol::wire::{
-    Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest, WIRE_VERSION,
+    CertifiedRequest, FollowUpRequest, Refusal, Request, RequestFrame, Response, ResponseFrame,
+    ShardRequest, WIRE_VERSION,
 };
-use freshledger_protocol::{Credential, CredentialRole, Read, ShardId, ShardMask, Write};
-use freshledger_replica::{ClientRequest, CoreTimes, RequestHandle, ShardVersion};
+use freshledger_protocol::{
+    Credential, CredentialRole, Read, ShardId, ShardMask, SignedCredential, Write,
+};
+use freshledger_replica::{
+    ClientRequest, CoreTimes, RequestHandle, ShardVersion, VerifiedCredential,
+};
 
 use self::calls::SessionCalls;
 pub use self::completion::Completion;
 use self::follow_up::RetainedVersions;
+use self::forwarded::ForwardedCredentials;
 use self::watch::{Role, Watch};
 use crate::admission::Decision;
 use crate::answer_queue::{Answer, AnswerJob, AnswerQueue, BatchId};
@@ -40,7 +48,7 @@ use crate::tuning::{
 const OVERLOADED: Refusal =
     Refusal::Overloaded { retry_after_ms: STALL_TIMEOUT.as_millis() as u32 };
 
-/// What a session reads from its node. No method blocks.
+/// What a session reads from its node. Only [`Self::is_revoked`] may block.
 pub trait Backend {
     /// Returns the duration of a pause of the process in which a request that is read at `now` may
     /// have arrived. It only restricts which late writes reach the log, so no promise depends on it.
@@ -50,8 +58,22 @@ pub trait Backend {
 
     /// Refuses a request under the manifest of `version` if the node holds a newer one.
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal>;
-    /// Refuses the connection's credential if it is below `role`, or known to be revoked.
+    /// Refuses the connection's credential if it is below `role`, or known to be revoked. A gateway
+    /// that has not been removed counts as a checker.
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal>;
+    /// Returns a gateway's forwarded `credential`, unless it is invalid or known to be revoked.
+    fn authenticate(&self, _credential: SignedCredential) -> Option<VerifiedCredential> {
+        None
+    }
+    /// Returns whether a forwarded `credential` is revoked in one of the certified `versions`, of the
+    /// backend's choice. It may wait for one page.
+    fn is_revoked(
+        &self,
+        _credential: Credential,
+        _versions: &[Arc<ShardVersion>],
+    ) -> Result<bool, Refusal> {
+        Ok(false)
+    }
     /// Refuses a write that the cell's format version does not permit.
     fn check_write(&self, _write: &Write) -> Result<(), Refusal> {
         Ok(())
@@ -105,6 +127,8 @@ struct LiveRequest {
     id: u64,
     class: Class,
     work: Work,
+    /// Empty unless a gateway has forwarded it.
+    credentials: ForwardedCredentials,
     stage: Stage,
     /// The shards without a response, and their part of the request's cost.
     unanswered_shards: ShardMask,
@@ -143,7 +167,8 @@ struct ClassState {
 pub struct Session<Address: Clone> {
     service: Arc<Service<Address>>,
     address: Address,
-    credential: Credential,
+    /// `None` for a gateway.
+    credential: Option<VerifiedCredential>,
     connection_id: u64,
     wire_version: u16,
     requests: BTreeMap<RequestHandle, LiveRequest>,
@@ -177,12 +202,13 @@ pub struct Session<Address: Clone> {
 }
 
 impl<Address: Clone> Session<Address> {
-    /// Creates the session that the runtime reaches at `address`.
+    /// Creates the session that the runtime reaches at `address`. Without a `credential` it is that of a
+    /// gateway, which the runtime has authenticated by its TLS certificate.
     pub fn new(
         now: Instant,
         service: Arc<Service<Address>>,
         address: Address,
-        credential: Credential,
+        credential: Option<VerifiedCredential>,
     ) -> Self {
         Self {
             address,
@@ -223,6 +249,7 @@ impl<Address: Clone> Session<Address> {
     ) {
         let RequestFrame { id, request, schedule, .. } = frame;
         let (mut shards, header) = (ShardMask::EMPTY, self.calls.next_header.take());
+        let mut credentials = None;
         let work = match request {
             Request::BeginCall(header) => return self.calls.next_header = Some(header),
             Request::WatchMember(member) => {
@@ -232,21 +259,30 @@ impl<Address: Clone> Session<Address> {
                 return self.start_watch(id, member, MemberHealth::Slow);
             }
             Request::Certified(request) => {
-                shards = collect_shards(request.shards.iter().map(|request| request.shard));
+                shards = collect_request_shards(&request);
                 (backend.check_manifest_version(request.manifest_version))
                     .and_then(|()| Work::from_certified(request, self.service.config.shard_count))
             }
             Request::FollowUp(request) => {
-                shards = collect_shards(request.reads.iter().map(|(shard, _)| *shard));
+                shards = collect_follow_up_shards(&request);
                 Work::from_follow_up(request, self.service.config.shard_count)
             }
             Request::GetConsistencyProof { shard, from, to } => {
                 Ok(Work::Query(Query::ConsistencyProof { shard, from, to }))
             }
             Request::Call(_) => Err(Refusal::Invalid("this node is no gateway".into())),
-            Request::Forwarded(_) => Err(Refusal::Invalid("the client is no gateway".into())),
             Request::GetRoster | Request::ChangeMembership(_) | Request::FollowChain(_) => {
                 Err(Refusal::Invalid("the node does not support this request".to_owned()))
+            }
+            Request::Forwarded(forwarded) => {
+                shards = match &forwarded.request {
+                    ForwardedRequest::Certified(request) => collect_request_shards(request),
+                    ForwardedRequest::FollowUp(request) => collect_follow_up_shards(request),
+                };
+                self.accept_forwarded(backend, id, forwarded).map(|(work, accepted)| {
+                    credentials = Some(accepted);
+                    work
+                })
             }
             Request::GetManifest => Ok(Work::Query(Query::Manifest)),
             Request::GetStatus => Ok(Work::Query(Query::Status)),
@@ -259,20 +295,14 @@ impl<Address: Clone> Session<Address> {
         };
         self.role.get_or_insert(Role::Primary);
         let result = work.and_then(|work| {
-            backend.authorize(work.find_required_role())?;
-            work.validate(&self.service)?;
-            work.list_writes().try_for_each(|write| backend.check_write(write))?;
-            if work.may_widen() {
-                backend.check_growth()?;
+            if credentials.is_none() {
+                if self.is_gateway() && !matches!(work, Work::Query(_)) {
+                    return Err(Refusal::Unauthorized("the request has no credential".to_owned()));
+                }
+                backend.authorize(work.find_required_role())?;
             }
-            // Its caller may have given up and listed the object. One that still waits retries.
-            if let Some(Schedule { timeout_ms, .. }) = schedule
-                && work.may_widen()
-                && backend.find_pause(now) >= Some(Duration::from_millis(timeout_ms.into()))
-            {
-                return Err(Refusal::Lagging);
-            }
-            self.add_request(now, id, work, schedule, frame_bytes)
+            self.validate_work(now, backend, &work, schedule)?;
+            self.add_request(now, id, work, credentials.unwrap_or_default(), schedule, frame_bytes)
         });
         match result {
             Ok(handle) => self.queue_request(now, backend, handle, header),
@@ -282,16 +312,41 @@ impl<Address: Clone> Session<Address> {
         }
     }
 
+    fn validate_work(
+        &self,
+        now: Instant,
+        backend: &impl Backend,
+        work: &Work,
+        schedule: Option<Schedule>,
+    ) -> Result<(), Refusal> {
+        work.validate(&self.service)?;
+        work.list_writes().try_for_each(|write| backend.check_write(write))?;
+        if work.may_widen() {
+            backend.check_growth()?;
+        }
+        // Its caller may have given up and listed the object. One that still waits retries.
+        if let Some(Schedule { timeout_ms, .. }) = schedule
+            && work.may_widen()
+            && backend.find_pause(now) >= Some(Duration::from_millis(timeout_ms.into()))
+        {
+            return Err(Refusal::Lagging);
+        }
+        Ok(())
+    }
+
     fn add_request(
         &mut self,
         now: Instant,
         id: u64,
         work: Work,
+        credentials: ForwardedCredentials,
         schedule: Option<Schedule>,
         frame_bytes: usize,
     ) -> Result<RequestHandle, Refusal> {
         let admission = &self.service.admission;
-        let class = work.classify(schedule.map(|schedule| schedule.class), self.credential.role);
+        let own_role = self.credential.as_ref().map(|verified| verified.get_credential().role);
+        let role = own_role.or(credentials.find_highest_role()).unwrap_or(CredentialRole::Checker);
+        let class = work.classify(schedule.map(|schedule| schedule.class), role);
         if self.classes[class].waiting_cost > 2 * CREDIT_MAX + self.classes[class].stalled_cost
             || !admission.request_bytes.has_capacity(class, MEMORY_BYTES_MAX)
         {
@@ -312,6 +367,7 @@ impl<Address: Clone> Session<Address> {
             unanswered_shards: work.list_uncertified_shards(),
             cost: work.estimate_cost(),
             work,
+            credentials,
             stage: Stage::Unadmitted,
             repeat_count: 0,
             received_at: now,
@@ -368,6 +424,10 @@ impl<Address: Clone> Session<Address> {
         let (backlog_cost, expires_at) = (state.waiting_cost, now + wait_timeout);
         state.waiting_cost += cost;
         state.unanswered_cost += cost;
+        // A gateway's round was admitted whole.
+        if self.credential.is_none() && matches!(request.work, Work::FollowUp { .. }) {
+            return Some(self.service.admission.reserve_window(class, cost));
+        }
         let waiting = WaitingRequest { handle, cost, backlog_cost, expires_at };
         let window =
             (self.service.admission)
@@ -389,7 +449,7 @@ impl<Address: Clone> Session<Address> {
         if matches!(request.work, Work::Certified { .. }) {
             backend.read_ahead(request.class, request.work.list_shard_requests());
         }
-        if request.class == Class::Restore && request.work.has_hints() {
+        if request.class == Class::Restore && request.work.has_hints() && !self.is_gateway() {
             self.unhinted_handles.push_back(handle);
         }
         self.submit_work(handle);
@@ -403,7 +463,7 @@ impl<Address: Clone> Session<Address> {
                 handle,
                 build_client_request(
                     self.connection_id,
-                    self.credential,
+                    self.credential.as_ref(),
                     *nonce,
                     self.is_timed(shards),
                     self.requests[&handle].class,
@@ -415,10 +475,11 @@ impl<Address: Clone> Session<Address> {
 
     /// Returns whether a request for `shards` joins a timed round. After one request has needed that,
     /// all get it: it costs a response about 8 bytes, and spares each check of an expiry a step.
+    /// A gateway's requests count as needing it.
     fn is_timed(&self, shards: &[UncertifiedShard]) -> bool {
         let is_expected = &self.service.is_time_expected;
         let mut reads = shards.iter().flat_map(|shard| &shard.request.reads);
-        if reads.any(|read| matches!(read, Read::Time { .. })) {
+        if self.is_gateway() || reads.any(|read| matches!(read, Read::Time { .. })) {
             is_expected.store(true, Ordering::Relaxed);
         }
         is_expected.load(Ordering::Relaxed)
@@ -552,6 +613,14 @@ impl<Address: Clone> Session<Address> {
     pub fn list_handles(&self) -> impl Iterator<Item = RequestHandle> {
         self.requests.keys().copied()
     }
+}
+
+fn collect_request_shards(request: &CertifiedRequest) -> ShardMask {
+    collect_shards(request.shards.iter().map(|request| request.shard))
+}
+
+fn collect_follow_up_shards(request: &FollowUpRequest) -> ShardMask {
+    collect_shards(request.reads.iter().map(|(shard, _)| *shard))
 }
 
 /// Collects the unvalidated `shards` that a mask can hold.

@@ -6,12 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::MemoryTree;
+use freshledger_protocol::call::LogLink;
+use freshledger_protocol::compact::EncodingHints;
 use freshledger_protocol::schedule::{Class, Schedule};
 use freshledger_protocol::wire::*;
 use freshledger_protocol::*;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{
-    CertifiedRound, CertifiedShards, ClientRequest, RequestHandle, ShardVersion,
+    CertifiedRound, CertifiedShards, ClientRequest, CredentialVerifier, RequestHandle,
+    ShardVersion, VerifiedCredential,
 };
 use freshledger_service::*;
 
@@ -59,13 +62,25 @@ pub(crate) struct FakeBackend {
     pub(crate) cached_reads: Vec<Read>,
     pub(crate) read_ahead_shards: RefCell<Vec<(Class, ShardId)>>,
     pub(crate) answer_bytes: usize,
-    pub(crate) hints: freshledger_protocol::compact::EncodingHints,
+    pub(crate) hints: EncodingHints,
     /// The applied version of every shard, or `None` without a lease.
     pub(crate) leased_version: Option<Arc<ShardVersion>>,
+    /// The forwarded credentials that every certified state revokes.
+    pub(crate) revoked_ids: Vec<CredentialId>,
+}
+
+fn derive_root_key() -> SigningKey {
+    SigningKey::from_seed(&[0; 32])
+}
+
+pub(crate) fn issue_credential(id: u8, role: CredentialRole) -> VerifiedCredential {
+    VerifiedCredential::issue(Credential { id: CredentialId(id.into()), role }, &derive_root_key())
 }
 
 impl FakeBackend {
     fn build_answer(&self, job: &AnswerJob) -> ShardAnswer {
+        let shard = job.request.shard;
+        let links = job.link_sizes.iter().map(|&from| LogLink { shard, from, proof: Vec::new() });
         ShardAnswer {
             head: job.version.head,
             linked_size: job.linked_size,
@@ -74,7 +89,7 @@ impl FakeBackend {
             write_leaf_indexes: job.write_leaf_indexes.clone(),
             leaves: Vec::new(),
             leaves_proof: Vec::new(),
-            hints: self.hints.clone(),
+            hints: EncodingHints { links: links.collect(), ..self.hints.clone() },
         }
     }
 }
@@ -86,6 +101,14 @@ impl Backend for FakeBackend {
 
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal> {
         if role <= self.role { Ok(()) } else { Err(Refusal::Unauthorized(role.to_string())) }
+    }
+
+    fn authenticate(&self, credential: SignedCredential) -> Option<VerifiedCredential> {
+        CredentialVerifier::new(derive_root_key().public_key()).verify(credential).ok()
+    }
+
+    fn is_revoked(&self, credential: Credential, _: &[Arc<ShardVersion>]) -> Result<bool, Refusal> {
+        Ok(self.revoked_ids.contains(&credential.id))
     }
 
     fn find_applied_version(&self, _shard: ShardId) -> Option<Arc<ShardVersion>> {
@@ -163,8 +186,14 @@ impl Harness {
     }
 
     pub(crate) fn open_connection(&mut self, role: CredentialRole) -> usize {
-        let (index, credential) =
-            (self.connections.len(), Credential { id: CredentialId(1), role });
+        self.open_session(Some(issue_credential(1, role)))
+    }
+
+    /// Without a `credential`, the connection is a gateway's.
+    pub(crate) fn open_session(&mut self, credential: Option<VerifiedCredential>) -> usize {
+        let index = self.connections.len();
+        let role =
+            credential.as_ref().map_or(CredentialRole::Checker, |it| it.get_credential().role);
         self.connections.push(Connection {
             session: Some(Session::new(self.now, Arc::clone(&self.service), index, credential)),
             backend: FakeBackend {
@@ -175,6 +204,7 @@ impl Harness {
                 answer_bytes: 0,
                 hints: Default::default(),
                 leased_version: None,
+                revoked_ids: Vec::new(),
             },
             is_reading: true,
             is_blocked: false,

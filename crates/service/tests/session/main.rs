@@ -8,6 +8,7 @@ mod calls;
 mod cold_pages;
 mod fairness;
 mod follow_ups;
+mod forwarded;
 mod harness;
 mod large_answers;
 mod random;

@@ -6,9 +6,8 @@ use std::time::Instant;
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer};
-use freshledger_protocol::{CredentialRole, Greeting, ShardId, ShardMask};
-use freshledger_replica::prover::prove_shard;
-use freshledger_replica::{Node, ShardVersion};
+use freshledger_protocol::{CredentialRole, Greeting, ShardId, ShardMask, SignedCredential};
+use freshledger_replica::{Node, ShardVersion, VerifiedCredential};
 use freshledger_service::{Answer, AnswerJob, Backend, Query};
 use rand::RngExt;
 
@@ -16,6 +15,7 @@ use super::forgery::Forger;
 use super::machine::Machine;
 use super::shard::ShardRuntime;
 use crate::Violation;
+use crate::deployment::VERIFIED_CREDENTIAL;
 use crate::environment::Environment;
 
 /// A process as its connections see it during one event.
@@ -42,6 +42,10 @@ impl Backend for NodeBackend<'_> {
 
     fn authorize(&self, _: CredentialRole) -> Result<(), Refusal> {
         Ok(())
+    }
+
+    fn authenticate(&self, credential: SignedCredential) -> Option<VerifiedCredential> {
+        (credential == *VERIFIED_CREDENTIAL.get_signed()).then(|| VERIFIED_CREDENTIAL.clone())
     }
 
     fn find_applied_version(&self, shard: ShardId) -> Option<Arc<ShardVersion>> {
@@ -95,9 +99,7 @@ impl NodeBackend<'_> {
     }
 
     fn prove_job(&self, job: &AnswerJob) -> ShardAnswer {
-        let AnswerJob { request, version, write_leaf_indexes, linked_size } = job;
-        let log = &self.shards[request.shard.index()].log;
-        prove_shard(request, version, write_leaf_indexes, *linked_size, log, PageAccess::Load)
+        job.prove(&self.shards[job.request.shard.index()].log, PageAccess::Load)
             .expect("the log and the state of a certified head are in memory")
     }
 

@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::backend::NodeBackend;
 use super::node_requests::NodeRequests;
-use crate::deployment::CREDENTIAL;
+use crate::deployment::VERIFIED_CREDENTIAL;
 use crate::environment::Environment;
 use crate::event::{ConnectionId, ConnectionTask, NodeMessage, Task};
 use crate::network::Stream;
@@ -43,7 +43,7 @@ impl Connection {
     pub(super) fn new(now: Instant, service: Arc<Service<ConnectionId>>, id: ConnectionId) -> Self {
         Self {
             id,
-            session: Session::new(now, service, id, CREDENTIAL),
+            session: Session::new(now, service, id, Some(VERIFIED_CREDENTIAL.clone())),
             stream: Stream::default(),
             unread_frames: VecDeque::new(),
             blocked_frame: None,

@@ -500,9 +500,16 @@ impl LogAccess for Follower {
     }
 
     /// A voter that is not the leader passes the command on.
-    fn propose(&mut self, shard: ShardId, command: Vec<u8>) {
-        let voter = self.leader(shard).unwrap_or(self.sources.delegate);
-        self.outbox.send(voter, LearnerMessage::Forward(shard, command));
+    fn propose_write(&mut self, write: &crate::EncodedWrite) {
+        let (shard, command) = (write.shard, write.command.clone());
+        let message = match self.format_version >= FormatVersion::V4 {
+            true => {
+                let credential = write.credential.get_signed().clone();
+                LearnerMessage::SignedForward(shard, command, credential)
+            }
+            false => LearnerMessage::Forward(shard, command),
+        };
+        self.outbox.send(self.leader(shard).unwrap_or(self.sources.delegate), message);
     }
 }
 

@@ -48,7 +48,7 @@ pub(in crate::consensus) enum LearnerMessage {
         shard: ShardId,
         base_index: u64,
     },
-    /// A command for the shard's leader.
+    /// A write for the shard's leader. Voters take it only below format version 4.
     Forward(ShardId, Vec<u8>),
     Round(DelegatedRound),
     RoundReply(Box<DelegationReply>),
@@ -73,6 +73,8 @@ pub(in crate::consensus) enum LearnerMessage {
     /// Between the members of a new cell: the log roots of the seals that the sender accepts from a source
     /// which has lost three disks. It has a frame of its own too.
     AcceptedSeals(BTreeMap<ShardId, RootPrefix>),
+    /// Like [`Self::Forward`], with the credential that the write names (R9).
+    SignedForward(ShardId, Vec<u8>, freshledger_protocol::SignedCredential),
 }
 
 /// What the new cell needs because its copy may come from a lost or diverged log.

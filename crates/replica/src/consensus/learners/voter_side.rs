@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::{
-    AvoidedShares, Command, Endpoint, Greeting, NodeId, PublicKey, RecoveryReset, ShardId,
-    SignedLearnerList, SignedManifest, decode,
+    AvoidedShares, Command, Endpoint, FormatVersion, Greeting, NodeId, PublicKey, RecoveryReset,
+    ShardId, SignedCredential, SignedLearnerList, SignedManifest, Write, decode,
 };
 
 use super::LearnerMetrics;
@@ -15,10 +15,10 @@ use super::message::{
     ActiveReplica, GreetingSizes, LearnerMessage, LearnerOutbox, Ping, VoterReport, decode_frame,
 };
 use super::roster::Roster;
-use crate::Output;
 use crate::certification::{DelegatedRound, DelegationReply};
 use crate::consensus::tuning::HEARTBEAT_TICKS;
 use crate::consensus::{Consensus, FrameError, MembershipError};
+use crate::{CredentialVerifier, Output};
 
 /// A learner counts as serving for this many ticks after a ping that says so.
 const SERVING_TICKS: u64 = 4 * HEARTBEAT_TICKS;
@@ -32,6 +32,7 @@ pub(in crate::consensus) struct LearnerPeers {
     learners: BTreeMap<NodeId, LearnerState>,
     is_growth_stopped: bool,
     shard_count: u8,
+    credentials: CredentialVerifier,
 }
 
 #[derive(Default)]
@@ -48,7 +49,27 @@ impl LearnerPeers {
     ) -> Self {
         let (feed, outbox, learners) = Default::default();
         let roster = Roster::new(root_key, cell_index);
-        Self { roster, feed, outbox, learners, is_growth_stopped: false, shard_count }
+        let credentials = CredentialVerifier::new(root_key);
+        Self { roster, feed, outbox, learners, is_growth_stopped: false, shard_count, credentials }
+    }
+
+    /// A learner may forward only what the client with `signed` could have written, and no command of
+    /// the protocol.
+    fn is_client_write(
+        &self,
+        command: &[u8],
+        shard: ShardId,
+        signed: Option<SignedCredential>,
+    ) -> bool {
+        let Ok(Command::Write(id, Write { body, .. })) = decode(command) else { return false };
+        let is_authorized = |signed| {
+            let credential = self.credentials.verify(signed).map(|it| it.get_credential());
+            credential.is_ok_and(|it| it.id == id && it.role >= body.required_role())
+        };
+        RecoveryReset::list_resets(id, &body).next().is_none()
+            && body.validate().is_ok()
+            && body.compute_shard(self.shard_count) == shard
+            && signed.is_none_or(is_authorized)
     }
 
     /// Returns the index up to which no learner needs the entries of `shard`.
@@ -157,22 +178,42 @@ impl Consensus {
                 LearnerMessage::Subscription(subscription) => {
                     feed.handle_subscription(from, &subscription, shards, tick);
                 }
-                LearnerMessage::Forward(shard, command)
-                    if shards.contains(shard)
-                        && is_client_write(&command, shard, self.context.learners.shard_count) =>
-                {
-                    self.propose(shard, command);
+                // The learner proposes it again once it has learned the version.
+                LearnerMessage::Forward(..) if self.context.format_version >= FormatVersion::V4 => {
+                }
+                LearnerMessage::Forward(shard, command) => {
+                    self.propose_forwarded(from, shard, command, None)?
+                }
+                LearnerMessage::SignedForward(shard, command, credential) => {
+                    self.propose_forwarded(from, shard, command, Some(credential))?
                 }
                 LearnerMessage::Round(round) if round.is_well_formed(shards) => rounds.push(round),
                 // The learner still has a manifest from before a move.
-                LearnerMessage::Forward(shard, _)
-                    if self.context.moves.former_shards.contains(shard) => {}
                 LearnerMessage::Round(round)
                     if round.is_well_formed(shards | self.context.moves.former_shards) => {}
                 _ => return Err(FrameError::UnexpectedMessage(from)),
             }
         }
         Ok(rounds)
+    }
+
+    fn propose_forwarded(
+        &mut self,
+        from: NodeId,
+        shard: ShardId,
+        command: Vec<u8>,
+        credential: Option<SignedCredential>,
+    ) -> Result<(), FrameError> {
+        let learners = &self.context.learners;
+        if self.replicas.shards().contains(shard)
+            && learners.is_client_write(&command, shard, credential)
+        {
+            self.propose(shard, command);
+        // After a move, the learner may still have the previous manifest.
+        } else if !self.context.moves.former_shards.contains(shard) {
+            return Err(FrameError::UnexpectedMessage(from));
+        }
+        Ok(())
     }
 
     fn answer_ping(&mut self, from: NodeId, ping: Ping) {
@@ -247,8 +288,31 @@ impl Consensus {
     }
 }
 
-/// A learner may forward only what a client could have written, and no command of the protocol.
-fn is_client_write(command: &[u8], shard: ShardId, shard_count: u8) -> bool {
-    matches!(decode(command), Ok(Command::Write(credential, write))
-        if RecoveryReset::list_resets(credential, &write.body).next().is_none() && write.body.validate().is_ok() && write.body.compute_shard(shard_count) == shard)
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::{
+        Credential, CredentialId, CredentialRole, RequestId, Signed, SigningKey, WriteBody, encode,
+    };
+
+    use super::*;
+
+    #[test]
+    fn forwarded_write_needs_the_signed_credential_that_it_names() {
+        let [root_key, other_key] = [0, 1].map(|seed| SigningKey::from_seed(&[seed; 32]));
+        let learners = LearnerPeers::new(root_key.public_key(), 0, 1);
+        let body = WriteBody::SuspendAccount("user:ann".parse().unwrap());
+        let request_id = RequestId([0; 16]);
+        let write = Write { request_id, base_size: 0, if_version: None, actor: None, body };
+        let command = encode(&Command::Write(CredentialId(1), write));
+        for (id, role, key, expected) in [
+            (1, CredentialRole::Writer, &root_key, true),
+            (2, CredentialRole::Admin, &root_key, false),
+            (1, CredentialRole::Reader, &root_key, false),
+            (1, CredentialRole::Writer, &other_key, false),
+        ] {
+            let signed = Signed::new(Credential { id: CredentialId(id), role }, key);
+            let actual = learners.is_client_write(&command, ShardId(0), Some(signed));
+            assert_eq!(actual, expected, "credential {id} with role {role}");
+        }
+    }
 }
