@@ -51,7 +51,7 @@ impl Cell {
         self.shards.iter().next().expect("a valid cell has a shard")
     }
 
-    fn validate(&self, cell_index: usize) -> Result<(), InputError> {
+    fn validate(&self, cell_index: usize, is_chained: bool) -> Result<(), InputError> {
         let member_count = self.members.len();
         if member_count != CELL_SIZE {
             let reason =
@@ -60,6 +60,10 @@ impl Cell {
         }
         if self.shards.is_empty() {
             return Err(InputError::new("shards", format!("cell {cell_index} has no shard")));
+        }
+        // While a zone is down, links put a majority into another.
+        if is_chained && !self.replacements.is_empty() {
+            return Ok(());
         }
         for Member { zone, .. } in &self.members {
             let node_count = self.members.iter().filter(|member| member.zone == *zone).count();
@@ -191,7 +195,7 @@ impl Manifest {
     }
 
     /// Checks the shard assignment, the zones, and that no id, key or address appears twice. These
-    /// are the rules for the root key: links may later fill a zone, or admit one spare to two cells.
+    /// are the rules for the root key: links may later admit one spare to two cells.
     pub fn validate(&self) -> Result<(), InputError> {
         if !(1..=SHARD_COUNT_MAX).contains(&self.shard_count) {
             let reason = format!("{} is not between 1 and {SHARD_COUNT_MAX}", self.shard_count);
@@ -202,7 +206,7 @@ impl Manifest {
             return Err(InputError::new("window", reason));
         }
         for (cell_index, cell) in self.cells.iter().enumerate() {
-            cell.validate(cell_index)?;
+            cell.validate(cell_index, self.is_chained)?;
         }
         let assigned = self.cells.iter().fold(ShardMask::EMPTY, |mask, cell| mask | cell.shards);
         let assignment_count: usize = self.cells.iter().map(|cell| cell.shards.len()).sum();

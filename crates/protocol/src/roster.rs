@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Enrollment, Hold, Identity, Manifest, NodeId, Release, Removal, Signed, Transition};
+use crate::{
+    Enrollment, Epoch, Hold, Identity, Manifest, NodeId, Release, Removal, Signed, Transition,
+};
 
 /// The applied state of a cell's ordering shard. A node reports it without a proof.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +28,20 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// Returns the decision that starts `epoch`, if it is the newest one.
+    pub fn find_transition(&self, epoch: Epoch) -> Option<&Transition> {
+        self.decisions.last().map(|it| &it.transition).filter(|it| it.epoch == epoch)
+    }
+
+    /// Records a root-signed `manifest` if it is later than the recorded one, and returns whether it is.
+    pub fn record_manifest(&mut self, manifest: &Manifest) -> bool {
+        let is_later = self.manifest.as_ref().is_none_or(|last| last.version < manifest.version);
+        if is_later {
+            self.manifest = Some(manifest.clone());
+        }
+        is_later
+    }
+
     /// Iterates over the enrollments of the hosts that are not removed.
     pub fn list_hosts(&self) -> impl Iterator<Item = &Enrollment> {
         self.enrollments.keys().filter_map(|host| self.find_host(*host))

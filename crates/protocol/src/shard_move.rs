@@ -85,7 +85,8 @@ impl Manifest {
         Ok(manifest)
     }
 
-    pub(crate) fn check_move_complete(&self) -> Result<(), InputError> {
+    /// Fails while a move is in progress.
+    pub fn check_move_complete(&self) -> Result<(), InputError> {
         match self.move_phase {
             MovePhase::Complete => Ok(()),
             _ => Err(InputError::new("move_phase", "shards are moving; finish `cluster add-cell`")),

@@ -42,6 +42,7 @@ fn build_version(shard: ShardId, position: RaftPosition) -> ShardVersion {
         frontier: None,
         state: StateTree::new(),
         is_activated: true,
+        roster: Default::default(),
         resets: Arc::default(),
     }
 }

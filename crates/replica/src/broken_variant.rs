@@ -131,6 +131,16 @@ define_variants! {
     UncomparedSourceClocks,
     /// A new cell accepts the next phase of a move in any state.
     UncheckedMovePhase,
+    /// A member signs a decision that is in its log, and not yet applied.
+    SignUnappliedTransition,
+    /// The ordering shard accepts a second decision for one epoch.
+    SecondDecision,
+    /// The ordering shard accepts a decision during a hold.
+    DecideDuringHold,
+    /// Cell 0 accepts a release during a move.
+    ReleaseWithoutFirstCell,
+    /// Cell 0 accepts a hold whose manifest does not follow its last one.
+    HoldWithoutPrevious,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    AvoidedShares, DiskSurvey, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, ShardMask,
-    SignedLearnerList, SignedManifest,
+    AvoidedShares, DiskSurvey, FormatVersion, Greeting, MembershipChange, NodeId, NodeStatus,
+    Roster, ShardId, ShardMask, SignedLearnerList, SignedManifest,
 };
 
 use crate::certification::{CertificationMetrics, CertificationTuning, LearnerCoordinator};
@@ -142,6 +142,20 @@ impl Node {
             Role::Voter(voter) => voter.handle_manifest(manifest),
             Role::Learner(follower, _) => follower.handle_manifest(manifest),
         }
+    }
+
+    /// See [`Consensus::handle_membership_change`](crate::consensus::Consensus::handle_membership_change).
+    pub fn handle_membership_change(&mut self, change: MembershipChange) -> Result<bool, Refusal> {
+        match &mut self.role {
+            Role::Voter(voter) => voter.consensus.handle_membership_change(change),
+            _ => Err(Refusal::NotActive),
+        }
+    }
+
+    /// Returns the hosts, decisions and hold that a voter has applied.
+    pub fn find_roster(&self) -> Option<Arc<Roster>> {
+        let Role::Voter(voter) = &self.role else { return None };
+        Some(Arc::clone(voter.consensus.get_roster()))
     }
 
     /// Adopts `list` if it is newer, and returns the version that the node then holds. The nodes of

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use freshledger_merkle::log::Frontier;
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{AppliedResets, FormatVersion, Head, RequestId};
+use freshledger_protocol::{AppliedResets, FormatVersion, Head, RequestId, Roster};
 
 /// The index of a Raft entry. An entry yields any number of leaves, so this is never a log size.
 ///
@@ -109,6 +109,8 @@ pub struct ShardVersion {
     pub is_activated: bool,
     /// The resets after recoveries. [`Self::load`] reads them from `state`.
     pub resets: Arc<AppliedResets>,
+    /// Empty except on an ordering shard. [`Self::load`] reads it from `state`.
+    pub roster: Arc<Roster>,
 }
 
 /// What the state machine decided for one write.

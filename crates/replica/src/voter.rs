@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{Cell, NodeId, ShardId, SignedManifest};
+use freshledger_protocol::{Cell, Epoch, NodeId, ShardId, ShardMask, SignedManifest};
 
 use crate::certification::{
     Certification, CertificationMessage, CertificationTuning, Delegate, LogAccess, RaftAccess,
@@ -19,7 +19,12 @@ pub(crate) struct Voter {
     pub(crate) consensus: Consensus,
     pub(crate) certification: Certification,
     pub(crate) delegate: Delegate,
+    /// The signers for which `certification` holds floors, proposals and signatures.
+    signers: Option<Signers>,
 }
+
+/// The epoch, the shards, and the sum of the members' incarnations.
+type Signers = (Epoch, ShardMask, Option<u128>);
 
 impl Voter {
     pub(crate) fn new(startup: Startup, tuning: CertificationTuning) -> Result<Self, StartupError> {
@@ -30,6 +35,7 @@ impl Voter {
             consensus: Consensus::new(startup)?,
             certification,
             delegate: Delegate::default(),
+            signers: None,
         })
     }
 
@@ -43,7 +49,9 @@ impl Voter {
             }
             return Ok(());
         }
-        for message in self.track_signers(|consensus| consensus.handle_peer_frame(from, frame))? {
+        let messages = self.consensus.handle_peer_frame(from, frame)?;
+        self.update_signers();
+        for message in messages {
             self.certification.handle_message(&mut self.consensus, from, message);
         }
         Ok(())
@@ -53,11 +61,12 @@ impl Voter {
         &mut self,
         manifest: SignedManifest,
     ) -> Result<(), MembershipError> {
-        self.track_signers(|consensus| consensus.handle_manifest(manifest))
+        self.consensus.handle_manifest(manifest)
     }
 
     pub(crate) fn flush(&mut self, outputs: &mut Vec<Output>) {
         let first_index = outputs.len();
+        self.update_signers();
         self.delegate.submit_rounds(&mut self.certification, &mut self.consensus);
         self.certification.flush(&mut self.consensus, outputs);
         replace_refusals(
@@ -81,25 +90,26 @@ impl Voter {
         self.consensus.flush(outputs);
     }
 
-    /// Runs an input that may reveal a newer epoch, a handover, or a newer incarnation of any member.
-    fn track_signers<T>(&mut self, handle_input: impl FnOnce(&mut Consensus) -> T) -> T {
+    /// Must precede all signing, because any input may reveal a newer epoch, a handover, or a newer
+    /// incarnation of a member.
+    fn update_signers(&mut self) {
         let tracks_incarnations = !BrokenVariant::KeepRoundsAcrossIncarnations.is_enabled();
-        let identify_signers = |consensus: &Consensus| {
-            let Cell { epoch, shards, .. } = *consensus.cell();
-            (epoch, shards, tracks_incarnations.then(|| consensus.sum_incarnations()))
-        };
-        let previous_signers = identify_signers(&self.consensus);
-        let result = handle_input(&mut self.consensus);
-        if identify_signers(&self.consensus) != previous_signers {
+        let Cell { epoch, shards, .. } = *self.consensus.cell();
+        let signers =
+            (epoch, shards, tracks_incarnations.then(|| self.consensus.sum_incarnations()));
+        if self.signers.replace(signers) != Some(signers) {
             self.certification.handle_signer_change();
         }
-        result
     }
 }
 
 impl LogAccess for Consensus {
     fn is_active(&self, shard: ShardId) -> bool {
         Consensus::is_active(self, shard) && !self.get_fenced_shards().contains(shard)
+    }
+
+    fn is_changing_epoch(&self, shard: ShardId) -> bool {
+        Consensus::is_changing_epoch(self, shard)
     }
 
     fn leader(&self, shard: ShardId) -> Option<NodeId> {

@@ -240,6 +240,10 @@ impl CoreLoop {
                     reply,
                 );
             }
+            Event::GetRoster(reply) => drop(reply.send(self.node.find_roster())),
+            Event::ChangeMembership(change, reply) => {
+                drop(reply.send(self.node.handle_membership_change(*change)))
+            }
             Event::Evidence(event) => self.evidence.handle_event(&mut self.node, *event),
             Event::Stop => {
                 self.stop_deadline.get_or_insert(Instant::now() + DRAIN_TIMEOUT);

@@ -1,9 +1,12 @@
 //! The messages to the core's thread, and those to a client's connection.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{DiskSurvey, NodeId, NodeStatus, SignedLearnerList, SignedManifest};
+use freshledger_protocol::{
+    DiskSurvey, MembershipChange, NodeId, NodeStatus, Roster, SignedLearnerList, SignedManifest,
+};
 use freshledger_replica::{
     ClientRequest, HeadComparison, HeadConflict, NodeMetrics, RequestHandle, VerifiedHead,
 };
@@ -40,6 +43,9 @@ pub(crate) enum Event {
     InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, Refusal>>),
     /// The reply is the version of the node's list, once that is durable.
     InstallLearners(Box<SignedLearnerList>, oneshot::Sender<Result<u64, Refusal>>),
+    GetRoster(oneshot::Sender<Option<Arc<Roster>>>),
+    /// The reply is whether the applied state has the change.
+    ChangeMembership(Box<MembershipChange>, oneshot::Sender<Result<bool, Refusal>>),
     Evidence(Box<EvidenceEvent>),
     Stop,
     Failed(NodeError),

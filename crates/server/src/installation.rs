@@ -26,10 +26,7 @@ impl InstallationReplies {
         reply: oneshot::Sender<Result<T, Refusal>>,
     ) {
         if let Err(error) = result {
-            return drop(reply.send(Err(match error {
-                MembershipError::TooFewActiveMembers(_) => Refusal::NoQuorum,
-                error => Refusal::Invalid(error.to_string()),
-            })));
+            return drop(reply.send(Err(error.into())));
         }
         let queue = Arc::clone(&self.queue);
         tokio::spawn(async move {

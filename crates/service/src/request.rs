@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 use freshledger_protocol::schedule::{Class, HEAD_COST, REQUEST_COST};
 use freshledger_protocol::wire::{CertifiedRequest, FollowUpRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
-    Command, CredentialRole, HeadEvidence, Nonce, Read, ShardId, ShardMask, SignedLearnerList,
-    SignedManifest, Write, encode,
+    Command, CredentialRole, HeadEvidence, MembershipChange, Nonce, Read, ShardId, ShardMask,
+    SignedLearnerList, SignedManifest, Write, encode,
 };
 use freshledger_replica::{ClientRequest, EncodedWrite, VerifiedCredential};
 
@@ -32,6 +32,10 @@ pub enum Query {
     DetailedStatus,
     /// A manifest to adopt.
     InstallManifest(Box<SignedManifest>),
+    /// The hosts, decisions and hold that the node has applied.
+    Roster,
+    /// A change to submit to the node's cell.
+    ChangeMembership(Box<MembershipChange>),
     /// A list of learners to adopt.
     InstallLearners(Box<SignedLearnerList>),
     /// A certified head to compare with the shard's log.
@@ -175,9 +179,9 @@ impl Work {
     pub(crate) fn find_required_role(&self) -> CredentialRole {
         let write_roles = self.list_writes().map(|write| write.body.required_role());
         match self {
-            Self::Query(Query::InstallManifest(_) | Query::InstallLearners(_)) => {
-                CredentialRole::Admin
-            }
+            Self::Query(
+                Query::InstallManifest(_) | Query::InstallLearners(_) | Query::ChangeMembership(_),
+            ) => CredentialRole::Admin,
             _ => write_roles.fold(self.find_read_role(), Ord::max),
         }
     }

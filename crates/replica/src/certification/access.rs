@@ -13,6 +13,10 @@ use crate::RaftPosition;
 pub(crate) trait LogAccess {
     /// Returns whether the replica may record floors, sign and answer.
     fn is_active(&self, shard: ShardId) -> bool;
+    /// Returns whether the replica is inactive only until the shard has activated a link's epoch.
+    fn is_changing_epoch(&self, _shard: ShardId) -> bool {
+        false
+    }
     fn leader(&self, shard: ShardId) -> Option<NodeId>;
     /// Hands `write` to its shard's leader. It may be lost.
     fn propose_write(&mut self, write: &crate::EncodedWrite);
@@ -20,6 +24,11 @@ pub(crate) trait LogAccess {
     /// Returns those of `shards` whose replica is not active.
     fn find_inactive_shards(&self, shards: ShardMask) -> ShardMask {
         shards.iter().filter(|shard| !self.is_active(*shard)).collect()
+    }
+
+    /// Returns those of `shards` for which [`Self::is_changing_epoch`] holds.
+    fn find_changing_shards(&self, shards: ShardMask) -> ShardMask {
+        shards.iter().filter(|shard| self.is_changing_epoch(*shard)).collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Live client requests: the Raft phase of their writes, and the queue for rounds.
 //!
 //! Each shard of a request is in exactly one stage: undecided (a write is not yet applied here),
-//! decided, queued, in a round, or finished.
+//! decided, queued, waiting for an epoch, in a round, or finished.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -69,6 +69,8 @@ pub(super) struct Requests {
     live: BTreeMap<RequestHandle, Box<LiveRequest>>,
     /// The shards of each request that will join the next round.
     queue: BTreeMap<RequestHandle, ShardMask>,
+    /// The shards of each request that join `queue` again once they have activated their epoch.
+    epoch_queue: BTreeMap<RequestHandle, ShardMask>,
     /// Whether a request without writes has joined `queue` since it was last taken.
     has_queued_read: bool,
     /// The same for a restore.
@@ -84,6 +86,7 @@ impl Requests {
         Self {
             live: BTreeMap::new(),
             queue: BTreeMap::new(),
+            epoch_queue: BTreeMap::new(),
             has_queued_read: false,
             has_queued_restore: false,
             timers: BTreeSet::new(),
@@ -125,6 +128,7 @@ impl Requests {
         lagging_shards: ShardMask,
     ) {
         let inactive_shards = raft.find_inactive_shards(request.shards);
+        let inactive_shards = inactive_shards - raft.find_changing_shards(inactive_shards);
         context.emit_refusal(handle, inactive_shards, Refusal::NotActive);
         request.shards = request.shards - inactive_shards;
         // A write would otherwise wait here until this node has applied it.
@@ -170,6 +174,7 @@ impl Requests {
     pub(super) fn remove_request(&mut self, handle: RequestHandle) {
         let Some(live) = self.live.remove(&handle) else { return };
         self.queue.remove(&handle);
+        self.epoch_queue.remove(&handle);
         self.timers.remove(&(live.timer, handle));
         for (index, write) in live.request.writes.iter().enumerate() {
             if live.results[index].is_none() {
@@ -183,10 +188,12 @@ impl Requests {
     pub(super) fn remove_shards(&mut self, context: &mut Context<impl Sized>, shards: ShardMask) {
         context.remove_histories(shards);
         shards.iter().for_each(|shard| self.shard_writes[shard.index()].undecided.clear());
-        self.queue.retain(|_, queued_shards| {
-            *queued_shards = *queued_shards - shards;
-            !queued_shards.is_empty()
-        });
+        for queue in [&mut self.queue, &mut self.epoch_queue] {
+            queue.retain(|_, queued_shards| {
+                *queued_shards = *queued_shards - shards;
+                !queued_shards.is_empty()
+            });
+        }
         for handle in Vec::from_iter(self.live.keys().copied()) {
             let live = self.live.get_mut(&handle).expect("the handle was just listed");
             context.emit_refusal(handle, live.request.shards & shards, Refusal::NotActive);
@@ -281,6 +288,7 @@ impl Requests {
         {
             self.handle_timer(context, raft, handle, lagging_shards);
         }
+        self.requeue_activated_shards(raft);
         for (shard, writes) in (0..SHARD_COUNT_MAX).map(ShardId).zip(&mut self.shard_writes) {
             if writes.undecided.is_empty() || writes.leader == raft.leader(shard) {
                 continue;
@@ -292,6 +300,25 @@ impl Requests {
                     raft.propose_write(&self.live[handle].request.writes[*index]);
                 }
             }
+        }
+    }
+
+    fn requeue_activated_shards(&mut self, raft: &impl LogAccess) {
+        let shards = self.epoch_queue.values().fold(ShardMask::EMPTY, |mask, it| mask | *it);
+        let changing_shards = raft.find_changing_shards(shards);
+        if changing_shards == shards {
+            return;
+        }
+        for (handle, shards) in std::mem::take(&mut self.epoch_queue) {
+            self.enqueue_shards(handle, shards - changing_shards);
+            self.wait_for_epoch(handle, shards & changing_shards);
+        }
+    }
+
+    fn wait_for_epoch(&mut self, handle: RequestHandle, shards: ShardMask) {
+        if !shards.is_empty() {
+            let waiting_shards = self.epoch_queue.entry(handle).or_default();
+            *waiting_shards = *waiting_shards | shards;
         }
     }
 
@@ -344,7 +371,10 @@ impl Requests {
         let mut batch = self.take_queue();
         let shards = batch.iter().fold(ShardMask::EMPTY, |mask, request| mask | request.shards);
         let inactive_shards = raft.find_inactive_shards(shards);
+        let changing_shards = raft.find_changing_shards(inactive_shards);
         batch.retain_mut(|request| {
+            self.wait_for_epoch(request.handle, request.shards & changing_shards);
+            request.shards = request.shards - changing_shards;
             self.refuse_shards(context, request, inactive_shards, &Refusal::NotActive);
             self.refuse_shards(context, request, lagging_shards, &Refusal::Lagging);
             !request.shards.is_empty()

@@ -1,9 +1,11 @@
 //! The state that all replicas of a node share.
 
+use std::sync::Arc;
+
 use freshledger_protocol::limits::CANCELED_WRITE_VALIDITY_MAX;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, ClockStatus, Epoch, EpochStatement, FormatVersion, NodeId, PublicKey, ShardId,
+    Cell, ClockStatus, Epoch, EpochStatement, FormatVersion, NodeId, PublicKey, Roster, ShardId,
     SignedManifest, SigningKey,
 };
 use rand::rngs::StdRng;
@@ -46,6 +48,9 @@ pub(super) struct Context {
     pub(super) manifest: SignedManifest,
     /// The node's cell in `manifest`.
     pub(super) cell: Cell,
+    pub(super) cell_index: usize,
+    /// As applied on the ordering shard of `cell`.
+    pub(super) roster: Arc<Roster>,
     pub(super) shard_count: u8,
     /// Whether `cell` has replaced this node.
     pub(super) is_retired: bool,

@@ -1,6 +1,7 @@
 //! Why the consensus module rejects a peer frame or a manifest.
 
 use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{DecodeError, ManifestError, NodeId, ShardId};
 
 /// A frame that was rejected as a whole, with no effect.
@@ -50,7 +51,19 @@ pub enum MembershipError {
     /// attempt may succeed.
     #[error("{0} of the members that remain are active; a replacement needs {QUORUM}")]
     TooFewActiveMembers(usize),
+    /// The manifest is chained, and the cell may still have nodes of release 0.3.0.
+    #[error("a chained manifest needs format version 5; run `cluster upgrade`")]
+    FormatNotActivated,
     /// The next phase of a move of shards cannot begin. A later attempt may succeed.
     #[error("the move of shards cannot continue yet: {0}")]
     MoveNotReady(&'static str),
+}
+
+impl From<MembershipError> for Refusal {
+    fn from(error: MembershipError) -> Self {
+        match error {
+            MembershipError::TooFewActiveMembers(_) => Self::NoQuorum,
+            error => Self::Invalid(error.to_string()),
+        }
+    }
 }

@@ -1,5 +1,7 @@
 //! The peer frame: the sender's incarnation vector and messages for any number of shards.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::schedule::{deserialize_trailer, serialize_trailer};
 use freshledger_protocol::{
@@ -47,6 +49,8 @@ pub(super) enum PeerMessage {
     Report(MemberReport),
     /// The answer of a node that reports a voucher, or has resets to apply.
     RecoveryAnswerWithResets(RecoveryNonce, Vec<ReplicaReport>, Vec<RequiredReset>),
+    /// A member's signature of the applied decision that starts this epoch.
+    TransitionSignature(Epoch, Signature),
 }
 
 impl PeerMessage {
@@ -80,10 +84,31 @@ pub(super) struct SizeReport {
 }
 
 /// Identifies the sender's manifest. The digest tells apart two manifests of one version.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct ManifestStamp {
     pub(super) version: u64,
     pub(super) cell_digest: [u8; 8],
+    /// The cell's epoch if the manifest is chained, since a link does not raise the version.
+    pub(super) epoch: Option<Epoch>,
+}
+
+/// Set in the encoded `version` if `epoch` follows `cell_digest`.
+const EPOCH_FLAG: u64 = 1 << 63;
+
+impl BorshSerialize for ManifestStamp {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flag = if self.epoch.is_some() { EPOCH_FLAG } else { 0 };
+        (self.version | flag, self.cell_digest).serialize(writer)?;
+        serialize_trailer(&self.epoch, writer)
+    }
+}
+
+impl BorshDeserialize for ManifestStamp {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, cell_digest): (u64, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let epoch = (version & EPOCH_FLAG != 0).then(|| Epoch::deserialize_reader(reader));
+        Ok(Self { version: version & !EPOCH_FLAG, cell_digest, epoch: epoch.transpose()? })
+    }
 }
 
 /// The sender's format versions.
@@ -139,6 +164,7 @@ impl Frame {
                 | PeerMessage::SizeReport(_)
                 | PeerMessage::ReportRequest(_)
                 | PeerMessage::Report(_)
+                | PeerMessage::TransitionSignature(..)
                 | PeerMessage::Manifest(_) => {}
             }
         }

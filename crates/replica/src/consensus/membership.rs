@@ -1,19 +1,16 @@
 //! The node's side of a membership change: which manifest it holds, and who its peers are.
 //!
-//! The root key signs a new manifest. Besides its members, each cell lists its `replacements`: for
-//! every epoch after the first, the retired member and the id of its successor. So the newest
-//! manifest defines the members and keys of every epoch, and a node or client that is several
-//! epochs behind needs no other.
+//! A manifest lists each cell's `replacements`: for every epoch after the first, the retired member
+//! and the id of its successor. So the newest one defines the members and keys of every epoch. A
+//! replacement is a [link](super::transitions) of the manifest's chain. Before the activation of format
+//! version 5, it is a new root-signed manifest.
 //!
-//! A node adopts a manifest only if the version is higher and the history continues its own. It
-//! writes the manifest to its WAL and its `manifest_file`, and passes it to its peers. Nodes that
-//! hold different manifests of one version ignore each other, so an interrupted replacement must
-//! resume with the manifest that it first signed.
+//! A node adopts a manifest only if the history continues its own. It writes the manifest to its WAL
+//! and its `manifest_file`, and passes it to its peers. Nodes that hold different histories ignore each
+//! other.
 //!
-//! 1. An admin installs the manifest on any member. That node refuses, and nothing changes, unless
-//!    three of the members that remain are active and do not lag.
-//! 2. Each node stops signing for the old epoch when it adopts the manifest, and from then on
-//!    answers clients that hold an older one with `ManifestOutdated`.
+//! 1. A replacement begins only while three of the members that remain are active.
+//! 2. Each node stops signing for the old epoch when it adopts the replacement.
 //! 3. Each shard's leader commits an **epoch leaf**. A replica that applies it enters the joint
 //!    configuration, in which Raft needs a majority of the old members and of the new ones.
 //! 4. Each old member that has applied the leaf signs an `EpochStatement`. The leader commits three
@@ -22,32 +19,43 @@
 //!    them.
 //! 5. A replica that applies the activation leaf leaves the joint configuration and signs for the
 //!    new epoch.
-//! 6. The new node starts with the new manifest and an empty, unformatted data directory, and
-//!    recovers like any node that lost its disk.
-//! 7. Stop the retired node and destroy its key. Only then wipe its disk.
+//! 6. The successor starts with an empty WAL, and recovers like any node that lost its disk.
+//! 7. The retired node's key is destroyed. Only then is its WAL dropped.
 //!
-//! Steps 2 to 5 need neither the new node nor the retired one, and continue by themselves after any
-//! crash. A shard refuses requests during them, for about two commits and a round trip; clients
-//! retry.
-//!
-//! Start the new node only after step 1 has succeeded. It passes its manifest to its peers too,
-//! without the check of step 1.
+//! Steps 2 to 5 need neither the successor nor the retired node, and continue by themselves after any
+//! crash. Requests wait during them, for about two commits and a round trip.
 //!
 //! A retired node that still has its key remains part of its epochs' fault model.
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, Manifest, NodeId, PublicKey, ShardMask, SignedManifest, encode};
+use freshledger_protocol::{
+    Cell, FormatVersion, Manifest, ManifestError, NodeId, PublicKey, ReplicaState, ShardId,
+    ShardMask, SignedManifest, encode,
+};
 
 use super::Consensus;
 use super::configuration::Configuration;
+use super::context::Context;
 use super::error::{FrameError, MembershipError};
 use super::frame::{Frame, ManifestStamp, PeerMessage};
+use super::replica::Replica;
 
 impl ManifestStamp {
-    pub(super) fn new(version: u64, cell: &Cell) -> Self {
+    pub(super) fn new(manifest: &Manifest, cell: &Cell) -> Self {
         let digest = hash_leaf(&encode(cell));
-        Self { version, cell_digest: *digest.first_chunk().expect("a digest has 32 bytes") }
+        let cell_digest = *digest.first_chunk().expect("a digest has 32 bytes");
+        Self {
+            version: manifest.version,
+            cell_digest,
+            epoch: manifest.is_chained.then_some(cell.epoch),
+        }
+    }
+
+    /// Returns whether the holder of `other` has a later root-signed manifest, or a further link.
+    fn lacks_part_of(&self, other: &Self) -> bool {
+        (self.epoch.is_some(), self.version) < (other.epoch.is_some(), other.version)
+            || self.epoch < other.epoch
     }
 }
 
@@ -55,14 +63,35 @@ impl Consensus {
     /// Adopts an operator's manifest if it is newer, passes it to the peers, and starts the
     /// membership change that it describes. Repeating the call has no effect.
     pub fn handle_manifest(&mut self, manifest: SignedManifest) -> Result<(), MembershipError> {
-        let Some((contents, cell)) = self.open_newer_manifest(&manifest)? else { return Ok(()) };
-        self.check_move_readiness(contents)?;
-        let active_count = self.count_active_members(cell);
-        if cell.epoch > self.context.cell.epoch && active_count < QUORUM {
+        let Some((merged, cell)) = self.open_newer_manifest(&manifest)? else { return Ok(()) };
+        let contents = merged.get_unverified();
+        if contents.version > self.manifest_stamp.version {
+            self.check_move_readiness(contents)?;
+        }
+        let active_count = self.count_active_members(&cell);
+        // A link is final, whether this node adopts it or not.
+        if !contents.is_chained && cell.epoch > self.context.cell.epoch && active_count < QUORUM {
             return Err(MembershipError::TooFewActiveMembers(active_count));
         }
-        self.adopt_manifest(&manifest, contents, cell);
+        let starts_chains = contents.is_chained && self.manifest_stamp.epoch.is_none();
+        if starts_chains && self.format_version() < FormatVersion::V5 {
+            return Err(MembershipError::FormatNotActivated);
+        }
+        self.adopt_manifest(merged);
         Ok(())
+    }
+
+    /// Returns whether the replica of `shard` only waits for the leaves of a link before it signs again.
+    pub(crate) fn is_changing_epoch(&self, shard: ShardId) -> bool {
+        let Context { cell, is_retired, .. } = &self.context;
+        let is_behind = |replica: &Replica| {
+            replica.configuration() < Configuration::from_cell(cell)
+                && replica.state() == ReplicaState::Active
+                && !replica.is_arriving(cell)
+        };
+        self.manifest_stamp.epoch.is_some()
+            && !is_retired
+            && self.replicas.find(shard).is_some_and(is_behind)
     }
 
     /// Returns the newest manifest that the node holds.
@@ -85,7 +114,7 @@ impl Consensus {
         if frame.manifest == self.manifest_stamp {
             return Ok(true);
         }
-        let is_sender_behind = frame.manifest.version < self.manifest_stamp.version;
+        let is_sender_behind = frame.manifest.lacks_part_of(&self.manifest_stamp);
         for message in &frame.messages {
             match message {
                 PeerMessage::Manifest(manifest) => self.adopt_newer_manifest(manifest)?,
@@ -93,7 +122,9 @@ impl Consensus {
                 _ => {}
             }
         }
-        Ok(is_sender_behind || frame.manifest.cell_digest == self.manifest_stamp.cell_digest)
+        let is_receiver_behind = self.manifest_stamp.lacks_part_of(&frame.manifest);
+        Ok(is_sender_behind && !is_receiver_behind
+            || frame.manifest.cell_digest == self.manifest_stamp.cell_digest)
     }
 
     /// A peer whose manifest does not list this node answers nothing, so it appears to be down.
@@ -118,12 +149,12 @@ impl Consensus {
         self.peers = members.filter(|&member| member != self.context.node).collect();
     }
 
-    fn open_newer_manifest<'a>(
+    fn open_newer_manifest(
         &self,
-        signed: &'a SignedManifest,
-    ) -> Result<Option<(&'a Manifest, &'a Cell)>, MembershipError> {
-        let current = (&self.context.manifest, self.manifest_stamp.version, &self.context.cell);
-        open_newer_manifest(signed, &self.context.root_key, current)
+        signed: &SignedManifest,
+    ) -> Result<Option<(SignedManifest, Cell)>, MembershipError> {
+        let Context { root_key, manifest, cell, .. } = &self.context;
+        open_newer_manifest(signed, root_key, manifest, cell)
     }
 
     /// Adopts a manifest that another node has passed on, if it is newer.
@@ -131,27 +162,32 @@ impl Consensus {
         &mut self,
         signed: &SignedManifest,
     ) -> Result<(), MembershipError> {
-        if let Some((manifest, cell)) = self.open_newer_manifest(signed)? {
-            self.adopt_manifest(signed, manifest, cell);
+        if let Some((merged, _)) = self.open_newer_manifest(signed)? {
+            self.adopt_manifest(merged);
         }
         Ok(())
     }
 
-    fn adopt_manifest(&mut self, signed: &SignedManifest, manifest: &Manifest, cell: &Cell) {
-        let (version, departing_shards) =
-            (manifest.version, self.context.cell.shards - cell.shards);
-        tracing::info!(version, epoch = cell.epoch.0, "adopted a newer manifest");
-        self.manifest_stamp = ManifestStamp::new(version, cell);
+    /// Adopts a verified manifest that continues the node's own.
+    pub(super) fn adopt_manifest(&mut self, signed: SignedManifest) {
+        let (manifest, cell_index) = (signed.get_unverified(), self.context.cell_index);
+        let cell = manifest.find_cell(cell_index).expect("the manifest continues the cell");
+        let previous_cell = std::mem::replace(&mut self.context.cell, cell.clone());
+        tracing::info!(
+            version = manifest.version,
+            epoch = cell.epoch.0,
+            "adopted a newer manifest"
+        );
+        self.manifest_stamp = ManifestStamp::new(manifest, cell);
         self.context.is_retired = cell.find_member(self.context.node).is_none();
-        (self.context.manifest, self.context.cell) = (signed.clone(), cell.clone());
+        self.context.manifest = signed.clone();
         self.send_manifest_to_partners();
         self.context.moves.adopt_manifest(manifest);
-        if !departing_shards.is_empty() {
-            self.replicas.mark_dirty(departing_shards);
-            self.context.learners.broadcast_manifest(signed);
+        if *cell != previous_cell {
+            self.transition_signatures.clear();
+            self.replicas.mark_dirty(previous_cell.shards);
+            self.context.learners.broadcast_manifest(&signed);
         }
-        let cell_index =
-            manifest.find_host_cell(self.context.node).expect("the cell lists the node");
         self.retain_shards(manifest.get_hosted_shards(cell_index));
         (self.is_manifest_dirty, self.is_base_record_due) = (true, true);
         self.update_peers();
@@ -188,22 +224,22 @@ impl Consensus {
     }
 }
 
-/// Returns the version of `signed` and the node's cell in it, unless it holds nothing new.
-pub(super) fn open_newer_manifest<'a>(
-    signed: &'a SignedManifest,
+/// Returns `own_manifest` merged with `signed`, and the node's cell in it, unless `signed` adds nothing.
+pub(super) fn open_newer_manifest(
+    signed: &SignedManifest,
     root_key: &PublicKey,
-    (own_manifest, current, own_cell): (&SignedManifest, u64, &Cell),
-) -> Result<Option<(&'a Manifest, &'a Cell)>, MembershipError> {
-    if signed == own_manifest {
-        return Ok(None);
-    }
-    let manifest = signed.open(root_key)?;
-    let offered = manifest.version;
-    if offered < current {
-        return Ok(None);
-    }
-    match manifest.list_cells().find(|cell| cell.extends(own_cell)) {
-        Some(cell) if offered > current => Ok(Some((manifest, cell))),
-        _ => Err(MembershipError::Conflict { offered, current }),
-    }
+    own_manifest: &SignedManifest,
+    own_cell: &Cell,
+) -> Result<Option<(SignedManifest, Cell)>, MembershipError> {
+    let (offered, current) =
+        (signed.get_unverified().version, own_manifest.get_unverified().version);
+    let conflict = MembershipError::Conflict { offered, current };
+    let merged = match own_manifest.merge(root_key, signed) {
+        Err(ManifestError::RepeatedVersion(_)) => return Err(conflict),
+        result => result?,
+    };
+    let Some(merged) = merged else { return Ok(None) };
+    let cell = merged.get_unverified().list_cells().find(|cell| cell.extends(own_cell));
+    let cell = cell.ok_or(conflict)?.clone();
+    Ok(Some((merged, cell)))
 }

@@ -37,6 +37,7 @@ mod slow_members;
 mod startup;
 #[cfg(test)]
 mod tests;
+mod transitions;
 mod tuning;
 mod upgrade;
 mod voucher;
@@ -94,6 +95,7 @@ pub struct Consensus {
     recovery: Option<RecoveryRound>,
     is_base_record_due: bool,
     manifest_stamp: ManifestStamp,
+    transition_signatures: transitions::TransitionSignatures,
     peers: Vec<NodeId>,
     peer_support: PeerSupport,
     size_reports: SizeReports,
@@ -134,6 +136,7 @@ impl Consensus {
             self.request_reports();
             self.poll_sources();
             self.exchange_log_roots();
+            self.sign_transition();
         }
         if tick.is_multiple_of(RETRY_TICKS) {
             self.request_recovery();
@@ -218,6 +221,9 @@ impl Consensus {
                     self.handle_recovery_answer(from, nonce, reports, resets);
                 }
                 PeerMessage::Manifest(_) => {}
+                PeerMessage::TransitionSignature(epoch, signature) => {
+                    self.handle_transition_signature(from, epoch, signature)
+                }
                 PeerMessage::SizeReport(report) => self.handle_size_report(from, *report),
                 PeerMessage::EpochStatement(shard, signature) => {
                     self.replicas.get_mut(shard).handle_epoch_statement(context, from, signature);
@@ -252,6 +258,7 @@ impl Consensus {
     pub fn handle_applied(&mut self, version: &ShardVersion) {
         self.replicas.get_mut(version.head.shard).handle_applied(&self.context, version);
         self.confirm_seal_statements(version.head.shard);
+        self.update_roster();
     }
 
     /// Notes that a checkpoint of `shard` at `position` is durable.
@@ -265,6 +272,7 @@ impl Consensus {
         self.context.counters.snapshot_count += 1;
         self.replicas.get_mut(version.head.shard).handle_snapshot_installed(&self.context, version);
         self.handle_checkpoint_saved(version.head.shard, version.position);
+        self.update_roster();
     }
 
     /// Completes an [`Output::FetchSnapshot`] that left the shard's state unchanged.
@@ -312,7 +320,8 @@ impl Consensus {
         let is_incarnation_durable =
             self.incarnation_sequence <= self.context.wal.synced_sequence();
         let is_base = is_incarnation_durable && std::mem::take(&mut self.is_base_record_due);
-        let has_manifest = is_base && self.manifest_stamp.version > 1;
+        let has_links = !self.context.manifest.get_links().is_empty();
+        let has_manifest = is_base && (self.manifest_stamp.version > 1 || has_links);
         let manifest = has_manifest.then(|| self.context.manifest.clone());
         let mut record = WalRecord { is_base, manifest, ..WalRecord::default() };
         if std::mem::take(&mut self.is_manifest_dirty) {

@@ -128,15 +128,16 @@ impl Startup {
         Ok(self.wal.node_state.take().unwrap_or_else(|| NodeState::new(cluster_id, node)))
     }
 
-    /// Returns the version of the newer of the configured manifest and the WAL's, and keeps it.
-    fn select_manifest(&mut self) -> Result<u64, StartupError> {
-        let configured_version = self.manifest.open(&self.root_key)?.version;
-        let Some(logged) = self.wal.manifest.take() else { return Ok(configured_version) };
-        let logged_version = logged.open(&self.root_key)?.version;
-        if logged_version >= configured_version {
-            self.manifest = logged;
-        }
-        Ok(logged_version.max(configured_version))
+    /// Keeps the newer of the configured manifest and the WAL's, with the links of both.
+    fn merge_manifests(&mut self) -> Result<(), StartupError> {
+        let Some(logged) = self.wal.manifest.take() else { return Ok(()) };
+        logged.open(&self.root_key)?;
+        self.manifest = match logged.merge(&self.root_key, &self.manifest) {
+            Ok(Some(merged)) => merged,
+            Ok(None) | Err(ManifestError::RepeatedVersion(_)) => logged,
+            Err(error) => return Err(error.into()),
+        };
+        Ok(())
     }
 
     /// Returns the context, and the shards that the node hosts.
@@ -155,6 +156,8 @@ impl Startup {
             root_key: self.root_key,
             manifest: self.manifest.clone(),
             cell: cell.clone(),
+            cell_index,
+            roster: Arc::default(),
             shard_count: manifest.shard_count,
             is_retired: cell.find_member(self.node).is_none(),
             format_version: self.wal.format_version.max(FormatVersion::OLDEST_ACTIVE),
@@ -188,9 +191,9 @@ impl Consensus {
     pub fn new(mut startup: Startup) -> Result<Self, StartupError> {
         let mut node_state = startup.take_node_state()?;
         let configured_manifest = startup.manifest.clone();
-        let manifest_version = startup.select_manifest()?;
+        startup.merge_manifests()?;
         let (context, shards) = startup.build_context()?;
-        let manifest = context.manifest.open(&context.root_key)?;
+        let manifest = context.manifest.get_unverified();
         let is_formatted_new_member = node_state.incarnations.get(context.node) == Incarnation(0)
             && is_founder_of_new_cell(manifest, context.node);
         let is_wal_complete =
@@ -215,7 +218,8 @@ impl Consensus {
         let recorded_resets = startup.fence_record.list_resets(startup.wal.fenced_shards);
         let mut consensus = Self {
             next_tick_time: startup.now.monotonic + startup.tuning.tick_interval(),
-            manifest_stamp: ManifestStamp::new(manifest_version, &context.cell),
+            manifest_stamp: ManifestStamp::new(manifest, &context.cell),
+            transition_signatures: Default::default(),
             peers: Vec::new(),
             peer_support: Default::default(),
             size_reports: Default::default(),
@@ -236,6 +240,7 @@ impl Consensus {
             is_base_record_due: true,
         };
         consensus.update_peers();
+        consensus.update_roster();
         consensus.require_resets(startup.wal.resets.into_iter().chain(recorded_resets));
         // The mark covers only the WAL, so it proves nothing about a disk that lost other files.
         match startup.mark.filter(|_| lost_shards.is_empty()) {

@@ -58,7 +58,7 @@ pub(super) struct WalRecord {
     /// Whether the record holds the node state and an update for every shard that has any state.
     pub(super) is_base: bool,
     pub(super) node_state: Option<NodeState>,
-    /// The newest manifest, in base records unless it is the first version.
+    /// The newest manifest, in base records unless it is the first version without links.
     pub(super) manifest: Option<SignedManifest>,
     pub(super) updates: Vec<ShardUpdate>,
     /// The node's fences, if it has any, in each record with `node_state`.

@@ -13,6 +13,7 @@ mod principal_index;
 mod recent_keys;
 mod replay;
 mod restore;
+mod roster;
 mod timeline;
 mod window;
 mod write;
@@ -25,11 +26,12 @@ use freshledger_merkle::log::{self, Frontier};
 use freshledger_merkle::state::{Editor, Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    AppliedResets, Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId,
+    AppliedResets, Command, Epoch, FormatVersion, Head, Leaf, PublicKey, Roster, ShardId,
 };
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
 pub use replay::ReplayError;
 pub use restore::{RestoreError, WindowSnapshot};
+pub(crate) use roster::RosterRules;
 pub use window::KEY_COST_BYTES;
 use window::Window;
 
@@ -66,6 +68,7 @@ struct Batch {
     epoch: Epoch,
     is_activated: bool,
     resets: Arc<AppliedResets>,
+    roster: Arc<Roster>,
     /// The version of the next leaf.
     format_version: FormatVersion,
     /// Whether this batch has seen that the principal index needs no migration.
@@ -102,6 +105,7 @@ impl StateMachine {
                 state,
                 is_activated: true,
                 resets: Arc::default(),
+                roster: Arc::default(),
             }),
             frontier: Frontier::default(),
             window: Window::new(config.window, 0),
@@ -164,13 +168,14 @@ impl StateMachine {
     }
 
     fn begin_batch(&self) -> Batch {
-        let ShardVersion { head, state, is_activated, resets, .. } = &*self.version;
+        let ShardVersion { head, state, is_activated, resets, roster, .. } = &*self.version;
         assert_eq!(self.frontier.size(), head.size, "the state machine was used after an error");
         Batch {
             editor: state.edit(),
             epoch: head.epoch,
             is_activated: *is_activated,
             resets: Arc::clone(resets),
+            roster: Arc::clone(roster),
             format_version: self.window.get_format_version(),
             is_index_complete: false,
             ignores_send_times: false,
@@ -193,7 +198,9 @@ impl StateMachine {
             Command::Activation(epoch, signatures) => {
                 self.execute_activation(batch, epoch, signatures)?
             }
-            Command::Membership(_) => None,
+            Command::Membership(command) => {
+                self.execute_membership(batch, command, timestamp_ms)?
+            }
             Command::Upgrade(version) => {
                 batch.raise_format_version(version);
                 None
@@ -219,7 +226,8 @@ impl StateMachine {
     }
 
     fn finish_batch(&mut self, batch: Batch, position: RaftPosition) -> AppliedEntry {
-        let Batch { editor, epoch, is_activated, resets, format_version, results, .. } = batch;
+        let Batch { editor, epoch, is_activated, resets, roster, format_version, results, .. } =
+            batch;
         let size = self.frontier.size();
         self.version = Arc::new(if size == self.version.head.size {
             ShardVersion { position, ..ShardVersion::clone(&self.version) }
@@ -228,7 +236,7 @@ impl StateMachine {
             let (log_root, state_root) = (self.frontier.root(), state.root());
             let head = Head { shard: self.config.shard, epoch, size, log_root, state_root };
             let frontier = Some(Arc::new(self.frontier.clone()));
-            ShardVersion { position, head, frontier, state, is_activated, resets }
+            ShardVersion { position, head, frontier, state, is_activated, resets, roster }
         });
         AppliedEntry { version: Arc::clone(&self.version), format_version, results }
     }

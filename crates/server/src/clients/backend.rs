@@ -277,6 +277,18 @@ impl NodeBackend {
             Query::ReportHead(evidence) => {
                 check_evidence(Arc::clone(&self.context), &evidence).await
             }
+            Query::Roster => {
+                let (reply, result) = oneshot::channel();
+                self.context.core.send(Event::GetRoster(reply));
+                let roster = result.await.ok().flatten().ok_or(Refusal::NotActive)?;
+                Ok(Response::Roster(Box::new(Arc::unwrap_or_clone(roster))))
+            }
+            Query::ChangeMembership(change) => {
+                let (reply, result) = oneshot::channel();
+                self.context.core.send(Event::ChangeMembership(change, reply));
+                let is_applied = result.await.map_err(|_| Refusal::NotActive)??;
+                Ok(Response::MembershipChange { is_applied })
+            }
             Query::InstallLearners(list) => {
                 let (reply, result) = oneshot::channel();
                 self.context.core.send(Event::InstallLearners(list, reply));

@@ -271,7 +271,9 @@ impl<Address: Clone> Session<Address> {
                 Ok(Work::Query(Query::ConsistencyProof { shard, from, to }))
             }
             Request::Call(_) => Err(Refusal::Invalid("this node is no gateway".into())),
-            Request::GetRoster | Request::ChangeMembership(_) | Request::FollowChain(_) => {
+            Request::GetRoster => Ok(Work::Query(Query::Roster)),
+            Request::ChangeMembership(change) => Ok(Work::Query(Query::ChangeMembership(change))),
+            Request::FollowChain(_) => {
                 Err(Refusal::Invalid("the node does not support this request".to_owned()))
             }
             Request::Forwarded(forwarded) => {

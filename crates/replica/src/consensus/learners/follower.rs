@@ -307,9 +307,10 @@ impl Follower {
         // A replacement whose epoch no shard has reached may have been abandoned.
         let may_be_abandoned = self.shards.values().all(|shard| shard.head.epoch < self.cell.epoch);
         let base_cell = self.cell.undo_replacement().filter(|_| may_be_abandoned);
-        let current =
-            (&self.manifest, self.manifest_version, base_cell.as_ref().unwrap_or(&self.cell));
-        if let Some((contents, cell)) = open_newer_manifest(&manifest, &self.root_key, current)? {
+        let own_cell = base_cell.as_ref().unwrap_or(&self.cell);
+        if let Some((manifest, cell)) =
+            open_newer_manifest(&manifest, &self.root_key, &self.manifest, own_cell)?
+        {
             let has_other_voters = cell.epoch != self.cell.epoch || !cell.extends(&self.cell);
             if has_other_voters || cell.shards != self.cell.shards {
                 self.sizes = GreetingSizes::default();
@@ -319,7 +320,7 @@ impl Follower {
             }
             self.shards.retain(|shard, _| cell.shards.contains(*shard));
             self.feed.retain_shards(cell.shards);
-            (self.manifest_version, self.cell) = (contents.version, cell.clone());
+            (self.manifest_version, self.cell) = (manifest.get_unverified().version, cell);
             self.manifest = manifest;
             self.is_manifest_dirty = true;
             self.handle_heartbeat();

@@ -9,11 +9,15 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, Command, Epoch, EpochStatement, NodeId, Signature, encode};
+use freshledger_protocol::{
+    Cell, Command, Epoch, EpochStatement, MembershipCommand, NodeId, Signature, Transition, decode,
+    encode,
+};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType};
 use raft::{Changer, ProgressTracker, StateRole};
 
 use super::{Replica, to_node_id};
+use crate::EntryData;
 use crate::consensus::configuration::{Configuration, list_voters};
 use crate::consensus::context::Context;
 use crate::consensus::frame::PeerMessage;
@@ -89,10 +93,10 @@ impl Replica {
             true => context.moves.list_statements(self.shard()),
             false => self.epoch.statements.clone().into_iter().collect(),
         };
-        let command = if self.configuration.is_activated {
-            Command::Epoch(context.manifest.clone())
+        let commands = if self.configuration.is_activated {
+            self.list_epoch_commands(context, epoch)
         } else if statements.len() >= QUORUM {
-            Command::Activation(epoch, statements)
+            vec![Command::Activation(epoch, statements)]
         } else {
             return;
         };
@@ -100,7 +104,7 @@ impl Replica {
         if context.is_retired && self.transfer_leadership(context) {
             return;
         }
-        let mut commands = vec![encode(&command)];
+        let mut commands = Vec::from_iter(commands.iter().map(encode));
         let resets = context.moves.list_resets(self.shard());
         // In the activation's entry, so that no head of this cell lacks them.
         if is_handover && !resets.is_empty() {
@@ -108,6 +112,30 @@ impl Replica {
         }
         self.append_commands(context, commands, Some(epoch));
         self.raft.pending_conf_index = self.raft.raft_log.last_index();
+    }
+
+    /// Lists the commands that start `epoch`, from its link or else from the root-signed manifest.
+    fn list_epoch_commands(&self, context: &Context, epoch: Epoch) -> Vec<Command> {
+        let signed = context.manifest.without_links();
+        let link = context.manifest.find_link(context.cell_index as u32, epoch);
+        match link.filter(|_| context.cell.shards.contains(self.shard())) {
+            Some(link) => vec![
+                MembershipCommand::Members(signed).into(),
+                MembershipCommand::LinkEpoch(link.clone()).into(),
+            ],
+            None => vec![Command::Epoch(signed)],
+        }
+    }
+
+    /// Returns the last decision in the log. Only a broken variant uses it.
+    pub(crate) fn find_logged_transition(&self) -> Option<Transition> {
+        let log = &self.raft.raft_log;
+        let entries = (log.applied + 1..log.unstable.offset).map(|it| log.store.get_entry(it));
+        let data = entries.filter_map(|entry| decode::<EntryData>(&entry.data).ok());
+        data.flat_map(|data| data.commands).rev().find_map(|command| {
+            let Command::Membership(command) = decode(&command).ok()? else { return None };
+            if let MembershipCommand::Decide(it) = *command { Some(it) } else { None }
+        })
     }
 
     /// Returns the epoch that this cell's next epoch or activation entry concerns, if one is due.

@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshledger_protocol::{
-    AppliedResets, Cell, Hash, Head, NodeId, ReplicaState, ReplicaStatus, ShardId,
+    AppliedResets, Cell, Hash, Head, NodeId, ReplicaState, ReplicaStatus, Roster, ShardId,
 };
 
 use raft::{Config, INVALID_ID, Raft, StateRole};
@@ -56,6 +56,7 @@ pub(super) struct Replica {
     /// The newest applied head.
     head: Head,
     resets: Arc<AppliedResets>,
+    roster: Arc<Roster>,
     history: HistoryCheck,
     /// Whether three members have had another log root at one of its indexes.
     has_diverged: bool,
@@ -127,6 +128,7 @@ impl Replica {
             fetch: SnapshotFetch::default(),
             head: checkpoint.head,
             resets: Arc::clone(&checkpoint.resets),
+            roster: Arc::clone(&checkpoint.roster),
             history: HistoryCheck::new(applied.index.0, truncate_root(&checkpoint.head.log_root)),
             has_diverged: false,
             copied_index: last.index.0,
@@ -196,6 +198,10 @@ impl Replica {
         &self.resets
     }
 
+    pub(super) fn get_roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
     /// Returns the applied index, and the log root after that entry.
     pub(super) fn get_applied_root(&self) -> (u64, Hash) {
         (self.raft.raft_log.applied, self.head.log_root)
@@ -236,6 +242,7 @@ impl Replica {
         // A committed entry is durable on a majority, so a slow local disk need not delay it.
         self.raft.raft_log.applied = version.position.index.0;
         (self.head, self.resets) = (version.head, Arc::clone(&version.resets));
+        self.roster = Arc::clone(&version.roster);
         self.history.record_own_root(version.position.index.0, truncate_root(&self.head.log_root));
         self.update_divergence();
         if self.configuration != Configuration::from_version(version) {

@@ -38,6 +38,7 @@ impl Machine {
             frontier: None,
             state: StateTree::new(),
             is_activated: true,
+            roster: Default::default(),
             resets: Arc::new(self.resets.clone()),
         })
     }
