@@ -12,7 +12,6 @@ from local_agent import build_grant, build_write, start_agent
 from local_cluster import run_program, start_cluster
 from test_agent_deadlines import find_documents
 
-CHECK_COUNTS = (1, 200, 600)
 # It must also cover the healthy items on a saturated host.
 TIMEOUT = "12s"
 
@@ -23,15 +22,10 @@ def find_accounts(cell, count):
     return [it for it, target in objects if cell.shards >> keys.get_shard(target, 64) & 1][:count]
 
 
-def is_group_in_cell(cell, group_id):
-    return cell.shards >> keys.get_shard(keys.get_group_object(group_id), 64) & 1
-
-
 @pytest.fixture(scope="module")
 def outage():
-    """A cluster with a complete account filter, and its manifest. Its second cell is down."""
+    """A cluster and its manifest. Its second cell is down."""
     with start_cluster(node_count=10) as cluster:
-        run_program("cluster", "activate-filter", "--dir", cluster.directory)
         encoded = read_hex_file(cluster.directory / cluster.config["manifest_file"], "manifest")
         manifest = verify_manifest(encoded, cluster.root_key)
         (public,) = find_documents(manifest.cells[0], "public", 1)
@@ -43,17 +37,6 @@ def outage():
         yield cluster, manifest
 
 
-@pytest.mark.parametrize("check_count", CHECK_COUNTS)
-def test_new_agent_checks_unmarked_accounts_of_the_stopped_cell(outage, check_count):
-    cluster, manifest = outage
-    (public,) = find_documents(manifest.cells[0], "public", 1)
-    accounts = find_accounts(manifest.cells[1], 1 + check_count)[1:]
-    checks = [{"document": public, "principal": account} for account in accounts]
-    with start_agent(cluster.config_path, timeout=TIMEOUT) as agent:
-        results = agent.post("/v1/checks", checks=checks)["results"]
-    assert [result["decision"] for result in results] == ["allowed"] * check_count
-
-
 def test_suspended_account_of_the_stopped_cell_is_not_allowed(outage):
     cluster, manifest = outage
     check = find_documents(manifest.cells[0], "public", 1) + find_accounts(manifest.cells[1], 1)
@@ -61,26 +44,10 @@ def test_suspended_account_of_the_stopped_cell_is_not_allowed(outage):
     run_program(*arguments, exit_codes=(3,))
 
 
-def test_listing_needs_the_stopped_cell_only_for_a_marked_account(outage):
-    cluster, manifest = outage
-    documents = find_documents(manifest.cells[0], "listed", 2)
-    suspended, active = find_accounts(manifest.cells[1], 2)
-    group = next(f"group:{it}" for it in range(100) if is_group_in_cell(manifest.cells[0], str(it)))
-    with start_agent(cluster.config_path, timeout=TIMEOUT) as agent:
-        agent.post("/v1/group/add", group=group, principal=active)
-        for document, account in zip(documents, (active, suspended), strict=True):
-            agent.post("/v1/grant", document=document, principal=account, role="viewer")
-        listings = agent.post("/v1/acls", documents=documents[:1])
-        listings.append(agent.post("/v1/group/list", group=group))
-        for (entry,) in (listing["entries"] for listing in listings):
-            assert (entry["principal"], entry["is_deleted"]) == (active, False)
-        assert agent.post("/v1/acl", 503, document=documents[1])["error"] == "unavailable"
-
-
 def test_listings_wait_only_once_for_an_account_of_the_stopped_cell(outage):
     cluster, manifest = outage
     documents = find_documents(manifest.cells[0], "repeated", 2)
-    suspended, active = find_accounts(manifest.cells[1], 2)
+    (active,), (suspended,) = (find_accounts(cell, 1) for cell in manifest.cells)
     with start_agent(cluster.config_path, timeout=TIMEOUT) as agent:
         for document, account in zip(documents, (suspended, active), strict=True):
             agent.post("/v1/grant", document=document, principal=account, role="viewer")
@@ -96,7 +63,7 @@ def test_items_for_the_stopped_cell_fail_no_other_write_of_their_batch(outage):
     (local,) = find_documents(manifest.cells[0], "local", 1)
     (decomposed,) = find_documents(manifest.cells[1], "re\u0301sume\u0301", 1)
     (remote,) = find_documents(manifest.cells[1], "remote", 1)
-    resumed, suspended = find_accounts(manifest.cells[0], 2)
+    (resumed,), (suspended,) = (find_accounts(cell, 1) for cell in manifest.cells)
     revocation = {"action": "revoke", "principal": "user:ann"}
     writes = [
         build_write(local, revocation),

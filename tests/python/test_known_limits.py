@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import itertools
 import json
 import os
 import re
@@ -12,7 +11,7 @@ import threading
 import time
 
 from cluster_operator import ANY_EXIT_CODE, start_operator
-from independent_verifier import keys, records
+from independent_verifier import records
 from independent_verifier.certificate import verify_manifest
 from independent_verifier.connection import read_hex_file
 from known_issue import expect_result, known_issue
@@ -34,25 +33,6 @@ def send_write(client, body, request_id=None, base_size=None):
     base_size = client.head.size if base_size is None else base_size
     write = records.Write(request_id or os.urandom(16), base_size, None, None, body)
     return client.fetch_answer(writes=[write]).writes[0]
-
-
-@known_issue
-def test_account_that_a_foreign_client_deletes_without_marks_is_denied():
-    with start_operator() as operator:
-        document, account = operator.find_document(1), operator.find_account(0)
-        operator.run_command("cluster", "activate-filter", "--timeout", "60s")
-        operator.cluster.run_client("grant", document, account, "editor")
-        principal = keys.parse_principal(account)
-        groups = (f"freshledger:account-filter:{index}" for index in itertools.count())
-        group = next(it for it in groups if keys.get_shard(keys.get_group_object(it), 2) == 0)
-        permit = records.Service(f"permit:{keys.get_account_object(principal).digest.hex()}")
-        with open_wire_client(operator.cluster, operator.find_document(0)) as client:
-            send_write(client, records.GroupBody(group, [records.RemoveMember(permit)]))
-            send_write(client, records.DeleteAccount(principal))
-        with start_agent(operator.cluster.config_path) as agent:
-            status = agent.post("/v1/account-status", principal=account)["status"]
-            decisions = [agent.get_decision(document, account) for _ in range(5)]
-        expect_result(status == "deleted" and "allowed" in decisions, right=False, known=True)
 
 
 @known_issue

@@ -1,11 +1,10 @@
 """The runbook's recoveries from three or more bad disks of a cell."""
 
-import contextlib
 import shutil
 
-from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, Operator, start_operator
+from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, start_operator
 from local_agent import start_agent
-from local_cluster import PORTS_PER_NODE, Cluster, reserve_ports, run_program, wait_until
+from local_cluster import run_program, wait_until
 
 SECOND_CELL = range(6, 11)
 
@@ -43,7 +42,6 @@ def stop_current_nodes(operator, node_ids, document):
 
 
 def assert_deleted_and_denied(operator, document, account):
-    """A client relies on the filter only after some answers, so several checks are needed."""
     with start_agent(operator.create_client().config_path) as agent:
         for _ in range(2):
             assert [agent.get_decision(document, account) for _ in range(5)] == ["denied"] * 5
@@ -51,13 +49,7 @@ def assert_deleted_and_denied(operator, document, account):
     assert operator.get_decision(document, account) == "denied"
 
 
-def assert_filter_can_be_completed(operator, document, account):
-    operator.run_command("cluster", "activate-filter", "--timeout", "60s")
-    assert_deleted_and_denied(operator, document, account)
-    operator.create_client().run_client("audit")
-
-
-def test_deleted_account_stays_denied_after_another_cell_loses_its_marks():
+def test_deleted_account_stays_denied_after_another_cell_loses_writes():
     with start_operator(node_count=10) as operator:
         document, account = operator.find_document(1), operator.find_account(0)
         operator.cluster.run_client("grant", document, account, "editor")
@@ -68,32 +60,7 @@ def test_deleted_account_stays_denied_after_another_cell_loses_its_marks():
         operator.run_command("cluster", "add-learner", "--cell", 1)
         client = operator.create_client()
         client.run_client("check", document, account, "--node", 11, exit_codes=(1,))
-        assert_filter_can_be_completed(operator, document, account)
-
-
-@contextlib.contextmanager
-def start_two_cells_without_filter(directory):
-    """`cluster up` activates the filter of a cluster that it starts for the first time."""
-    with reserve_ports(10 * PORTS_PER_NODE) as base_port:
-        options = ("--nodes", 10, "--shards", 2, "--base-port", base_port)
-        run_program("cluster", "init", "--dir", directory, *options)
-        try:
-            operator = Operator(Cluster(directory), shard_count=2)
-            operator.start_nodes([*FIRST_CELL, *SECOND_CELL])
-            yield operator
-        finally:
-            run_program("cluster", "down", "--dir", directory)
-
-
-def test_later_deletion_is_denied_after_its_cell_loses_the_activation(tmp_path):
-    with start_two_cells_without_filter(tmp_path / "cluster") as operator:
-        document, account = operator.find_document(0), operator.find_account(1)
-        operator.cluster.run_client("grant", document, account, "editor")
-        stop_current_nodes(operator, [6, 7], operator.find_document(1))
-        operator.run_command("cluster", "activate-filter", "--timeout", "60s")
-        operator.recover_from_lost_disks([6, 7], [8, 9, 10])
-        operator.create_client().run_client("delete-account", account)
-        assert_deleted_and_denied(operator, document, account)
+        operator.create_client().run_client("audit")
 
 
 def test_deleted_account_stays_denied_after_the_current_disks_return():
@@ -109,7 +76,7 @@ def test_deleted_account_stays_denied_after_the_current_disks_return():
             reboot_on_disks(operator, "current", SECOND_CELL)
             operator.run_command("cluster", "up")
             assert_deleted_and_denied(operator, document, account)
-        assert_filter_can_be_completed(operator, document, account)
+        operator.create_client().run_client("audit")
 
 
 def test_proven_rollback_stops_every_shard_until_the_current_disks_return():
@@ -222,3 +189,30 @@ def test_recovered_source_does_not_serve_a_moved_shard():
         operator.run_command("cluster", "up")
         result = old_client.run_client("check", document, "user:bob", exit_codes=ANY_EXIT_CODE)
         assert result.get("decision") == "denied"
+
+
+def test_deleted_account_stays_denied_on_current_disks_that_return_before_any_fence():
+    with start_operator(node_count=10) as operator:
+        document, account = operator.find_document(1), operator.find_account(0)
+        operator.cluster.run_client("grant", document, account, "editor")
+        roll_back_revocations(operator, [document], SECOND_CELL)
+        operator.create_client().run_client("delete-account", account)
+        reboot_on_disks(operator, "current", SECOND_CELL)
+        operator.run_command("cluster", "up")
+        assert_deleted_and_denied(operator, document, account)
+
+
+def test_deleted_account_stays_denied_on_current_disks_without_a_fence_record():
+    with start_operator(node_count=10) as operator:
+        document, account = operator.find_document(1), operator.find_account(0)
+        operator.cluster.run_client("grant", document, account, "editor")
+        roll_back_revocations(operator, [document], SECOND_CELL)
+        operator.create_client().run_client("delete-account", account)
+        operator.cluster.run_client("check", document, "anyone", exit_codes=(4,))
+        wait_until_fenced(operator, [1], SECOND_CELL)
+        operator.stop_nodes(SECOND_CELL)
+        for path in operator.directory.glob("nodes/*/*.fences"):
+            path.unlink()
+        reboot_on_disks(operator, "current", SECOND_CELL)
+        operator.run_command("cluster", "up")
+        assert_deleted_and_denied(operator, document, account)

@@ -1,4 +1,4 @@
-"""The runbook's recoveries with two cells, the account filter, a learner and a shared archive.
+"""The runbook's recoveries with two cells, a learner and a shared archive.
 
 The lost history has archived a segment, whose name the recovered history uses again.
 """
@@ -16,7 +16,6 @@ from test_agent_long_reads import apply_writes
 from test_recoveries import (
     SECOND_CELL,
     assert_deleted_and_denied,
-    assert_filter_can_be_completed,
     reboot_on_disks,
     roll_back_revocations,
     stop_current_nodes,
@@ -84,7 +83,7 @@ def assert_recovered(operator, document, account):
     history = client.run_client("history", document, "--node", LEARNER_ID)
     assert history["entries"] == expected_entries
     client.run_client("check", document, account, "--node", LEARNER_ID, exit_codes=(1,))
-    assert_filter_can_be_completed(operator, document, account)
+    operator.create_client().run_client("audit")
     assert operator.list_fenced_shards() == []
 
 

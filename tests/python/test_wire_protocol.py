@@ -130,18 +130,6 @@ def test_outcomes_follow_the_documented_rules(client):
     assert client.write_changes([grant]).outcome == records.Rejection.DOCUMENT_DELETED
 
 
-def test_filter_beside_the_document_marks_a_deleted_account(cluster, client):
-    users = [User(f"{client.document}-{index}") for index in range(2)]
-    fingerprints = [keys.get_account_object(user).digest[:3] for user in users]
-    reads = [messages.MarkRead(client.object, fingerprint) for fingerprint in fingerprints]
-    assert [read.proves_active for read in client.fetch_answer(reads=reads).reads] == [True, True]
-    cluster.run_client("delete-account", f"user:{users[0].id}")
-    for _ in range(2):
-        results = client.fetch_answer(reads=reads).reads
-        assert [read.proves_active for read in results] == [False, True]
-    client.assert_every_altered_byte_is_rejected()
-
-
 def test_paged_listing_is_complete(client):
     client.write_changes(GRANTS)
     entries, start, limit = [], keys.HEADER_POSITION, 7

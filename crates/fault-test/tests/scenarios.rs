@@ -12,7 +12,7 @@ macro_rules! define_scenario_tests {
     ($($name:ident: $scenario:ident,)*) => {$(
         #[test]
         fn $name() {
-            check_scenario(Scenario::$scenario, SHARD_COUNT, false);
+            check_scenario(Scenario::$scenario, SHARD_COUNT);
         }
     )*};
 }
@@ -78,17 +78,11 @@ define_scenario_tests! {
     canceled_reissue_expires_however_slow_its_first_attempt_was: CanceledReissue,
     late_grant_never_survives_a_revocation_of_all_grants: RevokeAllRace,
     stalled_disk_read_blocks_no_check_or_revocation_of_its_client: StalledRead,
-    accounts_stay_deleted_across_an_interrupted_activation_of_the_filter: AccountFilter,
-}
-
-#[test]
-fn overlapping_random_faults_break_no_promise_with_the_account_filter() {
-    check_scenario(Scenario::Mixed, SHARD_COUNT, true);
 }
 
 #[test]
 fn overlapping_random_faults_break_no_promise_with_folders_expiries_and_suspensions() {
-    let report = check_with_folder_rate(Scenario::Mixed, SHARD_COUNT, true, 8);
+    let report = check_with_folder_rate(Scenario::Mixed, SHARD_COUNT, 8);
     let Report { move_count, expiring_count, suspension_count, actor_count, .. } = report;
     assert!(![move_count, expiring_count, suspension_count, actor_count].contains(&0));
 }

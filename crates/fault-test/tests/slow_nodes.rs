@@ -12,7 +12,7 @@ macro_rules! define_slow_node_tests {
         #[test]
         fn $name() {
             // Each member leads one shard.
-            let report = check_scenario(Scenario::$scenario, CELL_SIZE as u8, true);
+            let report = check_scenario(Scenario::$scenario, CELL_SIZE as u8);
             assert!(report.unversioned_allow_count > 0);
             assert!(report.send_time_count > 0);
         }

@@ -10,7 +10,7 @@ const REFERENCE_ARGUMENTS: &str = "simulator --calibrated --trace --scale 16 --c
 
 fn trace_herd(check_rate: u32, write_rate: u32) -> (CallSummary, TraceSummary) {
     let config = Config::parse_from(REFERENCE_ARGUMENTS.split_whitespace());
-    let config = Config { check_rate, write_rate, has_account_filter: true, ..config };
+    let config = Config { check_rate, write_rate, ..config };
     let plan = Scenario::Headline.build_plan(config);
     let Summary { restores, trace, .. } = Summary::new(&plan, &run_simulation(&plan));
     assert!(restores.call_count > 0 && restores.failed_count == 0, "{restores:?}");

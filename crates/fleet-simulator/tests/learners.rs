@@ -3,7 +3,8 @@
 use clap::Parser;
 use freshledger_fleet_simulator::{Config, Scenario, Summary, run_simulation};
 
-const ARGUMENTS: &str = "simulator --scale 64 --warmup 2s --cooldown 0s --load-hosts 32 --check-rate 0 --account-filter";
+const ARGUMENTS: &str =
+    "simulator --scale 64 --warmup 2s --cooldown 0s --load-hosts 32 --check-rate 0";
 
 fn run_instant_herd(learner_count: u32) -> Summary {
     let config = Config { learner_count, ..Config::parse_from(ARGUMENTS.split_whitespace()) };

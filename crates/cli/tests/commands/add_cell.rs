@@ -41,7 +41,7 @@ async fn growth_to_fifteen_nodes_fails_no_call_and_keeps_old_files_valid() {
     // Its shard moves twice, and the load does not write to it.
     let document = list_last_shard_documents(4).next().unwrap();
     cluster.run_script(&format!(
-        "cluster activate-filter --dir .; cluster add-learner --dir . --cell 0; \
+        "cluster add-learner --dir . --cell 0; \
          grant {document} user:ann editor; heads --save cursor"
     ));
     let check = format!("{document} user:ann --config reader.toml");

@@ -210,7 +210,7 @@ async fn restore_completes_deletions_and_revocations_that_the_head_of_one_shard_
     let user = (0..1_000).map(|index| format!("user:{index}")).find(is_on_shard_1).unwrap();
     cluster.run_command("credential issue app --role writer --dir .").expect_code(0);
     let [earlier, later] = [
-        format!("cluster activate-filter --dir .; grant {document} {user} editor; check {document} {user}"),
+        format!("grant {document} {user} editor; check {document} {user}"),
         format!("delete-account {user} --config admin.toml; credential revoke app --dir ."),
     ]
     .map(|script| {

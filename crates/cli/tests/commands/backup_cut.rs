@@ -97,7 +97,7 @@ fn backup_that_reaches_one_cell_late_allows_nothing_that_the_ledger_never_allowe
 async fn restore_gives_each_key_its_lowest_value_in_the_cut() {
     let cluster = start_two_cells();
     cluster.run_command("credential issue app --role writer --dir .").expect_code(0);
-    cluster.run_script("cluster activate-filter --dir .; grant plan group:team editor");
+    cluster.run_script("grant plan group:team editor");
     let users = ["revoked", "lowered", "raised", "expired", "returned", "deleted", "suspended"];
     for user in users {
         cluster.run_successfully(&format!("grant plan user:{user} editor"));

@@ -47,7 +47,6 @@ fn import_after_dry_run(cluster: &TestCluster, arguments: &str) -> Value {
 #[test]
 fn every_kind_of_record_is_imported_with_its_actor() {
     let cluster = TestCluster::start();
-    cluster.run_successfully("cluster activate-filter --dir .");
     cluster.write_file("records", RECORDS);
     let summary = import_after_dry_run(&cluster, "records --actor service:migration");
     assert_eq!([&summary["imported_count"], &summary["deleted_document_count"]], [11, 1]);

@@ -134,7 +134,7 @@ async fn suspension_denies_until_the_resumption_before_and_after_the_filter_is_a
     let cluster = TestCluster::start();
     cluster.run_script(
         "grant plan user:ann owner; grant plan user:bob owner; suspend-account user:ann; \
-         cluster activate-filter --dir .; heads --save cursor; suspend-account user:bob --actor service:hr",
+         heads --save cursor; suspend-account user:bob --actor service:hr",
     );
     let client = cluster.open_client().await;
     client.check(&build_id("plan"), &"user:other".parse().unwrap()).await.unwrap();

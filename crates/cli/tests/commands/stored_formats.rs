@@ -153,7 +153,6 @@ fn write_fixture(path: &Path) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(assert_expired_grant_is_rejected(&cluster));
     runtime.block_on(fill_first_segment(&cluster));
-    cluster.run_script("cluster activate-filter --dir .");
     cluster.run_script("revoke imported user:bob; cluster replace --dir . --node 5");
     let nodes = cluster.list_node_ids().unwrap();
     for node in &nodes {

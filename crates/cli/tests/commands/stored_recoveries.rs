@@ -55,7 +55,7 @@ fn write_fixture(path: &Path) {
     let ([healthy, recovered], account) = find_objects();
     cluster.run_command("credential issue leaked --role writer --dir .").expect_code(0);
     cluster.run_script(&format!(
-        "cluster activate-filter --dir .; grant {healthy} user:bob viewer; \
+        "grant {healthy} user:bob viewer; \
          grant {recovered} user:eve editor; grant {recovered} {account} editor; \
          credential revoke leaked --dir ."
     ));
@@ -96,7 +96,7 @@ fn check_fixture(cluster: TestCluster) {
     // The stored reset keeps the discarded history from fencing the cell.
     cluster.run_json("audit discarded.json --config reader.toml").expect_code(4);
     check_decisions("commenter");
-    cluster.run_script("audit; cluster activate-filter --dir .");
+    cluster.run_script("audit");
     check_decisions("commenter");
 
     // No client with a newer head calls the cell, so only the fence records can stop it.

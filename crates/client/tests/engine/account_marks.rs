@@ -1,9 +1,7 @@
 //! The marks that precede a deletion, and the activation's copy of them.
 
-use freshledger_protocol::account_filter::{
-    Bucket, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
-};
-use freshledger_protocol::{ObjectKey, ShardId};
+use freshledger_protocol::account_filter::{Bucket, FilterChange, FilterStage, Fingerprint};
+use freshledger_protocol::{FormatVersion, ObjectKey, ShardId};
 
 use crate::ancestor_hints::find_user;
 use crate::harness::Harness;
@@ -12,6 +10,7 @@ const SHARD_COUNT: u8 = 3;
 
 fn start_harness(stage: FilterStage) -> Harness {
     let mut harness = Harness::with_admin_credential(0);
+    harness.ledger = harness.ledger.to_empty(FormatVersion::V3);
     for shard in (0..SHARD_COUNT).map(ShardId) {
         let changes = [FilterChange::Raise(stage)];
         harness.ledger.write(FilterChange::build_write(shard, SHARD_COUNT, &changes));
@@ -39,24 +38,36 @@ fn no_other_shard_gets_a_mark_before_the_own_shard_has_acknowledged_it() {
 }
 
 #[test]
-fn activation_copies_every_bucket_of_every_shard() {
-    let mut harness = start_harness(FilterStage::Required);
-    let last_number = Fingerprint::NUMBERS.end - 1;
-    let numbers = (0..400).chain((0..last_number).step_by(9_973)).chain([last_number]);
-    let marks = Vec::from_iter(numbers.map(Fingerprint::from_number));
-    for (chunk, shard) in marks.chunks(CHANGE_FINGERPRINTS_MAX).zip([0, 2].into_iter().cycle()) {
-        let changes = [FilterChange::Mark(chunk.to_vec())];
-        harness.ledger.write(FilterChange::build_write(ShardId(shard), SHARD_COUNT, &changes));
-    }
-    let result = harness.start_call(async |client| client.activate_account_filter().await);
-    harness.answer_requests();
-    assert_eq!(result.take().unwrap().unwrap().deleted_account_count, 0);
-    for (index, shard) in harness.ledger.shards.iter().enumerate() {
-        for &mark in &marks {
-            let query = mark.to_bucket_query();
-            let records = shard.machine.version().state.edit().scan(&query.first, &query.last, 1);
-            let bucket = Bucket::from_record(mark, &records.unwrap()[0].1).unwrap();
-            assert!(bucket.contains_mark(mark), "shard {index} lacks {mark:?}");
+fn deletion_marks_every_shard_until_format_5_and_then_adds_one_leaf() {
+    let account = ObjectKey::for_account(&find_user());
+    for version in [FormatVersion::V3, FormatVersion::V4, FormatVersion::V5] {
+        let mut harness = start_harness(FilterStage::Complete);
+        for shard in (0..SHARD_COUNT).map(ShardId) {
+            harness.ledger.shards[shard.index()].format_version = version;
+            harness.ledger.write(FilterChange::build_write(
+                shard,
+                SHARD_COUNT,
+                &[FilterChange::Permit([0; _])],
+            ));
+        }
+        let count_leaves = |harness: &Harness| -> u64 {
+            harness.ledger.shards.iter().map(|shard| shard.machine.version().head.size).sum()
+        };
+        let old_count = count_leaves(&harness);
+        let result = harness.start_call(async |client| client.delete_account(&find_user()).await);
+        harness.answer_requests();
+        result.take().unwrap().unwrap();
+        let is_marked = version < FormatVersion::V5;
+        // A mark on each shard, a permit, and the deletion.
+        let expected_count = if is_marked { u64::from(SHARD_COUNT) + 2 } else { 1 };
+        assert_eq!(count_leaves(&harness) - old_count, expected_count, "{version:?}");
+
+        let mut bucket = Bucket::default();
+        bucket.take_marks(&mut &[Fingerprint::for_account(&account)][..]);
+        let (key, value) = bucket.into_records().remove(0);
+        for shard in &harness.ledger.shards {
+            let stored = shard.machine.version().state.get(&key).unwrap();
+            assert_eq!(stored.as_deref(), is_marked.then_some(&value[..]), "{version:?}");
         }
     }
 }

@@ -56,9 +56,7 @@ fn run_batch(group_count: usize, check_count: usize) -> Vec<(usize, usize)> {
     let mut harness = build_harness(group_count);
     let (result, mut rounds) = (start_batch(&mut harness, check_count), Vec::new());
     while let reads @ [_, ..] = &answer_round(&mut harness)[..] {
-        // One check of a call also reads the account filter, which names its document only as a shard.
-        let records = reads.iter().filter(|read| !matches!(read, Read::Mark { .. }));
-        let count_reads = |kind| records.clone().filter(|read| read.object().kind == kind).count();
+        let count_reads = |kind| reads.iter().filter(|read| read.object().kind == kind).count();
         rounds.push((count_reads(ObjectKind::Document), count_reads(ObjectKind::Group)));
     }
     let decisions = result.take().unwrap().into_iter().map(|result| result.unwrap().decision);

@@ -5,9 +5,8 @@ use super::membership::{Interruption, replace_member};
 use super::proxy::tamper_with_responses;
 use super::slow_nodes::{Slowdown, slow_down_leader};
 use super::{
-    account_filter, altered_frames, check_races, clocks, disk, duplicate, folders, freshness,
-    growth, late_writes, learners, load, mixed, network, process, proxy, stalled_reads,
-    write_races,
+    altered_frames, check_races, clocks, disk, duplicate, folders, freshness, growth, late_writes,
+    learners, load, mixed, network, process, proxy, stalled_reads, write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -144,8 +143,6 @@ pub enum Scenario {
     PacketLoss,
     /// Check and revoke while the same client's read of old leaves is blocked in the disk
     StalledRead,
-    /// Activate the account filter while accounts are deleted and nodes are killed
-    AccountFilter,
     /// Pause a leader with both of its clocks across a grant's expiry and a revocation
     StoppedClocks,
 }
@@ -217,7 +214,6 @@ impl Scenario {
             Self::ExpiryByOneClock => folders::expire_by_one_clock(harness),
             Self::RoleChangeRace => write_races::revoke_link_during_role_change(harness),
             Self::CanceledReissue => write_races::cancel_reissued_grant(harness),
-            Self::AccountFilter => account_filter::activate_during_deletions(harness),
             Self::OneCore => slow_down_leader(harness, Slowdown::OneCore),
             Self::PeriodicStop => slow_down_leader(harness, Slowdown::PeriodicStop),
             Self::SlowDisk => slow_down_leader(harness, Slowdown::SlowDisk),

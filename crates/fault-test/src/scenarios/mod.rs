@@ -1,6 +1,5 @@
 //! Runs scenarios on a temporary local cluster under load, and checks the recorded history.
 
-mod account_filter;
 mod altered_frames;
 mod catalog;
 mod check_races;
@@ -38,7 +37,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
 pub use self::catalog::Scenario;
-use self::harness::{HISTORY_FILE, Harness, PROGRESS_TIMEOUT};
+use self::harness::{HISTORY_FILE, Harness};
 use crate::checker::Report;
 use crate::final_log::check_against_cluster;
 use crate::history::{Event, Fault, History};
@@ -79,9 +78,6 @@ pub struct RunOptions {
     /// The nodes' storage settings, separated by commas
     #[arg(long, value_delimiter = ',', default_value = "checkpoint_interval_seconds=5")]
     pub storage: Vec<String>,
-    /// Activate the account filter before the load [default: only its own scenario does]
-    #[arg(long)]
-    pub account_filter: bool,
     // Off by default, because a busy machine misses these limits with no defect in the system.
     // See journal/fault-test.md.
     /// Also fail if a herd takes over 30 s, load causes an election, or a node that lacks CPU time is not named; needs an idle machine
@@ -110,9 +106,6 @@ pub fn run_scenarios(program: &Path, options: RunOptions) -> Result<RunResult> {
 
 fn record_and_check(harness: &mut Harness) -> Result<RunResult> {
     harness.heal_cluster()?;
-    if harness.options.account_filter {
-        harness.cluster.activate_account_filter(PROGRESS_TIMEOUT)?;
-    }
     let RunOptions { rates, seed, .. } = harness.options;
     let workload = Workload::start(&harness.runtime, Arc::clone(&harness.pool), rates, seed);
     let scenario_result = inject_faults(harness);

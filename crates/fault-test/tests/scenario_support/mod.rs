@@ -11,15 +11,14 @@ use freshledger_protocol::limits::WINDOW_DEFAULT;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger-fault-test");
 
 /// Runs `scenario`, and panics if it fails or its history violates a promise.
-pub(crate) fn check_scenario(scenario: Scenario, shard_count: u8, account_filter: bool) -> Report {
-    check_with_folder_rate(scenario, shard_count, account_filter, 0)
+pub(crate) fn check_scenario(scenario: Scenario, shard_count: u8) -> Report {
+    check_with_folder_rate(scenario, shard_count, 0)
 }
 
 /// Any `folder_rate` above 0 makes nearly all certificates timed, so most tests use 0.
 pub(crate) fn check_with_folder_rate(
     scenario: Scenario,
     shard_count: u8,
-    account_filter: bool,
     folder_rate: u32,
 ) -> Report {
     let mut output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -41,7 +40,6 @@ pub(crate) fn check_with_folder_rate(
         herd_size: 100,
         window: WINDOW_DEFAULT,
         storage: vec!["checkpoint_interval_seconds=1".into()],
-        account_filter,
         check_timing: false,
     };
     let RunResult { report, scenario_result } = run_scenarios(Path::new(PROGRAM), options).unwrap();

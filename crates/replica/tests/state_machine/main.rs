@@ -1,7 +1,6 @@
 //! Tests of the state machine: single rules, a plain-map model, replay and restore.
 
 mod expiry;
-mod hints;
 mod model;
 mod principal_index;
 mod records;

@@ -134,9 +134,15 @@ fn only_a_suspension_counts_as_a_pure_narrowing() {
     }
 }
 
+fn create_version_3_shard() -> TestShard {
+    let mut shard = TestShard::new(100);
+    shard.leader_version = FormatVersion::V3;
+    shard
+}
+
 #[test]
 fn first_suspension_needs_a_permit() {
-    let mut shard = TestShard::new(100);
+    let mut shard = create_version_3_shard();
     let build_filter_write = |change| FilterChange::build_write(ShardId(0), 1, &[change]);
     shard.apply_body(build_filter_write(FilterChange::Raise(FilterStage::Required)));
     assert_eq!(shard.apply_body(ResumeAccount(build_user("u"))), Unchanged);
@@ -153,7 +159,7 @@ fn first_suspension_needs_a_permit() {
 fn activation_voids_the_earlier_permits_only_of_a_shard_that_had_a_reset() {
     for (credential, expected) in [(CredentialId(1), Some(Changed)), (CredentialId::RECOVERY, None)]
     {
-        let mut shard = TestShard::new(100);
+        let mut shard = create_version_3_shard();
         let build_filter_write = |change| FilterChange::build_write(ShardId(0), 1, &[change]);
         let raise = build_filter_write(FilterChange::Raise(FilterStage::Required));
         let digest = ObjectKey::for_account(&build_user("u")).digest;
@@ -185,11 +191,19 @@ fn read_stage(shard: &TestShard) -> FilterStage {
 /// A client of release 0.2.0 takes `Required` as the proof that every shard stores its marks.
 #[test]
 fn reset_requires_permits_without_raising_the_stage_to_required() {
-    let mut shard = TestShard::new(100);
+    let mut shard = create_version_3_shard();
     apply_reset(&mut shard, 1);
     assert_eq!(read_stage(&shard), FilterStage::Marking);
     let deletion = shard.build_write(DeleteAccount(build_user("u")));
     assert_eq!(shard.apply_write(&deletion), None);
+}
+
+#[test]
+fn reset_requires_no_permit_in_format_5() {
+    let mut shard = TestShard::new(100);
+    apply_reset(&mut shard, 1);
+    assert_eq!(read_stage(&shard), FilterStage::Absent);
+    assert_eq!(shard.apply_body(DeleteAccount(build_user("u"))), Changed);
 }
 
 #[test]
@@ -199,7 +213,7 @@ fn only_an_activation_that_began_after_the_last_reset_completes_the_filter() {
         shard.apply_body(FilterChange::build_write(ShardId(0), 1, &changes));
         read_stage(shard)
     };
-    let mut shard = TestShard::new(100);
+    let mut shard = create_version_3_shard();
     for id in 1..=2 {
         raise_stage(&mut shard, id, FilterStage::Required);
         apply_reset(&mut shard, id);

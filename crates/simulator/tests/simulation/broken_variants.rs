@@ -6,12 +6,10 @@ use freshledger_replica::BrokenVariant;
 use freshledger_simulator::records::{CheckRace, LateWrite, RECORD_SEED_BIT};
 use freshledger_simulator::{Property, STOPPED_CLOCK_SEED_BIT, Variant, run_seed};
 use freshledger_verifier::BrokenVariant::{
-    CopyBeforeRequired, IgnoredMark, IgnoredUntrash, IncompleteFilter, PermitWithoutMarks,
-    SelfSignedSizes, SinglePassRevokeAll, StaleFilterCache, UnboundedAttemptLifetime,
+    IgnoredUntrash, SelfSignedSizes, SinglePassRevokeAll, UnboundedAttemptLifetime,
     UncheckedReissue, UnfencedRevokeAll, UnvalidatedAccount, UnverifiedSizes,
 };
 
-use crate::account_filter::*;
 use crate::account_races::*;
 use crate::commit_positions::*;
 use crate::freshness_races::*;
@@ -217,24 +215,6 @@ fn ignoring_a_higher_own_incarnation_excludes_the_node_forever() {
 }
 
 #[test]
-fn without_any_rule_of_the_account_filter_a_deleted_account_is_allowed() {
-    assert_violation(
-        StaleFilterCache,
-        Property::AtomicAllow,
-        a_deletion_invalidates_the_cached_filter,
-    );
-    let script = a_check_needs_the_shard_of_its_account_only_after_a_deletion;
-    assert_violation(IgnoredMark, Property::AtomicAllow, script);
-    assert_violation(PermitWithoutMarks, Property::AtomicAllow, script);
-    let script = an_account_that_was_deleted_without_a_filter_stays_deleted;
-    assert_violation(IncompleteFilter, Property::AtomicAllow, script);
-    let script = a_deletion_at_any_step_of_the_activation_is_marked;
-    assert_violation(CopyBeforeRequired, Property::AtomicAllow, script);
-    let script = a_deletion_from_before_the_activation_is_marked_before_it_applies_after_it;
-    assert_violation(BrokenVariant::DeletionWithoutPermit, Property::AtomicAllow, script);
-}
-
-#[test]
 fn each_rule_for_chains_expiries_and_suspensions_decides_a_race() {
     use CheckRace::*;
     use freshledger_verifier::BrokenVariant::*;
@@ -248,8 +228,6 @@ fn each_rule_for_chains_expiries_and_suspensions_decides_a_race() {
         (UnvalidatedStatus, ChainReversed, Property::AtomicStatus),
         (IgnoredSuspension, GrantAfterSuspension, Property::AtomicAllow),
         (UnvalidatedAccount, GrantAfterSuspension, Property::AtomicAllow),
-        (IgnoredMark, GrantAfterSuspension, Property::AtomicAllow),
-        (PermitWithoutMarks, GrantAfterSuspension, Property::AtomicAllow),
         (IgnoredResumption, ResumptionAfterRevocation, Property::AtomicAllow),
         (UntimedExpiry, GrantExpires, Property::Expiry),
         (IgnoredMembershipExpiry, MembershipExpires, Property::Expiry),
@@ -286,8 +264,6 @@ fn each_rule_for_moves_expiries_and_resumptions_rejects_a_write() {
     }
     let script = || check_late_write(PermanentGrantAfterExpiringGrant);
     assert_violation(UncomparedExpiries, Property::LateWrite, script);
-    let script = a_suspension_from_before_the_activation_is_marked_too;
-    assert_violation(SuspensionWithoutPermit, Property::AtomicAllow, script);
     assert_violation(
         ResumableDeletion,
         Property::Linearizability,
@@ -321,9 +297,6 @@ fn random_seeds_find_the_variants_that_need_few_steps() {
         (BrokenVariant::UncomparedClocks.into(), Property::WriteDeadline),
         (BrokenVariant::ClosedRounds.into(), Property::SignerIndependence),
         (Variant::from(UnvalidatedAccount), Property::AtomicAllow),
-        (IgnoredMark.into(), Property::AtomicAllow),
-        (PermitWithoutMarks.into(), Property::AtomicAllow),
-        (BrokenVariant::DeletionWithoutPermit.into(), Property::AtomicAllow),
         (UnverifiedSizes.into(), Property::AtomicAllow),
         (SelfSignedSizes.into(), Property::AtomicAllow),
         (BrokenVariant::OwnSizesAsQuorumSizes.into(), Property::AtomicAllow),

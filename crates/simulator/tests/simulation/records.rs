@@ -22,13 +22,11 @@ fn start_with_four_shards() -> ScriptResult<World> {
     Ok(world)
 }
 
-/// Runs `race` under each delay, without the account filter and then with it.
+/// Runs `race` under each delay, three times.
 pub(crate) fn check_race(race: CheckRace) -> ScriptResult {
     for delay in Delay::ALL {
         let mut world = start_with_four_shards()?;
-        run_check_race(&mut world, race, delay)?;
-        world.complete_call(WRITER, &NODES, Call::ActivateFilter)?;
-        (0..2).try_for_each(|_| run_check_race(&mut world, race, delay))?;
+        (0..3).try_for_each(|_| run_check_race(&mut world, race, delay))?;
         assert_eq!(
             world.collect_statistics().get_count(Counter::Decision),
             9,
@@ -142,7 +140,7 @@ fn a_grant_is_valid_as_soon_as_fast_clocks_are_corrected() -> ScriptResult {
 }
 
 #[test]
-fn an_account_that_was_suspended_before_the_activation_follows_each_later_change() -> ScriptResult {
+fn a_suspended_account_follows_each_later_change() -> ScriptResult {
     let mut world = start_with_four_shards()?;
     let grant = build_document_write(0, DocumentChange::Grant(build_user(0), Role::Editor));
     let [suspension, resumption] = [WriteBody::SuspendAccount, WriteBody::ResumeAccount]
@@ -150,12 +148,10 @@ fn an_account_that_was_suspended_before_the_activation_follows_each_later_change
     for (call, expected) in [
         (Call::Write(vec![grant]), ALLOWED),
         (suspension.clone(), DENIED),
-        (Call::ActivateFilter, DENIED),
         (resumption, ALLOWED),
         (suspension, DENIED),
     ] {
         world.complete_call(WRITER, &NODES, call)?;
-        // The first check finds the filter complete, and the second relies on it.
         for _ in 0..2 {
             let check = start_check(&mut world, &NODES);
             assert_eq!(world.wait_for_result(check)?, expected);

@@ -78,40 +78,27 @@ fn a_restore_right_after_a_write_takes_five_round_trips_and_four_signature_check
     Ok(())
 }
 
-/// User 1 is deleted, so a follow-up reads its account. Without a filter, the request reads all of them.
+/// User 1 is deleted.
 #[test]
-fn a_restore_that_reads_the_account_filter_takes_five_round_trips_whatever_its_stage()
--> ScriptResult {
-    for has_filter in [false, true] {
-        let mut world = start_with_group_grant(0)?;
-        complete_change(
-            &mut world,
-            &[1],
-            build_write(DocumentChange::Grant(Principal::Anyone, Role::Editor)),
-        )?;
-        complete_change(
-            &mut world,
-            &[1],
-            Call::Write(vec![WriteBody::DeleteAccount(build_user(1))]),
-        )?;
-        if has_filter {
-            world.complete_call(WRITER, &[1], Call::ActivateFilter)?;
-        }
-        world.partition_network(&[&[1, 2, 3]])?;
-        world.run_for(Duration::from_secs(2))?;
-        (1..200).try_for_each(|group| run_with_write(&mut world, group))?;
-        let restore = build_restore((0..32).map(|user| (0, user)));
-        let (result, trip_count) = measure_call(&mut world, READER, COORDINATOR, restore)?;
-        let mut decisions = vec![Decision::Allowed(Role::Editor); 32];
-        decisions[1] = Decision::Denied;
-        assert_eq!(result, CallResult::Restored(decisions));
-        let counts = world.get_client_statistics(READER);
-        assert!(trip_count <= 5, "{trip_count} round trips, has_filter {has_filter}");
-        assert_eq!(
-            (counts.request_count, counts.follow_up_count, counts.signature_count),
-            (1, has_filter.into(), if has_filter { 3 } else { 4 })
-        );
-    }
+fn a_restore_of_many_accounts_takes_five_round_trips() -> ScriptResult {
+    let mut world = start_with_group_grant(0)?;
+    complete_change(
+        &mut world,
+        &[1],
+        build_write(DocumentChange::Grant(Principal::Anyone, Role::Editor)),
+    )?;
+    complete_change(&mut world, &[1], Call::Write(vec![WriteBody::DeleteAccount(build_user(1))]))?;
+    world.partition_network(&[&[1, 2, 3]])?;
+    world.run_for(Duration::from_secs(2))?;
+    (1..200).try_for_each(|group| run_with_write(&mut world, group))?;
+    let restore = build_restore((0..32).map(|user| (0, user)));
+    let (result, trip_count) = measure_call(&mut world, READER, COORDINATOR, restore)?;
+    let mut decisions = vec![Decision::Allowed(Role::Editor); 32];
+    decisions[1] = Decision::Denied;
+    assert_eq!(result, CallResult::Restored(decisions));
+    let counts = world.get_client_statistics(READER);
+    assert!(trip_count <= 5, "{trip_count} round trips");
+    assert_eq!((counts.request_count, counts.follow_up_count, counts.signature_count), (1, 0, 4));
     Ok(())
 }
 

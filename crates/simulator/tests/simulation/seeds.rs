@@ -20,8 +20,6 @@ fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
         SignatureForFaultyCoordinator,
         AnswerAfterUnacknowledgedWrite,
         AccountDeletionRace,
-        FilterActivation,
-        InterruptedDeletion,
     ];
     let clients =
         [Decision, ProvenRead, CrossedReply, Link, Failover, SpareWatch, MemberDownReport];

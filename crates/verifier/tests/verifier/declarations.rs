@@ -112,7 +112,8 @@ fn client_receives_each_bucket_once_until_it_changes() {
     }));
     let (object, fingerprint) = (ObjectKey::for_first_account(SHARD), marks.pop().unwrap());
     let request = build_read_request(SHARD, Read::Mark { object, fingerprint });
-    let (dictionary, mut ledger) = (Dictionary::default(), TestLedger::new(1, "complete-filter"));
+    let (dictionary, mut ledger) =
+        (Dictionary::default(), crate::account_filter::create_old_ledger("complete-filter"));
     for marks in [marks, vec![fingerprint]] {
         ledger.change_filters(&[FilterChange::Mark(marks)]);
         let [first, second] = [(); 2].map(|()| {

@@ -135,24 +135,3 @@ fn follow_up_proof_must_be_for_the_certified_state_and_its_shard() {
     ledger.apply_script(&format!("trash {}", Ids::for_shards([1, 2, 3, 3]).document));
     assert!(matches!(verify_read(&mut ledger, read), Err(InvalidProof::State(..))));
 }
-
-/// Reads the mark in another cell, applies `script` and a grant, and then reads the document.
-fn allows_after_mark(script: &str) -> bool {
-    let Ids { document, user, .. } = Ids::for_shards([1, 2, 3, 3]);
-    let other_document = Ids::for_shards([2, 2, 3, 3]).document;
-    let mut ledger = TestLedger::new(4, &format!("trash {other_document}; complete-filter"));
-    let (mut tracker, mut check) =
-        (ledger.create_tracker(), PlannedCheck::for_restore(&build_id(&document), user.clone()));
-    check.use_filter_of_shard(|_| ShardId(2));
-    let mark = ledger.run_read(&mut tracker, check.reads()[1]);
-    let script = script.replace("USER", &user.to_string());
-    ledger.apply_script(&format!("{script} grant {document} {user} viewer"));
-    let document = ledger.run_read(&mut tracker, check.reads()[0]);
-    check.handle_reads(&[document, mark]).is_some()
-}
-
-#[test]
-fn mark_of_another_cell_needs_no_greeting_if_the_document_has_the_same_filter() {
-    assert!(allows_after_mark(""));
-    assert!(!allows_after_mark("permit-deletion USER; delete-account USER;"));
-}

@@ -31,10 +31,6 @@ pub(crate) enum Change {
     Membership(usize),
     Trash,
     DeleteAccount,
-    /// Completes the account filter of every shard. The account must not be deleted without a mark.
-    CompleteFilter,
-    /// Marks the account on every shard, and permits its deletion.
-    MarkAccount,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -42,8 +38,6 @@ pub(crate) struct State {
     pub(crate) grants: BTreeMap<Grantee, Role>,
     pub(crate) is_trashed: bool,
     pub(crate) is_account_deleted: bool,
-    pub(crate) has_filter: bool,
-    pub(crate) is_account_marked: bool,
     pub(crate) is_member: [bool; 2],
 }
 
@@ -87,17 +81,6 @@ impl State {
             Change::Trash => {
                 self.is_trashed ^= true;
                 format!("{} {document}", if self.is_trashed { "trash" } else { "untrash" })
-            }
-            Change::CompleteFilter => {
-                self.has_filter = true;
-                "complete-filter".to_owned()
-            }
-            Change::MarkAccount => {
-                self.is_account_marked = true;
-                format!("permit-deletion {user}")
-            }
-            Change::DeleteAccount if self.has_filter && !self.is_account_marked => {
-                [Change::MarkAccount, change].map(|change| self.apply_change(change, ids)).join(";")
             }
             Change::DeleteAccount => {
                 self.is_account_deleted = true;

@@ -5,15 +5,13 @@ use std::collections::BTreeMap;
 
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::Role::{Editor, Owner, Viewer};
-use freshledger_protocol::{EntryPosition, ObjectKey, Read, ShardId};
+use freshledger_protocol::{EntryPosition, ObjectKey, Read};
 use freshledger_verifier::{CheckResult, ProvenRead};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 
-use crate::history::Change::{
-    CompleteFilter, DeleteAccount, Grant, MarkAccount, Membership, Trash,
-};
+use crate::history::Change::{DeleteAccount, Grant, Membership, Trash};
 use crate::history::Grantee::{Anyone, Group, User};
 use crate::history::{Change, HeadTimes, History, Ids, State};
 use crate::ledger::{HandleReads, build_id};
@@ -50,8 +48,6 @@ pub(crate) struct Schedule {
     pub(crate) end_time: usize,
     pub(crate) step_count: usize,
     pub(crate) is_restore: bool,
-    /// The reads after the first step that found the account marked. Each may add a step.
-    late_mark_count: usize,
 }
 
 impl Schedule {
@@ -59,15 +55,7 @@ impl Schedule {
         let has_heads = matches!(head_source, HeadSource::Saved | HeadSource::BeforeCheck);
         let head_times = [has_heads.then_some(0); _];
         let read_times = BTreeMap::new();
-        Self {
-            head_source,
-            head_times,
-            read_times,
-            end_time: 0,
-            step_count: 0,
-            is_restore: false,
-            late_mark_count: 0,
-        }
+        Self { head_source, head_times, read_times, end_time: 0, step_count: 0, is_restore: false }
     }
 
     /// Performs the next step's `reads` at every combination of the remaining times.
@@ -88,20 +76,8 @@ impl Schedule {
                 let result = history.run_read(*read, time, head_times, is_running);
                 let head_time = &mut next.head_times[result.shard().index()];
                 *head_time = Some(time).max(*head_time);
-                let State { has_filter, is_account_marked, .. } = history.states[time];
-                next.late_mark_count += usize::from(
-                    self.step_count > 0 && is_account_marked && matches!(read, Read::Mark { .. }),
-                );
-                let object = match read {
-                    Read::Mark { .. } => (has_filter && !is_account_marked)
-                        .then(|| ObjectKey::for_account(&history.ids.user)),
-                    _ => Some(*read.object()),
-                };
-                if let Some(read_time) =
-                    object.map(|object| next.read_times.entry(object).or_default())
-                {
-                    *read_time = time.max(*read_time);
-                }
+                let read_time = next.read_times.entry(*read.object()).or_default();
+                *read_time = time.max(*read_time);
                 next.end_time = next.end_time.max(time);
                 results.push(result);
             }
@@ -146,10 +122,7 @@ fn explore_check(history: &mut History, check: &PlannedCheck, schedule: &Schedul
             ("one instant", has_common_instant(history, &schedule, &result)),
             ("version", is_granted_at_version(history, &schedule, &result)),
             ("newest state", is_newest_decision(history, &schedule, &result)),
-            (
-                "step limit",
-                schedule.step_count <= compute_step_limit(history) + schedule.late_mark_count,
-            ),
+            ("step limit", schedule.step_count <= compute_step_limit(history)),
         ] {
             assert!(is_satisfied, "{property}: {result:?}, {schedule:?}, {:?}", history.states);
         }
@@ -271,33 +244,6 @@ fn every_interleaving_of_three_writes_agrees_with_the_history() {
             for writes in list_sequences(&changes, 3) {
                 explore_history(History::new(ids.clone(), &initial, &writes, 0));
             }
-        }
-    }
-}
-
-#[test]
-fn every_interleaving_of_three_writes_and_marks_agrees_with_the_history() {
-    let changes =
-        [Grant(Anyone, Viewer), Grant(Group(0), Editor), Membership(0), DeleteAccount, MarkAccount];
-    let ids = Ids::for_shards([0, 1, 2, 3]);
-    for initial in list_subsequences(&[&changes[..3], &[CompleteFilter]].concat()) {
-        for writes in list_sequences(&changes, 3) {
-            let mut history = History::new(ids.clone(), &initial, &writes, 0);
-            for is_header_read in [false, true] {
-                let mut check = PlannedCheck::new(&build_id(&ids.document), ids.user.clone());
-                assert!(check.use_account_filter(is_header_read));
-                for schedule in HEAD_SOURCES.map(Schedule::new) {
-                    explore_check(&mut history, &check, &schedule);
-                }
-            }
-            // A restore reads the mark on a further shard, and perhaps the account in a follow-up.
-            history.record_greetings();
-            let mut check = PlannedCheck::for_restore(&build_id(&ids.document), ids.user.clone());
-            let object = check.use_filter_of_shard(|_| ShardId(3)).unwrap();
-            let schedule = Schedule { is_restore: true, ..Schedule::new(HeadSource::AfterStep) };
-            explore_check(&mut history, &check, &schedule);
-            check.add_dependent_read(Read::Header { object });
-            explore_check(&mut history, &check, &schedule);
         }
     }
 }

@@ -1,16 +1,14 @@
 """Vouchers for three nodes of a cell whose other two hosts are lost."""
 
 from cluster_operator import start_operator
-from known_issue import known_issue
-from test_known_lost_writes import expect_denied_account
 from test_move_recoveries import accept_data_loss, wait_for_state
-from test_recoveries import SECOND_CELL, assert_filter_can_be_completed, stop_current_nodes
+from test_recoveries import SECOND_CELL, assert_deleted_and_denied, stop_current_nodes
 
 RESTORED_NODE, CURRENT_NODES = 8, [9, 10]
 RUNNING_NODES = [RESTORED_NODE, *CURRENT_NODES]
 
 
-def lose_mark_of_deleted_account(operator):
+def recover_after_deletion(operator):
     """Return a document of the recovered cell, and a deleted account that has a grant on it."""
     document, account = operator.find_document(1), operator.find_account(0)
     operator.cluster.run_client("grant", document, account, "editor")
@@ -27,12 +25,6 @@ def lose_mark_of_deleted_account(operator):
     return document, account
 
 
-@known_issue
 def test_deleted_account_stays_denied_after_a_voucher_for_a_restored_disk():
     with start_operator(node_count=10) as operator:
-        expect_denied_account(operator, *lose_mark_of_deleted_account(operator))
-
-
-def test_repeated_activation_restores_the_lost_mark():
-    with start_operator(node_count=10) as operator:
-        assert_filter_can_be_completed(operator, *lose_mark_of_deleted_account(operator))
+        assert_deleted_and_denied(operator, *recover_after_deletion(operator))
