@@ -171,7 +171,6 @@ def check_new_commands(deleted_names):
     for name in deleted_names:
         assert f"user:{name}" in output["deleted_accounts"], name
         assert f"group:{name}" in output["changed_groups"], name
-    # After its first check, an agent relies on the filter alone.
     command = (NEW_PROGRAM, "agent", "--json", "--socket", Path("new.sock").absolute())
     with start_process(*command) as process:
         agent = Agent(process)

@@ -70,9 +70,6 @@ pub enum Unavailable {
     /// The node does not speak the client's wire version.
     #[error("node {0} is older than this client; upgrade the nodes before the clients")]
     OutdatedNode(NodeId),
-    /// A recovery of the shard's cell has reset its account filter during the activation.
-    #[error("a recovery has reset the account filter of shard {0} during the activation")]
-    FilterReset(ShardId),
     /// The node refused the request.
     #[error("node {0}: {1}")]
     Refused(NodeId, Refusal),

@@ -29,9 +29,9 @@ mod tokio_runtime;
 mod trace;
 
 pub use api::{
-    AncestorHeaders, BudgetedClient, CheckBudget, DeletionPolicy, FilterActivation, LeafPage,
-    ListingStream, ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus,
-    is_fence_principal, load_cursor, save_cursor, validate_account_id,
+    AncestorHeaders, BudgetedClient, CheckBudget, DeletionPolicy, LeafPage, ListingStream,
+    ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus, is_fence_principal,
+    load_cursor, save_cursor, validate_account_id,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};

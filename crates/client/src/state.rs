@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use freshledger_planner::{FilterCache, ParentHints};
+use freshledger_planner::ParentHints;
 use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
     CredentialRole, LearnerList, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential,
@@ -54,9 +54,6 @@ pub(crate) struct ClientState {
     pub(crate) disputed_manifest: watch::Sender<Option<TrustedManifest>>,
     /// The version of the tracker's manifest, readable without the lock.
     pub(crate) manifest_version: AtomicU64,
-    /// 0 while [`Self::is_filter_complete`] is `None`, 1 for `false` and 2 for `true`.
-    filter_state: AtomicU8,
-    pub(crate) filter_cache: Mutex<FilterCache>,
     pub(crate) parent_hints: ParentHints,
     /// The nodes whose connections the engine must close at its next step without jobs.
     pub(crate) avoided_nodes: Mutex<Vec<NodeId>>,
@@ -109,27 +106,12 @@ impl ClientState {
             trust: Mutex::new(trust),
             disputed_manifest: watch::Sender::default(),
             manifest_version: AtomicU64::new(manifest.version),
-            filter_state: AtomicU8::new(0),
-            filter_cache: Mutex::default(),
             parent_hints: ParentHints::default(),
             avoided_nodes: Mutex::default(),
             dictionary: Dictionary::default(),
             clock_alert: ClockAlert::default(),
             fork_reports: ForkReports::default(),
             statistics: Mutex::default(),
-        }
-    }
-
-    /// Returns whether the last account filter that a check read was complete, or else what the first
-    /// greeting has claimed. It is unproven, and only selects reads.
-    pub(crate) fn is_filter_complete(&self) -> Option<bool> {
-        self.filter_state.load(Ordering::Relaxed).checked_sub(1).map(|state| state == 1)
-    }
-
-    pub(crate) fn record_filter_state(&self, is_complete: bool) {
-        // All threads read the state, so it is written only when it changes.
-        if self.is_filter_complete() != Some(is_complete) {
-            self.filter_state.store(1 + u8::from(is_complete), Ordering::Relaxed);
         }
     }
 
@@ -142,11 +124,6 @@ impl ClientState {
         for (slot, cell_index) in self.cell_indexes.iter().zip(list_cell_indexes(manifest)) {
             slot.store(cell_index, Ordering::Relaxed);
         }
-    }
-
-    /// Returns whether the cell of `shard` has no connection, and the last attempt has failed.
-    pub(crate) fn is_unreachable(&self, shard: ShardId) -> bool {
-        self.cells[self.get_cell_index(shard)].connect_failure.lock().is_some()
     }
 
     pub(crate) fn describe_timeout(&self, shard: ShardId, was_sent: bool) -> Error {

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use freshledger_client::{
-    Client, ClientOptions, ClientParts, FilterActivation, SavedHeads, TrustedManifest,
-};
+use freshledger_client::{Client, ClientOptions, ClientParts, SavedHeads, TrustedManifest};
 use freshledger_protocol::NodeId;
 use futures_util::future::join_all;
 
@@ -24,15 +22,6 @@ impl ClusterDirectory {
     ) -> Result<Vec<T>, ClusterError> {
         let client = self.create_admin_client(manifest, REQUEST_TIMEOUT)?;
         Ok(block_on(async || join_all(nodes.iter().map(|node| send_request(&client, *node))).await))
-    }
-
-    /// Runs [`Client::activate_account_filter`], with `timeout` for each of its steps.
-    pub fn activate_account_filter(
-        &self,
-        timeout: Duration,
-    ) -> Result<FilterActivation, ClusterError> {
-        let client = self.create_admin_client(&self.load_manifest()?, timeout)?;
-        Ok(block_on(async || client.activate_account_filter().await)?)
     }
 
     /// The client has no head file, so no trusted head can change.

@@ -40,9 +40,6 @@ pub struct Config {
     /// Records whose proof sizes the network carries
     #[arg(long = "records", default_value_t = 17_000_000, value_parser = value_parser!(u64).range(1_000..))]
     pub record_count: u64,
-    /// Starts with a complete account filter, so that most single checks read one shard
-    #[arg(long = "account-filter")]
-    pub has_account_filter: bool,
 
     /// Long-lived clients
     #[arg(long = "clients", default_value_t = 12_000, value_parser = value_parser!(u32).range(1..))]

@@ -6,12 +6,11 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use freshledger_client::TrustedManifest;
 use freshledger_merkle::log::{MemoryLog, hash_leaf};
-use freshledger_protocol::account_filter::{FilterChange, FilterStage};
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH, WINDOW_DEFAULT};
 use freshledger_protocol::{
     Cell, Chain, Command, Credential, CredentialId, CredentialRole, FormatVersion, Head,
     LearnerList, Manifest, Member, NodeId, NodeLocation, RequestId, ShardId, Signed,
-    SignedCredential, SigningKey, Write, WriteBody, encode,
+    SignedCredential, SigningKey, Write, encode,
 };
 use freshledger_replica::VerifiedCredential;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
@@ -86,14 +85,6 @@ fn build_learners(config: &Config, manifest: &Manifest) -> LearnerList {
     )
 }
 
-/// Lists the writes that complete the account filter of a cluster without deleted accounts.
-fn list_filter_writes(manifest: &Manifest) -> impl Iterator<Item = WriteBody> {
-    let changes = [FilterStage::Marking, FilterStage::Required, FilterStage::Complete]
-        .map(FilterChange::Raise);
-    let shards = manifest.shards().iter();
-    shards.map(move |shard| FilterChange::build_write(shard, manifest.shard_count, &changes))
-}
-
 /// A shard's state machine with its log.
 pub(crate) struct ShardState {
     config: StateMachineConfig,
@@ -152,9 +143,7 @@ impl Deployment {
         let (dataset, manifest) =
             (Dataset::new(&plan.config), build_manifest(&plan.config, &root_key));
         let mut commands = vec![Vec::new(); manifest.shard_count.into()];
-        let filter_writes =
-            list_filter_writes(&manifest).filter(|_| plan.config.has_account_filter);
-        for (body, index) in filter_writes.chain(dataset.list_writes()).zip(0u128..) {
+        for (body, index) in dataset.list_writes().zip(0u128..) {
             let shard = body.compute_shard(manifest.shard_count);
             let request_id = RequestId(index.to_le_bytes());
             let write = Write { request_id, base_size: 0, if_version: None, body, actor: None };

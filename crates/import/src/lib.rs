@@ -6,7 +6,6 @@
 //! state is involved, so neither the machine nor the file's name or other rows matter.
 //! Memory holds only the parents, and a few bytes for each status and parent: rows and log changes spill to temporary files under `TMPDIR`.
 
-mod account_throttle;
 mod error;
 mod exposure;
 mod fence_guard;
@@ -89,7 +88,6 @@ pub async fn prepare_import(
             window: manifest.window,
             progress: Arc::clone(progress),
             hierarchy: Arc::default(),
-            account_throttle: Arc::default(),
             skipped_moves: Arc::default(),
             actor: None,
             is_dry_run: false,

@@ -33,7 +33,6 @@ use freshledger_protocol::{
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
-use crate::account_throttle::AccountThrottle;
 use crate::fence_guard::{
     Guards, add_guard, build_guard_grant, build_guard_removal, split_guard_assignment,
 };
@@ -139,7 +138,6 @@ pub(crate) struct ImportContext {
     pub(crate) progress: Arc<Progress>,
     /// The source of the moves' hints.
     pub(crate) hierarchy: Arc<Hierarchy>,
-    pub(crate) account_throttle: Arc<AccountThrottle>,
     /// The keys of the skipped parent rows for which no other writer has set a parent. They are
     /// counted, and stay among the deferred rows only so that the plan protects their documents.
     pub(crate) skipped_moves: Arc<Mutex<BTreeSet<RecordKey>>>,
@@ -220,18 +218,12 @@ impl<C: ShardClient> ShardImport<C> {
         }
         let mut next_row = rows.read_record()?;
         let (mut attempt_count, mut stalled_at) = (1, None::<Instant>);
-        let (timeout, mut permit) = (self.client.get_reader().timeout(), None);
+        let timeout = self.client.get_reader().timeout();
         loop {
             self.fill_batch(&mut next_row, &mut rows)?;
             if self.batch.is_empty() {
                 let select_rows = || all_rows.select_records(self.deferred_flags.into_iter());
                 return Ok((self.summary, self.pass.is_deferring().then(select_rows)));
-            }
-            if permit.is_none()
-                && !self.context.is_dry_run
-                && self.batch.iter().any(disables_account)
-            {
-                permit = self.context.account_throttle.acquire_permit().await;
             }
             let is_last_attempt = stalled_at.is_some_and(|it| it.elapsed() >= timeout);
             let row_count = self.batch.len();
@@ -239,14 +231,8 @@ impl<C: ShardClient> ShardImport<C> {
                 Err(error) if error.is_unavailable() && attempt_count < ATTEMPT_COUNT_MAX => {
                     attempt_count + 1
                 }
-                Err(error) => {
-                    self.context.account_throttle.stop_waiting();
-                    return Err(error);
-                }
-                Ok(()) => {
-                    permit = None;
-                    1
-                }
+                Err(error) => return Err(error),
+                Ok(()) => 1,
             };
             if self.batch.len() < row_count {
                 stalled_at = None;
@@ -563,12 +549,8 @@ impl<C: ShardClient> ShardImport<C> {
     }
 
     /// Returns the condition of each deletion among the first `row_count` rows: a version that the import has checked.
-    async fn read_deletion_versions(
-        &self,
-        reader: &Client,
-        row_count: usize,
-    ) -> Result<Vec<Version>, ImportError> {
-        let deletions = self.batch[..row_count].iter().filter(|pending| pending.row.is_deletion());
+    async fn read_deletion_versions(&self, reader: &Client) -> Result<Vec<Version>, ImportError> {
+        let deletions = self.batch.iter().filter(|pending| pending.row.is_deletion());
         let headers = reader.read_many(&Vec::from_iter(deletions.map(build_header_read))).await;
         // A newer version becomes `None`, which the ledger rejects.
         let get_version =
@@ -577,14 +559,9 @@ impl<C: ShardClient> ShardImport<C> {
     }
 
     async fn submit_batch(&mut self, reader: &Client) -> Result<(), ImportError> {
-        let mut account_indexes =
-            (0..self.batch.len()).filter(|it| disables_account(&self.batch[*it]));
-        let account_count_max = self.context.account_throttle.get_account_count_max();
-        let account_count = account_indexes.by_ref().take(account_count_max).count();
-        let row_count = account_indexes.next().unwrap_or(self.batch.len());
-        let mut versions = self.read_deletion_versions(reader, row_count).await?.into_iter();
+        let mut versions = self.read_deletion_versions(reader).await?.into_iter();
         let expiry_ms = self.compute_expiry_ms(reader);
-        let writes = split_writes(&mut self.batch[..row_count]).map(|rows| Write {
+        let writes = split_writes(&mut self.batch).map(|rows| Write {
             if_version: rows[0].row.is_deletion().then(|| versions.next()).flatten(),
             ..build_write(rows, self.checked_size, expiry_ms, &self.guards, &self.context)
         });
@@ -599,7 +576,7 @@ impl<C: ShardClient> ShardImport<C> {
             self.checked_size = expected_size;
         }
         let mut batch_result = Ok(());
-        for (rows, result) in split_writes(&mut self.batch[..row_count]).zip(results) {
+        for (rows, result) in split_writes(&mut self.batch).zip(results) {
             let outcome = match result {
                 Ok(_) => Some(RowOutcome::Imported),
                 Err(ClientError::Rejected(Rejection::DocumentDeleted)) => {
@@ -635,9 +612,6 @@ impl<C: ShardClient> ShardImport<C> {
             for pending in rows {
                 (pending.outcome, pending.is_sent) = (outcome, true);
             }
-        }
-        if account_count > 0 {
-            self.context.account_throttle.record_batch(account_count, batch_result.is_ok());
         }
         batch_result
     }
@@ -735,10 +709,6 @@ fn split_writes(batch: &mut [PendingRow]) -> impl Iterator<Item = &mut [PendingR
             let guard_count = usize::from(rows.iter().any(|pending| pending.is_contended));
             rows.chunks_mut(WRITE_CHANGES_MAX - guard_count)
         })
-}
-
-fn disables_account(PendingRow { row, .. }: &PendingRow) -> bool {
-    matches!(row.value, Some(Value::Disabled | Value::Deleted)) && row.key.find_document().is_none()
 }
 
 fn build_header_read(pending: &PendingRow) -> Read {

@@ -7,11 +7,9 @@
 
 #![forbid(unsafe_code)]
 
-mod filter_cache;
 mod next_reads;
 mod parent_hints;
 mod planned_check;
 
-pub use filter_cache::FilterCache;
 pub use parent_hints::{HintTable, ParentHints};
 pub use planned_check::PlannedCheck;

@@ -4,16 +4,12 @@
 //! lacks, and any further read only saves a step. Without a parent or an expiry, a check takes at most
 //! two steps, or four with groups. Each ancestor adds one, unless it was predicted.
 
-use freshledger_protocol::account_filter::Fingerprint;
-use freshledger_protocol::{
-    Identifier, ObjectKey, ObjectKind, Principal, Read, Role, ShardId, UnixTime,
-};
+use freshledger_protocol::{Identifier, ObjectKey, ObjectKind, Principal, Read, Role, UnixTime};
 use freshledger_verifier::{
     Chain, ChainEnd, CheckDriver, CheckResult, CheckStep, Goals, ProvenRead, Query, ResultSet,
     evaluate_check,
 };
 
-use crate::FilterCache;
 use crate::next_reads::list_next_reads;
 
 /// Up to this many results are searched without an index.
@@ -26,8 +22,6 @@ pub struct PlannedCheck {
     driver: CheckDriver,
     reads: Vec<Read>,
     finished_step_count: u32,
-    /// A cached bucket, which replaces the first step's read of the account's mark.
-    cached_bucket: Option<ProvenRead>,
     /// Whether the earlier steps leave open that a group of an unread ancestor raises the role.
     may_inherit_group_role: bool,
 }
@@ -59,12 +53,12 @@ impl PlannedCheck {
         Self::for_query(Query::for_group(ObjectKey::for_group(group), principal))
     }
 
-    fn for_query(query: Query) -> Self {
+    /// Starts a check of `query`.
+    pub fn for_query(query: Query) -> Self {
         Self {
             reads: query.list_first_reads(),
             driver: CheckDriver::new(query),
             finished_step_count: 0,
-            cached_bucket: None,
             may_inherit_group_role: false,
         }
     }
@@ -73,7 +67,7 @@ impl PlannedCheck {
     pub fn restart(&mut self) {
         self.driver.clear_results();
         self.reads = self.driver.get_query().list_first_reads();
-        (self.finished_step_count, self.cached_bucket) = (0, None);
+        self.finished_step_count = 0;
         self.may_inherit_group_role = false;
     }
 
@@ -90,67 +84,6 @@ impl PlannedCheck {
     /// See [`CheckDriver::set_client_time`].
     pub fn set_client_time(&mut self, now: UnixTime) {
         self.driver.set_client_time(now);
-    }
-
-    /// Returns the read of the account's mark at the document's head, if there is an account.
-    fn build_mark_read(&self) -> Option<Read> {
-        let query = self.driver.get_query();
-        let fingerprint = Fingerprint::for_account(&query.get_account()?);
-        Some(Read::Mark { object: *query.get_subject_read().object(), fingerprint })
-    }
-
-    /// Returns whether the first step is next, and reads the account only on its own shard.
-    fn reads_account_header(&self) -> bool {
-        self.finished_step_count == 0 && matches!(self.reads[..], [_, Read::Header { .. }])
-    }
-
-    /// Makes the first step read the account's mark at the document's head. With `is_header_read`, it
-    /// still reads the account's own shard too, so that an incomplete filter costs no step.
-    ///
-    /// Returns `false`, and changes nothing, unless the first step of an account's check is next.
-    pub fn use_account_filter(&mut self, is_header_read: bool) -> bool {
-        let is_usable = self.reads_account_header();
-        if is_usable {
-            self.reads.truncate(1 + usize::from(is_header_read));
-            self.reads.extend(self.build_mark_read());
-        }
-        is_usable
-    }
-
-    /// Omits the read of the mark that [`Self::use_account_filter`] has added, if `cache` expects that
-    /// the document's head has no such mark. If that head has another filter, the next step reads it.
-    pub fn use_filter_cache(&mut self, cache: &FilterCache, shard_count: u8) {
-        if let (&[_, Read::Mark { object, fingerprint }], 0) =
-            (&self.reads[..], self.finished_step_count)
-        {
-            let shard = object.compute_shard(shard_count);
-            self.cached_bucket = cache.find_unmarked_bucket(shard, fingerprint).cloned();
-            self.reads.pop_if(|_| self.cached_bucket.is_some());
-        }
-    }
-
-    /// Makes the first step read the account's mark on the shard that `select_shard` returns, instead
-    /// of its header. Returns the account, unless [`Self::use_account_filter`] would return `false`.
-    pub fn use_filter_of_shard(
-        &mut self,
-        select_shard: impl FnOnce(Fingerprint) -> ShardId,
-    ) -> Option<ObjectKey> {
-        let account =
-            self.driver.get_query().get_account().filter(|_| self.reads_account_header())?;
-        let fingerprint = Fingerprint::for_account(&account);
-        let object = ObjectKey::for_first_account(select_shard(fingerprint));
-        self.reads[1] = Read::Mark { object, fingerprint };
-        Some(account)
-    }
-
-    /// Makes the first step read nothing of the account but its mark at the document's head.
-    ///
-    /// # Panics
-    /// Unless the first step of an account's check is next.
-    pub fn use_only_document_filter(&mut self) {
-        let mark = self.build_mark_read().filter(|_| self.finished_step_count == 0);
-        self.reads = vec![self.reads[0], mark.expect("an account's first step is next")];
-        self.cached_bucket = None;
     }
 
     /// Returns the reads of the next step. They may run in parallel under different nonces, all
@@ -173,10 +106,9 @@ impl PlannedCheck {
         let is_unindexed = results.len() <= UNINDEXED_RESULTS_MAX;
         results.iter().filter(|_| !is_unindexed).for_each(|it| _ = index.insert_result(it.clone()));
         let find_result = |read: &Read| {
-            let result = match (read, is_unindexed) {
-                (_, false) => index.find_result(read),
-                (Read::Mark { .. }, _) => results.iter().find(|it| it.filter_stage().is_some()),
-                _ => results.iter().rfind(|result| result.read() == read),
+            let result = match is_unindexed {
+                true => results.iter().rfind(|result| result.read() == read),
+                false => index.find_result(read),
             };
             result.or_else(|| self.find_earlier_result(read, shared_results)).map(|it| &**it)
         };
@@ -258,14 +190,6 @@ impl PlannedCheck {
     /// If `results` do not answer [`Self::reads`] in order.
     pub fn record_results(&mut self, results: &[ProvenRead]) {
         assert!(results.iter().map(|it| it.read()).eq(&self.reads), "results must match reads");
-        if let (Some(bucket), 0) = (&self.cached_bucket, self.finished_step_count) {
-            let mark =
-                self.build_mark_read().and_then(|it| results[0].derive_absent_mark(it, bucket));
-            self.cached_bucket.take_if(|_| mark.is_some());
-            self.driver.record_results(mark.as_slice());
-        } else {
-            self.cached_bucket = None;
-        }
         self.driver.record_results(results);
         self.finished_step_count += 1;
     }
@@ -290,14 +214,6 @@ impl PlannedCheck {
         self.may_inherit_group_role = self.driver.get_query().get_account().is_some()
             && paths.is_some_and(|paths| paths.direct_role < Some(Role::Owner));
         self.reads = list_next_reads(conclusion, self.finished_step_count == 1);
-        // The document's head has another filter than the cached one. It is still nearer than the account.
-        if self.cached_bucket.is_some() && self.reads.pop_if(is_header_read).is_some() {
-            self.reads.extend(self.build_mark_read());
-        }
         None
     }
-}
-
-fn is_header_read(read: &mut Read) -> bool {
-    matches!(read, Read::Header { .. })
 }

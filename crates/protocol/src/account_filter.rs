@@ -1,63 +1,21 @@
-//! The account filter: each shard's record of the accounts that may be deleted.
+//! The account filter of release 0.3.0: each shard's record of the accounts that may be deleted.
 //!
-//! An account's own shard alone decides its status. The filter only lets a check prove, at the head
-//! of its document, that the account was not deleted.
+//! A client of that release takes an account for active if the complete filter of its document's shard
+//! does not mark it. Current clients read the account's header. The rules remain for stored leaves, and
+//! for a cluster that still serves that release. A shard's first leaf of format version 4 makes its
+//! filter incomplete for good, and its first of version 5 removes the filter.
 //!
 //! A change to the filter travels as the removal of a member from a reserved group, whose outcome is
-//! *unchanged*. Every release therefore decodes its leaf, and reports no change for it.
+//! *unchanged*. While a shard's stage is `Required` or `Complete`, or it has a
+//! [reset](crate::RecoveryReset), a deletion or a first suspension takes three steps. Each begins after
+//! certificates have acknowledged all writes of the step before.
 //!
-//! A **deletion** takes three steps. Each begins after certificates have acknowledged all writes of
-//! the step before.
-//!
-//! 1. The client marks the account on its own shard, and then on every other. One write holds up to
-//!    40,000 marks.
+//! 1. The client marks the account on its own shard, and then on every other.
 //! 2. It writes a **permit** to the account's own shard, which states that step 1 has succeeded.
-//! 3. It writes the deletion. A shard that requires permits adds no leaf for a deletion without
-//!    one.
+//! 3. It writes the deletion, for which that shard adds no leaf without a permit.
 //!
-//! A deletion that stops before step 3 has no effect on any answer, and needs no completion. It
-//! costs that account's checks one more step. A **suspension** takes the same steps, and counts as
-//! a deletion in all that follows. A resumption leaves the marks, so an account that was ever
-//! suspended needs no further permit.
-//!
-//! The **activation** raises the stage of each shard's filter, also in steps that each wait for all
-//! shards. Only an admin can raise a stage.
-//!
-//! - Stage `Marking`: Every shard stores marks.
-//! - Stage `Required`: Every shard requires permits. A client marks only after it has seen this
-//!   stage, so all its marks are stored.
-//! - Copy: Every mark of any shard, and every account that a proven listing of its shard shows as
-//!   ever changed, is marked on every shard.
-//! - Stage `Complete`: Checks rely on the filter.
-//!
-//! # Why an unmarked account is active
-//!
-//! Let a check read shard S at a head whose filter is complete, and let an account's deletion have
-//! taken effect before that read's instant.
-//!
-//! - If the deletion precedes the stage `Required` in its own shard's log, the copy listed it,
-//!   because the listing began later. S acknowledged that mark before its stage `Complete` was
-//!   sent.
-//! - Otherwise it had a permit. S acknowledged the mark before the permit was sent, and so before
-//!   the deletion took effect.
-//!
-//! Marks are never removed, and S is linearizable. In both cases the head therefore holds the mark.
-//! So an unmarked account was active from the start until the read's instant, which is also what a
-//! read of its own shard proves about that read's instant.
-//!
-//! # After a reset
-//!
-//! A shard with a [reset](crate::RecoveryReset) may have lost a mark that it had acknowledged. It
-//! becomes complete again only through an activation whose stage `Required` followed the reset, so
-//! that activation's copy began later too. If the account's own shard had the mark by then, the copy
-//! has restored it. Otherwise the client sent the other marks later still, and none was lost.
-//!
-//! # Other clients
-//!
-//! A permit is its writer's statement, as a stage is its admin's. A client that speaks the wire
-//! protocol itself must keep these orders, or checks can miss the deletions that it makes or
-//! permits. A repeated activation marks those accounts. The library refuses an application's group
-//! write that encodes a change to the filter.
+//! Marks stay as long as a filter can be complete, so every complete filter has the mark before the
+//! deletion takes effect. A leaf of version 5 proves that none is complete, and needs no permit.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
@@ -83,7 +41,7 @@ const BUCKET_LENGTH_MAX: usize = 128;
 /// The fingerprints of one [`FilterChange::Mark`], which must fit in an identifier.
 pub const CHANGE_FINGERPRINTS_MAX: usize = 40;
 
-/// How far the activation of a shard's filter has come. Only a [reset](crate::RecoveryReset) lowers it.
+/// How far the activation of a shard's filter has come.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
@@ -123,14 +81,6 @@ impl Fingerprint {
         Self(*account.digest.first_chunk().expect("a digest is longer than a fingerprint"))
     }
 
-    /// Returns which of `range_count` equal ranges of fingerprints holds this one.
-    pub fn compute_range_index(self, range_count: u8) -> u8 {
-        ((self.to_number() * u32::from(range_count)) >> FINGERPRINT_BITS) as u8
-    }
-
-    /// All fingerprints, as the values of [`Self::to_number`].
-    pub const NUMBERS: std::ops::Range<u32> = 0..1 << FINGERPRINT_BITS;
-
     /// Returns the fingerprint with the low 24 bits of `number`.
     pub fn from_number(number: u32) -> Self {
         Self(*number.to_be_bytes().last_chunk().expect("a fingerprint is shorter than a u32"))
@@ -155,6 +105,11 @@ impl Fingerprint {
 /// Returns the state key of the permit to delete the account with this `digest`.
 pub fn compute_permit_key(digest: Hash) -> Key {
     build_filter_key(PERMIT_SECTION, &digest)
+}
+
+/// Returns the highest state key of a stage, a bucket, a permit or a notice.
+pub fn compute_last_filter_key() -> Key {
+    build_filter_key(SUSPENSION_SECTION, &[u8::MAX; size_of::<Hash>()])
 }
 
 /// The random id of one run of the activation.
@@ -217,22 +172,6 @@ impl Bucket {
 
     fn compute_suffix_mask(&self) -> u32 {
         (1 << (FINGERPRINT_BITS - self.depth)) - 1
-    }
-
-    /// Returns the fingerprints that have this bucket's prefix.
-    pub fn to_range(&self) -> std::ops::RangeInclusive<Fingerprint> {
-        let last = self.first | self.compute_suffix_mask();
-        Fingerprint::from_number(self.first)..=Fingerprint::from_number(last)
-    }
-
-    /// Returns whether `fingerprint` is marked.
-    pub fn contains_mark(&self, fingerprint: Fingerprint) -> bool {
-        self.marks.binary_search(&fingerprint.to_number()).is_ok()
-    }
-
-    /// Lists the marked fingerprints.
-    pub fn list_marks(&self) -> impl Iterator<Item = Fingerprint> {
-        self.marks.iter().copied().map(Fingerprint::from_number)
     }
 
     /// Moves the leading `fingerprints` that have this bucket's prefix into it.

@@ -1,7 +1,6 @@
 //! The audit: replays each shard's log on the nodes' own state machine, and compares the resulting
 //! head with a certified one.
 
-mod account_marks;
 mod archive;
 mod checkpoint;
 mod node_reports;
@@ -105,13 +104,6 @@ pub async fn audit_ledger(
             Err(ShardError::Failure(error)) => {
                 failure = failure.filter(|_| !error.is_verification_failure()).or(Some(error));
             }
-        }
-    }
-    // A shard with a finding may be unable to prove its state.
-    if failure.is_none() && report.findings.is_empty() {
-        match account_marks::find_unmarked_accounts(&context.client).await {
-            Ok(findings) => report.findings.extend(findings),
-            Err(error) => failure = Some(error.into()),
         }
     }
     report.shards.sort_by_key(|shard| shard.head.shard);

@@ -67,8 +67,6 @@ pub enum FindingKind {
     InvalidLeaf,
     /// The certified head does not follow from the certified leaves.
     InvalidHead,
-    /// A complete account filter lacks the mark of the account that this leaf has changed.
-    UnmarkedAccount,
 }
 
 /// Why an audit has no result.

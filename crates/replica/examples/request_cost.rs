@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{MemoryLog, hash_children, hash_leaf};
 use freshledger_merkle::state::{PageAccess, drop_trees, verify_proof};
-use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
 use freshledger_protocol::compact::ResponseEncoder;
 use freshledger_protocol::limits::WINDOW_DEFAULT;
 use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
@@ -29,9 +28,6 @@ use rand_distr::Zipf;
 use uuid::Uuid;
 
 const SHARD_COUNT: usize = 64;
-const FILTER_SHARD_COUNT: u8 = 8;
-/// The deleted accounts of 50 million records.
-const MARK_COUNT: u32 = 10_000;
 const RESTORE_CHECK_COUNT: usize = 256;
 const RESTORE_COUNT: usize = 1_500;
 const WRITE_COUNT: usize = 300_000;
@@ -94,12 +90,7 @@ impl Node {
         let grant_counts = Vec::from_iter((0..record_count / 4).map(draw_count));
         let machines = (0..SHARD_COUNT).map(|_| StateMachine::new(config.clone())).collect();
         let mut node = Self { machines, grant_counts, random };
-        let marks =
-            Vec::from_iter((0..MARK_COUNT).map(|_| Fingerprint::from_number(node.random.random())));
-        let mut changes = vec![FilterChange::Raise(FilterStage::Complete)];
-        changes.extend(marks.chunks(40).map(|chunk| FilterChange::Mark(chunk.to_vec())));
         for index in 0..SHARD_COUNT {
-            node.apply_writes(index, vec![FilterChange::build_write(shard, 1, &changes)]);
             let documents = Vec::from_iter((index..record_count / 4).step_by(SHARD_COUNT));
             for chunk in documents.chunks(256) {
                 let writes = chunk.iter().map(|&document| node.build_document(document)).collect();
@@ -137,7 +128,6 @@ impl Node {
     fn draw_restore(&mut self) -> Vec<ShardRequest> {
         let popularity = Zipf::new(self.grant_counts.len() as f64, 0.9).unwrap();
         let mut requests = vec![ShardRequest::new(ShardId(0), 0); SHARD_COUNT];
-        let first_filter_index = self.random.random_range(0..SHARD_COUNT);
         for _ in 0..RESTORE_CHECK_COUNT {
             let document = self.random.sample(popularity) as usize - 1;
             let offset = match self.random.random_bool(0.2) {
@@ -148,10 +138,9 @@ impl Node {
             let object = ObjectKey::for_document(&build_id(!(document as u64)));
             let position = EntryPosition::for_principal(&user);
             requests[document % SHARD_COUNT].reads.push(Read::Access { object, position });
-            let fingerprint = Fingerprint::for_account(&ObjectKey::for_account(&user));
-            let range_index = usize::from(fingerprint.compute_range_index(FILTER_SHARD_COUNT));
-            let reads = &mut requests[(first_filter_index + range_index) % SHARD_COUNT].reads;
-            reads.push(Read::Mark { object, fingerprint });
+            let object = ObjectKey::for_account(&user);
+            let shard = object.compute_shard(SHARD_COUNT as u8);
+            requests[shard.index()].reads.push(Read::Header { object });
         }
         requests
     }

@@ -81,10 +81,6 @@ define_variants! {
     IgnoreRollbackEvidence,
     /// A node states its own commit positions as quorum sizes.
     OwnSizesAsQuorumSizes,
-    /// A shard deletes an account without a permit, although its filter requires one.
-    DeletionWithoutPermit,
-    /// The same for a suspension.
-    SuspensionWithoutPermit,
     /// A move is never rejected as late.
     MoveNeverWidens,
     /// A move does not count as a narrowing.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     AvoidedShares, DiskSurvey, FormatVersion, Greeting, MembershipChange, NodeId, NodeStatus,
@@ -29,8 +28,6 @@ use crate::{
 /// Results of storage work for a shard that has left the node are ignored.
 pub struct Node {
     role: Role,
-    /// Whether any applied state has had a complete account filter.
-    has_complete_filter: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "a process has one node")]
@@ -67,9 +64,7 @@ pub struct NodeMetrics {
 impl Node {
     /// Restores a voter. Call [`Self::flush`] next.
     pub fn new(startup: Startup, tuning: CertificationTuning) -> Result<Self, StartupError> {
-        let has_complete_filter =
-            startup.checkpoints.iter().any(|version| is_filter_complete(version));
-        Ok(Self { role: Role::Voter(Voter::new(startup, tuning)?), has_complete_filter })
+        Ok(Self { role: Role::Voter(Voter::new(startup, tuning)?) })
     }
 
     /// Restores a learner, which `list` must include. Call [`Self::flush`] next.
@@ -79,13 +74,9 @@ impl Node {
         tuning: CertificationTuning,
     ) -> Result<Self, StartupError> {
         let (identity, versions) = (startup.build_identity()?, &startup.checkpoints);
-        let has_complete_filter = versions.iter().any(|version| is_filter_complete(version));
         let coordinator =
             LearnerCoordinator::new(identity, tuning, startup.seed, startup.now, versions);
-        Ok(Self {
-            role: Role::Learner(Follower::new(startup, list)?, coordinator),
-            has_complete_filter,
-        })
+        Ok(Self { role: Role::Learner(Follower::new(startup, list)?, coordinator) })
     }
 
     /// Advances the clock. `now.monotonic` must not decrease.
@@ -256,7 +247,6 @@ impl Node {
 
     /// Takes the result of one entry of an [`Output::Apply`].
     pub fn handle_applied(&mut self, entry: AppliedEntry) {
-        self.has_complete_filter = self.has_complete_filter || is_filter_complete(&entry.version);
         dispatch!(&mut self.role, (log, rounds) => {
             // A checkpoint may outlive all WALs of its cell.
             log.activate_version(entry.format_version);
@@ -396,7 +386,7 @@ impl Node {
     /// Builds the frame that the runtime sends with a client's TLS handshake.
     pub fn build_greeting(&self) -> Greeting {
         let greeting = dispatch!(&self.role, (log, _) => log.build_greeting());
-        Greeting { has_complete_filter: Some(self.has_complete_filter), ..greeting }
+        Greeting { has_complete_filter: Some(false), ..greeting }
     }
 
     /// Returns the node's report to operators.
@@ -430,8 +420,4 @@ impl Node {
         let format_version = self.get_format_version();
         NodeMetrics { consensus, certification, learners, delegated_round_count, format_version }
     }
-}
-
-fn is_filter_complete(version: &ShardVersion) -> bool {
-    crate::prover::has_complete_filter(&version.state, PageAccess::CachedOnly).unwrap_or(false)
 }

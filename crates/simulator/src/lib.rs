@@ -33,7 +33,6 @@ mod evidence;
 mod fault;
 mod fault_generator;
 mod fault_injection;
-mod filter_races;
 mod format_activations;
 pub mod greeting_model;
 mod host;

@@ -58,10 +58,6 @@ pub enum Counter {
     AnswerAfterUnacknowledgedWrite,
     /// An account was deleted and then given access, while a read of its check was delayed.
     AccountDeletionRace,
-    /// An activation of the account filter succeeded beside a deletion.
-    FilterActivation,
-    /// An account was checked after a deletion that a held shard had stopped.
-    InterruptedDeletion,
     /// A node found a reported head in its log.
     ConsistentEvidence,
     /// A node refused to judge a reported head.

@@ -27,16 +27,6 @@ pub enum BrokenVariant {
     UnfencedRevokeAll,
     /// It has no second pass for the unexpired attempts of canceled calls.
     SinglePassRevokeAll,
-    /// A check trusts an account filter that is not complete.
-    IncompleteFilter,
-    /// A check takes a marked account for active.
-    IgnoredMark,
-    /// A check uses a cached bucket at a head that has another account filter.
-    StaleFilterCache,
-    /// A deletion gets its permit without marks on the shards.
-    PermitWithoutMarks,
-    /// An activation copies the deleted accounts before the shards require permits.
-    CopyBeforeRequired,
     /// A document's link in a chain starts before the leaf that set its parent.
     IgnoredMove,
     /// An allow does not prove that the ancestors above its grant were active at its instant.
@@ -84,11 +74,6 @@ impl BrokenVariant {
         Self::UnboundedAttemptLifetime,
         Self::UnfencedRevokeAll,
         Self::SinglePassRevokeAll,
-        Self::IncompleteFilter,
-        Self::IgnoredMark,
-        Self::StaleFilterCache,
-        Self::PermitWithoutMarks,
-        Self::CopyBeforeRequired,
         Self::IgnoredMove,
         Self::UnvalidatedUpperChain,
         Self::UnvalidatedLowerChain,
@@ -117,11 +102,6 @@ impl BrokenVariant {
             Self::UnboundedAttemptLifetime => "UnboundedAttemptLifetime",
             Self::UnfencedRevokeAll => "UnfencedRevokeAll",
             Self::SinglePassRevokeAll => "SinglePassRevokeAll",
-            Self::IncompleteFilter => "IncompleteFilter",
-            Self::IgnoredMark => "IgnoredMark",
-            Self::StaleFilterCache => "StaleFilterCache",
-            Self::PermitWithoutMarks => "PermitWithoutMarks",
-            Self::CopyBeforeRequired => "CopyBeforeRequired",
             Self::IgnoredMove => "IgnoredMove",
             Self::UnvalidatedUpperChain => "UnvalidatedUpperChain",
             Self::UnvalidatedLowerChain => "UnvalidatedLowerChain",

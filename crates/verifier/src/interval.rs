@@ -12,9 +12,6 @@
 //! - below a quorum size that it had received by then, as [`crate::attested_sizes`] proves, or
 //! - on that read's shard, and below that read's head.
 //!
-//! A mark is also a result at every other head whose filter has the same hash. The account's interval
-//! then lasts until that read's instant too, which follows the start of each record of that read.
-//!
 //! If this is true of every ordered pair in a set of witnesses, then the latest start precedes the
 //! earliest of the reads' instants. All the witnesses held at that instant.
 //!
@@ -31,10 +28,7 @@ fn starts_before(witness: &Witness<'_, Certified>, result: &ReadResult<Certified
     let shard = witness.record.shard();
     witness.start_index.is_none_or(|start_index| match shard == result.shard() {
         true => start_index < result.size(),
-        false => {
-            result.is_mark_at_head_of(witness.record)
-                || result.get_request_start().follows_leaf(shard, start_index)
-        }
+        false => result.get_request_start().follows_leaf(shard, start_index),
     })
 }
 

@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX};
 use freshledger_protocol::{
     Access, Assignment, Entry, EntryPosition, Identifier, LeafContent, LeafRead, ObjectKey,
@@ -226,21 +225,10 @@ impl ListingScan {
     /// Sets `is_deleted` and `is_suspended` in `entries`.
     ///
     /// # Panics
-    /// If `results` do not answer [`Self::list_account_reads`] in order. A filter's proof that it
-    /// does not mark an account answers that account's read too.
+    /// If `results` do not answer [`Self::list_account_reads`] in order.
     pub fn mark_deleted_accounts(&self, entries: &mut [ListedEntry], results: &[ProvenRead]) {
         let reads = self.list_account_reads(entries);
-        let is_answer = |(result, read): (&ProvenRead, &Read)| match result.read() {
-            Read::Mark { fingerprint, .. } => {
-                *fingerprint == Fingerprint::for_account(read.object())
-                    && !result.is_inconclusive_mark()
-            }
-            other => other == read,
-        };
-        assert!(
-            results.len() == reads.len() && results.iter().zip(&reads).all(is_answer),
-            "results must match reads"
-        );
+        assert!(results.iter().map(|it| it.read()).eq(&reads), "results must match reads");
         let accounts = entries.iter_mut().filter(|entry| entry.principal.is_account());
         for (entry, header) in accounts.zip(results) {
             entry.is_deleted = header.status() == ObjectStatus::Deleted;

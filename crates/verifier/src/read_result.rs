@@ -1,9 +1,9 @@
 //! The decoded records that answer one read, whether or not they are proven.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use freshledger_proof::state::{self, Record};
-use freshledger_protocol::account_filter::{Bucket, FilterStage};
+use freshledger_protocol::account_filter::FilterStage;
 use freshledger_protocol::limits::INDIRECT_GRANTS_MAX;
 use freshledger_protocol::{
     BlockRecord, DecodeError, Entry, EntryPosition, Header, IndexState, ObjectKey, ObjectStatus,
@@ -28,12 +28,8 @@ pub struct ReadResult<Proof> {
     has_expiry: bool,
     /// Whether the result comes with a reading of the clocks.
     is_timed: bool,
-    /// For a [`Read::Mark`], the filter's stage and whether it marks the fingerprint.
-    mark: Option<(FilterStage, bool)>,
-    /// For a [`Read::Mark`], the bucket of the fingerprint.
-    bucket: Option<Arc<Bucket>>,
-    /// The result of a [`Read::Accounts`].
-    accounts: Box<[(ObjectKey, Version)]>,
+    /// The result of a [`Read::Mark`].
+    filter_stage: Option<FilterStage>,
     blocks: Box<[BlockRecord]>,
     /// The result of a [`Read::Reverse`].
     reverse: Option<Box<(Option<IndexState>, Vec<ReverseRecord>)>>,
@@ -43,7 +39,7 @@ pub struct ReadResult<Proof> {
 impl<Proof> ReadResult<Proof> {
     fn without_records(read: Read, is_timed: bool, proof: Proof) -> Self {
         let (header, parent_key, untrash_index, entries, group_keys) = Default::default();
-        let (first_added_index, has_expiry, mark, bucket, accounts) = Default::default();
+        let (first_added_index, has_expiry, filter_stage) = Default::default();
         Self {
             read,
             header,
@@ -54,46 +50,25 @@ impl<Proof> ReadResult<Proof> {
             first_added_index,
             has_expiry,
             is_timed,
-            mark,
-            bucket,
-            accounts,
-            blocks: Box::default(),
-            reverse: None,
+filter_stage,
+blocks: Box::default(),
+reverse: None,
             proof,
         }
     }
 
-    /// Decodes the records of the up to two [queries](Read::append_queries) of `read`. `previous` is
-    /// another result at the same head, whose bucket may be that of `read` too.
+    /// Decodes the records of the up to two [queries](Read::append_queries) of `read`.
     pub(crate) fn decode_records(
         read: Read,
         [first, second]: [&[Record]; 2],
-        previous: Option<&Self>,
         is_timed: bool,
         proof: Proof,
     ) -> Result<Self, DecodeError> {
         let mut result = Self::without_records(read, is_timed, proof);
         match read {
-            Read::Mark { fingerprint, .. } => {
-                let stage = FilterStage::from_record(first.first().map(|record| record.value))?;
-                let known = previous.and_then(|previous| previous.bucket.as_ref());
-                let bucket = match (known, second) {
-                    // A filter without a bucket for one fingerprint has no bucket at all.
-                    (_, []) => Arc::default(),
-                    (Some(known), _) if known.to_range().contains(&fingerprint) => {
-                        Arc::clone(known)
-                    }
-                    (_, [record, ..]) => Arc::new(Bucket::from_record(fingerprint, record.value)?),
-                };
-                result.mark = Some((stage, bucket.contains_mark(fingerprint)));
-                result.bucket = Some(bucket);
-            }
-            Read::Accounts { .. } => {
-                let accounts = first.iter().map(|record| {
-                    let account = decode(&record.key[..size_of::<ObjectKey>()])?;
-                    Ok((account, decode::<Header>(record.value)?.version))
-                });
-                result.accounts = accounts.collect::<Result<_, DecodeError>>()?;
+            Read::Mark { .. } => {
+                let value = first.first().map(|record| record.value);
+                result.filter_stage = Some(FilterStage::from_record(value)?);
             }
             Read::Block { .. } | Read::Blocks { .. } => {
                 result.decode_object(first, &[])?;
@@ -105,6 +80,7 @@ impl<Proof> ReadResult<Proof> {
                 let records = second.iter().map(|record| decode(record.value));
                 result.reverse = Some(Box::new((state, records.collect::<Result<_, _>>()?)));
             }
+            Read::Accounts { .. } => {}
             _ => result.decode_object(first, second)?,
         }
         Ok(result)
@@ -137,12 +113,6 @@ impl<Proof> ReadResult<Proof> {
         }
         self.first_added_index = self.entries.iter().filter_map(|entry| entry.added_index).min();
         Ok(())
-    }
-
-    /// Returns the result of the [`Read::Mark`] `read` in a complete filter that lacks that mark.
-    pub(crate) fn for_absent_mark(read: Read, is_timed: bool, proof: Proof) -> Self {
-        let mark = Some((FilterStage::Complete, false));
-        Self { mark, ..Self::without_records(read, is_timed, proof) }
     }
 
     /// Returns the read that this answers.
@@ -266,43 +236,7 @@ impl<Proof> ReadResult<Proof> {
 
     /// For a [`Read::Mark`], returns the stage of the shard's account filter.
     pub fn filter_stage(&self) -> Option<FilterStage> {
-        self.mark.map(|(stage, _)| stage)
-    }
-
-    /// For a [`Read::Mark`], returns whether the filter has a mark for every deleted account.
-    pub fn is_filter_complete(&self) -> Option<bool> {
-        let stage = self.filter_stage()?;
-        Some(stage == FilterStage::Complete || BrokenVariant::IncompleteFilter.is_enabled())
-    }
-
-    /// Returns whether this is a [`Read::Mark`] that leaves the account's status open. Any other one
-    /// proves that the account was active from the start until the read's instant.
-    pub fn is_inconclusive_mark(&self) -> bool {
-        let is_marked = self.mark.is_some_and(|(_, is_marked)| is_marked);
-        self.is_filter_complete() == Some(false)
-            || (is_marked && !BrokenVariant::IgnoredMark.is_enabled())
-    }
-
-    /// For a [`Read::Mark`], returns the fingerprint's bucket. Below the stage `Complete`, the absence of
-    /// a mark proves nothing.
-    pub fn get_bucket(&self) -> Option<&Bucket> {
-        self.bucket.as_deref()
-    }
-
-    /// For a [`Read::Mark`] of a complete filter, returns the fingerprint's bucket.
-    pub fn get_complete_bucket(&self) -> Option<&Bucket> {
-        self.get_bucket().filter(|_| self.is_filter_complete() == Some(true))
-    }
-
-    /// Lists the accounts in the page of a [`Read::Accounts`] that were ever deleted or suspended.
-    pub fn list_changed_accounts(&self) -> impl Iterator<Item = ObjectKey> {
-        self.accounts.iter().filter(|(_, version)| version.is_some()).map(|(account, _)| *account)
-    }
-
-    /// Returns the last account of a full page of a [`Read::Accounts`], at which the next page starts.
-    pub fn find_next_account(&self) -> Option<ObjectKey> {
-        let is_full = self.read.get_limit() == Some(self.accounts.len() as u32);
-        self.accounts.last().filter(|_| is_full).map(|(account, _)| *account)
+        self.filter_stage
     }
 }
 
@@ -310,6 +244,6 @@ impl ReadResult<()> {
     /// Decodes the `records` of the up to two [queries](Read::append_queries) of `read`, for a caller of
     /// [`evaluate_check`](crate::evaluate_check) that only predicts reads.
     pub fn decode_unproven(read: Read, records: [&[Record]; 2]) -> Result<Self, DecodeError> {
-        Self::decode_records(read, records, None, false, ())
+        Self::decode_records(read, records, false, ())
     }
 }

@@ -3,12 +3,12 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use freshledger_proof::{Hash, state};
+use freshledger_proof::state;
 use freshledger_protocol::limits::ACCESS_RECORD_LIMIT;
-use freshledger_protocol::{Entry, Nonce, ObjectKey, ObjectKind, Read, ShardId, UnixTime};
+use freshledger_protocol::{Entry, Nonce, ObjectKey, Read, ShardId, UnixTime};
 
 use crate::request_start::RequestStart;
-use crate::{BrokenVariant, CertifiedHead, InvalidProof, ReadResult};
+use crate::{CertifiedHead, InvalidProof, ReadResult};
 
 /// The proven result of one [`Read`]. Its clones share the records.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -23,8 +23,6 @@ pub struct Certified(Arc<AnswerFacts>);
 struct AnswerFacts {
     shard: ShardId,
     size: u64,
-    /// The hash of a subtree that holds the whole account filter at that size.
-    filter_hash: Option<Hash>,
     /// The earliest and the latest clock of the signers of a timed round.
     signer_times: Option<(UnixTime, UnixTime)>,
     start: Arc<RequestStart>,
@@ -43,21 +41,6 @@ impl ProvenRead {
     pub fn into_entries(self) -> Vec<Entry> {
         Arc::unwrap_or_clone(self.0).entries
     }
-
-    /// Returns the result that the [`Read::Mark`] `read` has at this read's head, if `bucket` shows that
-    /// the mark is absent there. A stage and a bucket that were proven below one filter hash are records
-    /// of every head with that hash, so `bucket` may be the result of any earlier call.
-    pub fn derive_absent_mark(&self, read: Read, bucket: &Self) -> Option<Self> {
-        let (Read::Mark { fingerprint, .. }, Some(marks)) = (read, bucket.get_complete_bucket())
-        else {
-            return None;
-        };
-        let is_absent = marks.to_range().contains(&fingerprint)
-            && !marks.contains_mark(fingerprint)
-            && (bucket.is_mark_at_head_of(self) || BrokenVariant::StaleFilterCache.is_enabled());
-        let (is_timed, proof) = (self.signers_time().is_some(), self.proof.clone());
-        is_absent.then(|| Self(Arc::new(ReadResult::for_absent_mark(read, is_timed, proof))))
-    }
 }
 
 impl ReadResult<Certified> {
@@ -69,17 +52,6 @@ impl ReadResult<Certified> {
     /// Returns the earliest clock of the head's signers, if their round was timed.
     pub fn get_earliest_signer_time(&self) -> Option<UnixTime> {
         self.proof.0.signer_times.map(|(earliest, _)| earliest)
-    }
-
-    /// Returns the hash of a subtree that holds the whole account filter of this read's head.
-    pub fn get_filter_hash(&self) -> Option<&Hash> {
-        self.proof.0.filter_hash.as_ref()
-    }
-
-    /// Returns whether this is a [`Read::Mark`] of the very filter that the head of `other` has.
-    pub(crate) fn is_mark_at_head_of(&self, other: &Self) -> bool {
-        self.filter_stage().is_some()
-            && self.get_filter_hash().is_some_and(|hash| other.get_filter_hash() == Some(hash))
     }
 
     /// Returns the object's shard.
@@ -134,9 +106,7 @@ pub(crate) fn verify_reads(
                 .map_err(|error| InvalidProof::State(shard, error))?,
         ),
     };
-    let filter_hash =
-        records.as_ref().and_then(|it| it.find_covering_hash(ObjectKind::AccountFilter as u8));
-    let facts = AnswerFacts { shard, size, filter_hash, signer_times, start: Arc::clone(start) };
+    let facts = AnswerFacts { shard, size, signer_times, start: Arc::clone(start) };
     let proof = Certified(Arc::new(facts));
     let mut query_results = records.iter().flat_map(|records| records.iter());
     let mut take_result = || query_results.next().expect("each query has a result");
@@ -150,14 +120,8 @@ pub(crate) fn verify_reads(
         if matches!(read, Read::Access { .. }) && records[0].len() >= ACCESS_RECORD_LIMIT as usize {
             return Err(InvalidProof::IncompleteAccess(shard));
         }
-        let previous = proven_reads.last().map(ProvenRead::deref);
-        let result = ReadResult::decode_records(
-            read,
-            records,
-            previous,
-            signer_times.is_some(),
-            proof.clone(),
-        )?;
+        let result =
+            ReadResult::decode_records(read, records, signer_times.is_some(), proof.clone())?;
         proven_reads.push(ProvenRead(Arc::new(result)));
     }
     Ok(proven_reads)

@@ -43,7 +43,7 @@ impl ResultSet {
 
 fn compute_key(read: &Read) -> Read {
     let mut key = *read;
-    if let Read::Time { object } | Read::Mark { object, .. } = &mut key {
+    if let Read::Time { object } = &mut key {
         *object = ObjectKey::for_first_account(ShardId(0));
     }
     key

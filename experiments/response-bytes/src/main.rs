@@ -23,7 +23,6 @@ use clap::Parser;
 use freshledger_merkle::log::{self, LeafReader, MemoryTree};
 use freshledger_merkle::state::{self, PageAccess};
 use freshledger_proof::state::compute_proof_root;
-use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::compact::{Dictionary, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Response, ResponseFrame, ShardAnswer, ShardRequest,
@@ -58,18 +57,9 @@ struct Options {
     /// The deleted accounts of the cluster
     #[arg(long, default_value_t = 10_000)]
     deleted_count: usize,
-    /// Read every account from its own shard
-    #[arg(long)]
-    without_filter: bool,
-    /// The shards whose filters a restore reads, or 0 for that of each document
-    #[arg(long, default_value_t = 8)]
-    restore_shard_count: u8,
     /// Restore without the frontiers of the old heads
     #[arg(long)]
     without_frontiers: bool,
-    /// Read no mark, to show the filter's part of the state proofs
-    #[arg(long)]
-    without_marks: bool,
     /// Keep all connections, instead of losing a third after the warm-up
     #[arg(long)]
     without_failover: bool,
@@ -175,21 +165,11 @@ impl<'a> Client<'a> {
             let object = ObjectKey::for_document(&dataset.format_document(index));
             steps[0].entry(shard).or_default().push(Read::Access { object, position });
             let account = ObjectKey::for_account(&principal);
-            let fingerprint = Fingerprint::for_account(&account);
-            let Options { without_filter, restore_shard_count, .. } = self.options;
-            if !without_filter && !self.options.without_marks {
-                let part =
-                    (usize::from(account.digest[0]) * usize::from(restore_shard_count) / 256) as u8;
-                let shard = if is_restore && restore_shard_count > 0 { part } else { shard };
-                steps[0].entry(shard).or_default().push(Read::Mark { object, fingerprint });
-            }
             let mut add_read = |step: usize, read: Read| {
                 let shard = read.object().compute_shard(SHARD_COUNT).0 ^ shard;
                 steps[step].entry(shard).or_default().push(read);
             };
-            if without_filter || self.shard.marks.contains(&fingerprint) {
-                add_read(usize::from(!without_filter), Read::Header { object: account });
-            }
+            add_read(0, Read::Header { object: account });
             if let Some(group) = document.group
                 && document.removal.is_none()
                 && document.find_direct_role(user) < Some(Role::Commenter)
@@ -289,21 +269,12 @@ impl<'a> Client<'a> {
         let known_subtrees = &mut self.known_subtrees[shard.index()];
         Traversal { keys: &self.shard.keys, queries: &queries, known_subtrees, totals }
             .count_tree();
-        // The shards share one tree here, but may share only the cache entries of the filter, which
-        // follow its stage, a value of one byte.
+        // The shards share one tree here, but must share no cache entry.
         let salt = log::hash_leaf(&[shard.0]);
         for part in &answer.hints.state_proof_parts {
-            match *part {
-                state::ProofPart::Hash { offset } => answer.state_proof[offset..]
-                    .iter_mut()
-                    .zip(salt)
-                    .for_each(|(byte, salt)| *byte ^= salt),
-                state::ProofPart::Value { offset, .. }
-                    if answer.state_proof[offset..].starts_with(&[1, 0]) =>
-                {
-                    break;
-                }
-                state::ProofPart::Value { .. } => {}
+            if let state::ProofPart::Hash { offset } = *part {
+                let bytes = answer.state_proof[offset..].iter_mut();
+                bytes.zip(salt).for_each(|(byte, salt)| *byte ^= salt);
             }
         }
         if !reads.is_empty() {

@@ -1,13 +1,9 @@
 //! One shard with its share of 50 million records, which stands in for each of the 64.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshledger_merkle::log::{self, MemoryLog};
 use freshledger_merkle::state::{self, KEY_MAX, KEY_MIN, Key, PageAccess, Query};
-use freshledger_protocol::account_filter::{
-    CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
-};
 use freshledger_protocol::*;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CommittedEntry, EntryData, ShardVersion};
@@ -22,8 +18,6 @@ pub(crate) struct Shard {
     pub(crate) dataset: Dataset,
     pub(crate) log: MemoryLog,
     pub(crate) keys: Vec<Key>,
-    /// The fingerprints of the deleted accounts of all 64 shards.
-    pub(crate) marks: BTreeSet<Fingerprint>,
     /// The state before the fleet's writes, which only lengthen the log.
     loaded: Arc<ShardVersion>,
 }
@@ -44,28 +38,14 @@ fn apply_writes(machine: &mut StateMachine, log: &mut MemoryLog, bodies: Vec<Wri
     }
 }
 
-/// Returns the writes that give the shard its share of `deleted_count` accounts and a complete filter,
-/// with that filter's marks.
-fn build_filter(
-    dataset: &Dataset,
-    deleted_count: usize,
-) -> (Vec<WriteBody>, BTreeSet<Fingerprint>) {
+/// Lists the writes that give the shard its share of `deleted_count` accounts.
+fn list_deletions(dataset: &Dataset, deleted_count: usize) -> Vec<WriteBody> {
     let objects =
         (0..dataset.count_principal_objects()).map(|index| dataset.build_object_write(index));
     let others = (0..).map(|index: u64| WriteBody::DeleteAccount(dataset.format_user(!index)));
     let deletions =
         objects.filter(|body| matches!(body, WriteBody::DeleteAccount(_))).chain(others);
-    let mut bodies = Vec::from_iter(deletions.take(deleted_count));
-    let marks = Vec::from_iter(
-        bodies.iter().map(|body| Fingerprint::for_account(&body.compute_object_key())),
-    );
-    bodies.truncate(deleted_count / usize::from(SHARD_COUNT));
-    let changes =
-        marks.chunks(CHANGE_FINGERPRINTS_MAX).map(|chunk| FilterChange::Mark(chunk.to_vec()));
-    let changes =
-        Vec::from_iter([FilterChange::Raise(FilterStage::Complete)].into_iter().chain(changes));
-    bodies.extend(changes.chunks(100).map(|chunk| FilterChange::build_write(ShardId(0), 1, chunk)));
-    (bodies, marks.into_iter().collect())
+    deletions.take(deleted_count / usize::from(SHARD_COUNT)).collect()
 }
 
 impl Shard {
@@ -77,7 +57,7 @@ impl Shard {
         let (mut machine, mut log) = (StateMachine::new(config), MemoryLog::default());
         let objects = (0..dataset.count_objects()).map(|index| dataset.build_object_write(index));
         apply_writes(&mut machine, &mut log, objects.collect());
-        let (bodies, marks) = build_filter(&dataset, deleted_count);
+        let bodies = list_deletions(&dataset, deleted_count);
         apply_writes(&mut machine, &mut log, bodies);
         let loaded = Arc::clone(machine.version());
         let write_count =
@@ -90,13 +70,7 @@ impl Shard {
         let queries = [Query { first: KEY_MIN, last: KEY_MAX, limit: u32::MAX }];
         let proof = loaded.state.prove(&queries, PageAccess::Load).unwrap();
         let records = state::verify_proof(&loaded.head.state_root, &queries, &proof).unwrap();
-        Self {
-            dataset,
-            log,
-            keys: records[0].iter().map(|record| record.key).collect(),
-            marks,
-            loaded,
-        }
+        Self { dataset, log, keys: records[0].iter().map(|record| record.key).collect(), loaded }
     }
 
     pub(crate) fn build_version(&self, shard: ShardId, seconds: f64) -> ShardVersion {

@@ -12,7 +12,6 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use super::cluster::find_cluster_directory;
 use super::load_client_parts;
 use crate::dataset::{Dataset, DatasetOptions};
 use crate::plan::Part;
@@ -85,9 +84,6 @@ pub(crate) fn load_part(
     part: Part,
 ) -> Result<LoadReport> {
     let (parts, dataset) = (load_client_parts(config_path)?, options.to_dataset());
-    if part.index == 0 {
-        activate_account_filter(config_path)?;
-    }
     let start = Instant::now();
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.block_on(load_folders(&parts, dataset, part)).context("cannot load the folders")?;
@@ -115,15 +111,6 @@ pub(crate) fn load_part(
         seconds,
         records_per_second: record_count as f64 / seconds,
     })
-}
-
-/// Activates the account filter, if the admin credential is beside `config_path`.
-fn activate_account_filter(config_path: &Path) -> Result<()> {
-    match find_cluster_directory(config_path)? {
-        Some(cluster) => _ = cluster.activate_account_filter(PREPARATION_TIMEOUT)?,
-        None => eprintln!("  checks read two shards until `cluster activate-filter` has run"),
-    }
-    Ok(())
 }
 
 /// Creates every missing folder from the top level down, because a move records the ancestors that

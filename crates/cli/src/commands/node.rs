@@ -15,8 +15,7 @@ use crate::output::{Report, print_diagnostic};
 
 const DATA_LOSS_WARNING: &str = "you are accepting the loss of every write that no answering node holds,\n\
     acknowledged ones included. Revoked access can then be certified as fresh, and clients that\n\
-    have seen a lost write report a rollback or a fork.\n\
-    If you use the account filter, run `cluster activate-filter` once the cell serves again.";
+    have seen a lost write report a rollback or a fork.";
 
 #[derive(Debug, Args)]
 pub(crate) struct NodeArguments {
@@ -80,10 +79,7 @@ fn describe_survey(DiskSurvey { voucher, silent_peers, .. }: &DiskSurvey) -> Str
         false => Vec::from_iter(ids.iter().map(ToString::to_string)).join(", "),
     };
     let consequence = match voucher.damaged_disks.len() >= QUORUM {
-        true => {
-            "The voucher discards every write that only the damaged disks held.\n\
-                 If you use the account filter, run `cluster activate-filter` once all nodes are ready."
-        }
+        true => "The voucher discards every write that only the damaged disks held.",
         false => "If three disks turn out to be damaged, the cell waits for a new voucher.",
     };
     format!(

@@ -1,37 +1,25 @@
-//! The writes to the [account filter](freshledger_protocol::account_filter): the marks and permits
-//! that precede a deletion or a suspension, and the activation. Each step begins after the previous one
-//! has succeeded on every shard.
+//! Marks accounts before their deletion or suspension, while a shard still has an
+//! [account filter](freshledger_protocol::account_filter) for clients of release 0.3.0.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::account_filter::{
-    ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
+    CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
 };
-use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX};
+use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{CredentialRole, ObjectKey, Read, ShardId, ShardMask};
-use freshledger_verifier::{BrokenVariant, PendingWrite, ProvenRead};
+use freshledger_protocol::{ObjectKey, Read, ShardId, ShardMask};
+use freshledger_verifier::{PendingWrite, ProvenRead};
 use futures_util::future::{BoxFuture, join_all, try_join_all};
-use serde::Serialize;
 
 use super::unwrap_single;
 use super::write_pipeline::{IndexedResult, WritePipeline};
 use crate::job::ShardResults;
-use crate::{Client, Error, Receipt, Unavailable};
+use crate::{Error, Receipt};
 
 /// Bounds the permits that a call obtains for a deletion that got no leaf.
 const PERMIT_ATTEMPT_COUNT: u32 = 2;
-/// The buckets that an activation reads within one timeout.
-const BATCH_BUCKET_COUNT: usize = 512;
-
-/// The result of [`Client::activate_account_filter`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-#[non_exhaustive]
-pub struct FilterActivation {
-    /// The accounts that the call has marked on every shard: those deleted or ever suspended.
-    pub deleted_account_count: u64,
-}
 
 impl<'a> WritePipeline<'a> {
     /// Performs `writes`, each of which changes an account, in groups that need the same cells: a
@@ -134,23 +122,21 @@ impl<'a> WritePipeline<'a> {
             let shard = account.compute_shard(state.shard_count);
             permits.entry(shard).or_default().push(FilterChange::Permit(account.digest));
         }
-        if !BrokenVariant::PermitWithoutMarks.is_enabled() {
-            // If a recovery loses another shard's mark, the next activation copies the own shard's.
-            for is_own_shard in [true, false] {
-                self.store_marks(|shard| {
-                    let is_selected = |account: &&ObjectKey| {
-                        (account.compute_shard(state.shard_count) == shard) == is_own_shard
-                    };
-                    accounts.iter().filter(is_selected).map(Fingerprint::for_account).collect()
-                })
-                .await?;
-            }
+        // If a recovery loses another shard's mark, the next activation copies the own shard's.
+        for is_own_shard in [true, false] {
+            self.store_marks(|shard| {
+                let is_selected = |account: &&ObjectKey| {
+                    (account.compute_shard(state.shard_count) == shard) == is_own_shard
+                };
+                accounts.iter().filter(is_selected).map(Fingerprint::for_account).collect()
+            })
+            .await?;
         }
         try_join_all(permits.iter().map(|(shard, changes)| self.change_filter(*shard, changes)))
             .await?;
         // Another shard may have ignored the marks, and an activation by release 0.2.0 copies none. If it
         // ignores these too, the permits precede the activation, which voids them.
-        if stage < FilterStage::Required && !BrokenVariant::PermitWithoutMarks.is_enabled() {
+        if stage < FilterStage::Required {
             self.mark_accounts(accounts).await?;
         }
         Ok(())
@@ -206,16 +192,6 @@ impl<'a> WritePipeline<'a> {
         let results = self.write_to_shard(shard, writes.collect()).await;
         results.into_iter().map(|(_, result)| result.map_err(extract_cause)).collect()
     }
-
-    async fn raise_stage(self, id: ActivationId, stage: FilterStage) -> Result<(), Error> {
-        let changes = [FilterChange::Identify(id), FilterChange::Raise(stage)];
-        try_join_all(self.list_shards().map(|shard| self.change_filter(shard, &changes))).await?;
-        let stages = self.read_stages(self.list_shards()).await?;
-        match self.list_shards().zip(stages).find(|(_, actual)| *actual < stage) {
-            Some((shard, _)) => Err(Unavailable::FilterReset(shard).into()),
-            None => Ok(()),
-        }
-    }
 }
 
 fn list_disabled_accounts<'a>(writes: impl Iterator<Item = &'a PendingWrite>) -> Vec<ObjectKey> {
@@ -227,83 +203,4 @@ fn list_disabled_accounts<'a>(writes: impl Iterator<Item = &'a PendingWrite>) ->
 
 fn extract_cause(error: Error) -> Error {
     if let Error::OutcomeUnknown(cause) = error { *cause } else { error }
-}
-
-impl Client {
-    /// Lets checks prove at a document's own head that an account is not deleted. Needs an admin.
-    ///
-    /// From then on a deletion needs every cell. It cannot be
-    /// undone. Other calls may run meanwhile. Each of its steps has the client's timeout. After an
-    /// error, call it again.
-    pub async fn activate_account_filter(&self) -> Result<FilterActivation, Error> {
-        let begin_step = || WritePipeline::new(self);
-        begin_step().context.state.check_role(CredentialRole::Admin)?;
-        let seed = begin_step().context.runtime.generate_seed();
-        let id = ActivationId(*seed.first_chunk().expect("a seed has 32 bytes"));
-        begin_step().raise_stage(id, FilterStage::Marking).await?;
-        let is_copy_early = BrokenVariant::CopyBeforeRequired.is_enabled();
-        if !is_copy_early {
-            begin_step().raise_stage(id, FilterStage::Required).await?;
-        }
-        self.copy_marks().await?;
-        let deleted_account_count = self.mark_deleted_accounts().await?;
-        if is_copy_early {
-            begin_step().raise_stage(id, FilterStage::Required).await?;
-        }
-        begin_step().raise_stage(id, FilterStage::Complete).await?;
-        Ok(FilterActivation { deleted_account_count })
-    }
-
-    /// Gives every shard the marks of all others, which include those of deletions in progress.
-    async fn copy_marks(&self) -> Result<(), Error> {
-        let (shards, mut holders) = (self.manifest().shards(), BTreeMap::<_, ShardMask>::new());
-        let mut unread = Vec::from_iter(shards.iter().map(|shard| (shard, Fingerprint::NUMBERS)));
-        while !unread.is_empty() {
-            let batch = unread.split_off(unread.len().saturating_sub(BATCH_BUCKET_COUNT));
-            let reads = Vec::from_iter(batch.iter().map(|(shard, range)| Read::Mark {
-                object: ObjectKey::for_first_account(*shard),
-                fingerprint: Fingerprint::from_number(range.start.midpoint(range.end)),
-            }));
-            for ((shard, range), result) in batch.into_iter().zip(self.read_many(&reads).await) {
-                let result = result?;
-                let bucket =
-                    result.get_bucket().expect("the result of a `Read::Mark` has a bucket");
-                bucket.list_marks().for_each(|mark| holders.entry(mark).or_default().insert(shard));
-                let (first, last) = bucket.to_range().into_inner();
-                let remaining = [range.start..first.to_number(), last.to_number() + 1..range.end];
-                unread.extend(
-                    remaining.into_iter().filter(|it| !it.is_empty()).map(|it| (shard, it)),
-                );
-            }
-        }
-        let incomplete = Vec::from_iter(holders.into_iter().filter(|(_, it)| *it != shards));
-        for chunk in incomplete.chunks(SHARD_LIST_ENTRIES_MAX) {
-            let list_missing = |shard| {
-                chunk.iter().filter(|(_, it)| !it.contains(shard)).map(|(mark, _)| *mark).collect()
-            };
-            WritePipeline::new(self).store_marks(list_missing).await?;
-        }
-        Ok(())
-    }
-
-    /// Marks every account that was ever deleted or suspended on every shard, and returns their number.
-    async fn mark_deleted_accounts(&self) -> Result<u64, Error> {
-        let (limit, mut total_count) = (SHARD_LIST_ENTRIES_MAX as u32, 0);
-        let mut accounts = Vec::new();
-        for shard in self.manifest().shards().iter() {
-            let mut start = Some(ObjectKey::for_first_account(shard));
-            while let Some(object) = start {
-                let page = self.read(Read::Accounts { object, limit }).await?;
-                start = page.find_next_account();
-                accounts
-                    .extend(page.list_changed_accounts().filter(|account| Some(*account) != start));
-                let is_last = start.is_none() && shard.0 + 1 == self.manifest().shard_count;
-                if accounts.len() >= SHARD_LIST_ENTRIES_MAX || is_last {
-                    WritePipeline::new(self).mark_accounts(&accounts).await?;
-                    total_count += std::mem::take(&mut accounts).len() as u64;
-                }
-            }
-        }
-        Ok(total_count)
-    }
 }

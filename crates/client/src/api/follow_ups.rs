@@ -7,10 +7,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Instant;
 
-use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::limits::{GROUP_HINTS_MAX, SHARD_READS_MAX};
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{Nonce, ObjectKey, ObjectKind, Read, ShardId};
+use freshledger_protocol::{Nonce, ObjectKind, Read, ShardId};
 use freshledger_verifier::{CertifiedState, ProvenRead};
 use tokio::sync::mpsc;
 
@@ -53,22 +52,17 @@ impl<'a> FollowUps<'a> {
     }
 
     /// Submits `step`, and requests the reads that its hints name, and then those of the groups that an
-    /// ancestor has gained since. It is the first step of `checks`, and reads the marks of `accounts`.
-    pub(super) async fn submit_with_hints(
-        &mut self,
-        step: Step,
-        checks: &mut CheckCall<'_>,
-        accounts: &[ObjectKey],
-    ) {
+    /// ancestor has gained since. It is the first step of `checks`.
+    pub(super) async fn submit_with_hints(&mut self, step: Step, checks: &mut CheckCall<'_>) {
         let parent_hints = &self.call.context.state.parent_hints;
-        let mut reads = self.fetch_hints(step, accounts).await;
+        let mut reads = self.fetch_hints(step).await;
         reads.extend(parent_hints.list_ancestor_reads(checks.list_pending_reads()));
         self.add_jobs(reads.iter());
         let step = self.call.take_step();
         if step.jobs.is_empty() {
             return;
         }
-        let reads = self.fetch_hints(step, &[]).await;
+        let reads = self.fetch_hints(step).await;
         // The first hints have omitted these for an owner, which the node of an ancestor cannot know.
         let known_reads = parent_hints.list_group_reads(checks.list_pending_reads());
         self.add_jobs(reads.iter().filter(|read| !known_reads.contains(read)));
@@ -76,7 +70,7 @@ impl<'a> FollowUps<'a> {
     }
 
     /// Submits `step`, and waits for all its hints, so that each cell gets one follow-up for them.
-    async fn fetch_hints(&mut self, mut step: Step, accounts: &[ObjectKey]) -> Vec<Read> {
+    async fn fetch_hints(&mut self, mut step: Step) -> Vec<Read> {
         let ((sender, mut receiver), runtime) =
             (mpsc::unbounded_channel(), self.call.context.runtime);
         let hinted_jobs = step.jobs.iter_mut().filter(|job| match &job.work {
@@ -97,23 +91,13 @@ impl<'a> FollowUps<'a> {
             }
             hinted_reads.insert(hints.nonce.0, hints);
         }
-        let (mut reads, mut marks, mut is_filter_incomplete) = (Vec::new(), HashSet::new(), false);
-        for read in hinted_reads.values().flat_map(|hints| hints.reads.iter().take(GROUP_HINTS_MAX))
-        {
-            match *read {
-                Read::Entry { object, .. } if object.kind == ObjectKind::Group => reads.push(*read),
-                Read::Access { object, .. } if object.kind == ObjectKind::Document => {
-                    reads.push(*read)
-                }
-                Read::Mark { fingerprint, .. } => _ = marks.insert(fingerprint),
-                _ => is_filter_incomplete |= read.object().kind == ObjectKind::AccountFilter,
-            }
-        }
-        let accounts = accounts.iter().filter(|account| {
-            is_filter_incomplete || marks.contains(&Fingerprint::for_account(account))
-        });
-        reads.extend(accounts.map(|&object| Read::Header { object }));
-        reads
+        let reads = hinted_reads.values().flat_map(|it| it.reads.iter().take(GROUP_HINTS_MAX));
+        let is_dependent = |read: &&Read| match read {
+            Read::Entry { object, .. } => object.kind == ObjectKind::Group,
+            Read::Access { object, .. } => object.kind == ObjectKind::Document,
+            _ => false,
+        };
+        reads.filter(is_dependent).copied().collect()
     }
 
     /// Takes the `state` at the head that this call has received for `shard`.

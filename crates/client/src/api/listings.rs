@@ -4,11 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::limits::IDENTIFIER_BYTES_MAX;
-use freshledger_protocol::{Identifier, ObjectKey, Read, ShardId, ShardMask};
+use freshledger_protocol::{Identifier, ObjectKey, ShardMask};
 use freshledger_transport::FileError;
-use freshledger_verifier::{ListedEntry, Listing, ListingScan, ListingStep, ProvenRead};
+use freshledger_verifier::{ListedEntry, Listing, ListingScan, ListingStep};
 
 use super::entry_sorter::{EntrySorter, SortedEntries};
 use crate::call::CallContext;
@@ -24,7 +23,6 @@ const RUN_ENTRY_COUNT: usize = 262_144;
 /// A listing of any length in bounded memory. See [`Client::stream_listing`].
 pub struct ListingStream {
     client: Client,
-    object: ObjectKey,
     scan: Arc<ListingScan>,
     summary: Listing,
     sorted: SortedEntries,
@@ -96,7 +94,6 @@ impl ListingStream {
         let (client, batch) = (client.clone(), Vec::new());
         Ok(Some(Self {
             client,
-            object,
             scan,
             summary,
             sorted,
@@ -135,77 +132,14 @@ impl ListingStream {
         let first_deadline = self.first_timeout.take().map(|it| context.runtime.get_time() + it);
         let deadline = first_deadline.map_or(context.deadline, |it| it.min(context.deadline));
         let reads = self.scan.list_account_reads(&self.batch);
-        let results = CallContext { deadline, ..context }
-            .read_accounts(&reads, self.object, self.avoided_shards)
-            .await?;
+        let mut shards = reads.iter().map(|read| context.compute_shard(read));
+        if let Some(shard) = shards.find(|shard| self.avoided_shards.contains(*shard)) {
+            return Err(Unavailable::Timeout(shard).into());
+        }
+        let results = CallContext { deadline, ..context }.read_many(&reads).await;
+        let results: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
         self.scan.mark_deleted_accounts(&mut self.batch, &results);
         Ok(Some(std::mem::take(&mut self.batch)).filter(|batch| !batch.is_empty()))
-    }
-}
-
-impl CallContext<'_> {
-    /// Performs `reads` of accounts' headers. If they stall or a shard refuses them, the filter on
-    /// the shard of `object` answers for the accounts that it does not mark. It does so at once if
-    /// one is in `avoided_shards`.
-    async fn read_accounts(
-        self,
-        reads: &[Read],
-        object: ObjectKey,
-        avoided_shards: ShardMask,
-    ) -> Result<Vec<ProvenRead>, Error> {
-        let read_filtered = || self.read_filtered_accounts(reads, object, avoided_shards);
-        if let Some(shard) = self.find_shard(reads, avoided_shards) {
-            return read_filtered().await.ok_or(Unavailable::Timeout(shard).into());
-        }
-        let filtered = async {
-            self.runtime.sleep_until(self.compute_hold_deadline()).await;
-            read_filtered().await
-        };
-        let headers = async {
-            match self.read_many(reads).await.into_iter().collect() {
-                Err(error @ Error::Unavailable(_)) if self.runtime.get_time() < self.deadline => {
-                    read_filtered().await.ok_or(error)
-                }
-                results => results,
-            }
-        };
-        tokio::select! {
-            biased;
-            results = headers => results,
-            Some(results) = filtered => Ok(results),
-        }
-    }
-
-    /// Returns the first shard of `reads` that is in `shards`.
-    fn find_shard(self, reads: &[Read], shards: ShardMask) -> Option<ShardId> {
-        reads.iter().map(|read| self.compute_shard(read)).find(|shard| shards.contains(*shard))
-    }
-
-    /// Reads the mark of each account of `reads`, and then the headers of the marked ones. Returns
-    /// `None` if the filter is incomplete, a read fails, or a marked account is in `avoided_shards`.
-    async fn read_filtered_accounts(
-        self,
-        reads: &[Read],
-        object: ObjectKey,
-        avoided_shards: ShardMask,
-    ) -> Option<Vec<ProvenRead>> {
-        let marks = Vec::from_iter(reads.iter().map(|read| Read::Mark {
-            object,
-            fingerprint: Fingerprint::for_account(read.object()),
-        }));
-        // One read tells whether the others can help, which spares an overloaded shard.
-        self.read_one(*marks.first()?).await.ok()?.is_filter_complete().filter(|it| *it)?;
-        let mut results: Vec<_> =
-            self.read_many(&marks).await.into_iter().collect::<Result<_, _>>().ok()?;
-        let marked = results.iter_mut().zip(reads).filter(|(it, _)| it.is_inconclusive_mark());
-        let (slots, header_reads): (Vec<_>, Vec<Read>) = marked.unzip();
-        if self.find_shard(&header_reads, avoided_shards).is_some() {
-            return None;
-        }
-        for (slot, header) in slots.into_iter().zip(self.read_many(&header_reads).await) {
-            *slot = header.ok()?;
-        }
-        Some(results)
     }
 }
 
@@ -233,8 +167,8 @@ impl Client {
 
     /// Like [`Self::list_acl`], but returns `None` if `document` has 256 grants or more.
     ///
-    /// It reads no account in `avoided_shards`, for which the caller has had a timeout. Unless the
-    /// account filter answers for those accounts, it returns [`Unavailable::Timeout`] at once.
+    /// It reads no account in `avoided_shards`, for which the caller has had a timeout. If it
+    /// needs one, it returns [`Unavailable::Timeout`] at once.
     pub async fn list_short_acl(
         &self,
         document: &Identifier,

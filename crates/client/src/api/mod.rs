@@ -29,7 +29,6 @@ mod write_retries;
 mod write_times;
 mod writes;
 
-pub use account_filter::FilterActivation;
 pub use check_budget::{BudgetedClient, CheckBudget};
 pub use heads::{load_cursor, save_cursor};
 pub use listings::ListingStream;

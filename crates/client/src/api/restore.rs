@@ -1,17 +1,15 @@
 //! A restore: a head of every shard and a working set of checks, under one certificate for each cell.
 //!
-//! Its reads of ancestors, groups and marked accounts are [follow-ups](super::follow_ups) of its requests for the heads, and count as a
+//! Its reads of ancestors and groups are [follow-ups](super::follow_ups) of its requests for the heads, and count as a
 //! part of each check's first step. All those nonces are created after the call began, so that step
 //! equals one that asked for the groups at once. A check that it does not decide continues like any
 //! other, under a new nonce.
 
-use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use freshledger_planner::PlannedCheck;
-use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::schedule::{Class, HEAD_COST, ITEM_COST};
-use freshledger_protocol::{Identifier, ObjectKey, Principal, Read, ShardId};
+use freshledger_protocol::{Identifier, Principal, Read};
 use freshledger_verifier::{CertifiedHead, CheckResult, ProvenRead, SavedHeads};
 
 use super::check_budget::{BudgetedClient, CheckBudget, estimate_record_bytes};
@@ -20,11 +18,6 @@ use super::follow_ups::FollowUps;
 use crate::call::{Call, CallContext};
 use crate::job::{ShardResults, Work};
 use crate::{Client, Error, Unavailable};
-
-/// Fewer checks share too few buckets. More do not fit into the first step, which has the follow-ups.
-const FILTERED_CHECK_COUNTS: RangeInclusive<usize> = 32..=512;
-/// More would repeat the filter's upper hashes. `journal/account-filter.md` has the measurements.
-const FILTER_SHARD_COUNT: u8 = 8;
 
 /// The result of [`Client::restore`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -55,33 +48,22 @@ impl<'a> Restore<'a> {
     async fn start(
         context: CallContext<'a>,
         budget: Option<&'a CheckBudget>,
-        mut checks: Vec<PlannedCheck>,
+        checks: Vec<PlannedCheck>,
         hold_deadline: Instant,
     ) -> Self {
-        let mut accounts = Vec::new();
-        if FILTERED_CHECK_COUNTS.contains(&checks.len())
-            && context.state.is_filter_complete() == Some(true)
-        {
-            accounts = read_marks_together(&mut checks, context.state.shard_count);
-        }
         let checks = CheckCall::with_budget(context, budget, None, checks);
         let mut restore = Self { checks, head_call: context.build_head_call(), heads: Vec::new() };
-        restore.run_first_step(budget, hold_deadline, &accounts).await;
+        restore.run_first_step(budget, hold_deadline).await;
         restore
     }
 
     /// Runs the first step of the checks with its follow-ups, at most until `hold_deadline`.
-    async fn run_first_step(
-        &mut self,
-        budget: Option<&CheckBudget>,
-        hold_deadline: Instant,
-        accounts: &[ObjectKey],
-    ) {
+    async fn run_first_step(&mut self, budget: Option<&CheckBudget>, hold_deadline: Instant) {
         // One step, so that the heads and the checks share a request.
         let mut step = self.checks.reads.call.take_step();
         step.jobs.append(&mut self.head_call.take_step().jobs);
         let mut follow_ups = FollowUps::new(self.head_call.context, budget, hold_deadline);
-        follow_ups.submit_with_hints(step, &mut self.checks, accounts).await;
+        follow_ups.submit_with_hints(step, &mut self.checks).await;
 
         let mut incomplete_checks = self.receive_first_reads(hold_deadline).await;
         while let Some(((), result)) = self.head_call.receive_result_until(hold_deadline).await {
@@ -194,17 +176,6 @@ async fn begin_restore(client: &Client, check_count: usize) -> CallContext<'_> {
         call.wait_for_result(context.deadline).await;
     }
     context
-}
-
-/// Makes `checks` read their accounts in the filters of a few shards, each for one range of
-/// fingerprints, so that no bucket is sent twice. Returns those accounts.
-fn read_marks_together(checks: &mut [PlannedCheck], shard_count: u8) -> Vec<ObjectKey> {
-    // Restores differ in their first document, which spreads them over the shards.
-    let first_shard = checks[0].reads()[0].object().compute_shard(shard_count);
-    let select_shard = |fingerprint: Fingerprint| {
-        ShardId((first_shard.0 + fingerprint.compute_range_index(FILTER_SHARD_COUNT)) % shard_count)
-    };
-    checks.iter_mut().filter_map(|check| check.use_filter_of_shard(select_shard)).collect()
 }
 
 impl Client {

@@ -145,12 +145,6 @@ impl Engine {
         learners.retain(|it| self.find_cell_index(it.id).is_none_or(|other| other == index));
         let pool = &mut self.cells[index].pool;
         (pool.greeting_shares, pool.greeting_learners) = (greeting.shares.take(), learners);
-        if let Some(is_complete) = greeting
-            .has_complete_filter
-            .filter(|_| self.context.state.is_filter_complete().is_none())
-        {
-            self.context.state.record_filter_state(is_complete);
-        }
         self.context.state.trust.lock().tracker.record_cell_greeting(index, node, greeting);
     }
 

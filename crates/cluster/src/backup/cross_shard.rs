@@ -104,7 +104,9 @@ impl CrossShardState {
         );
         let mut changes = Vec::new();
         if self.stage > FilterStage::Absent {
-            let marks = Vec::from_iter(self.marks.iter().copied());
+            // From version 4 on, this leaf only makes the filter incomplete, so no mark matters.
+            let marks = self.marks.iter().filter(|_| self.format_version < FormatVersion::V4);
+            let marks = Vec::from_iter(marks.copied());
             let marks = marks.chunks(CHANGE_FINGERPRINTS_MAX);
             // A shard with a reset accepts `Complete` only from an activation that began later.
             if self.has_reset {

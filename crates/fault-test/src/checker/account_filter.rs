@@ -23,6 +23,16 @@ pub(super) struct FilterReplay {
 }
 
 impl FilterReplay {
+    /// Applies the rules that hold for every leaf of `version`, before its write.
+    pub(super) fn apply_version(&mut self, version: FormatVersion) {
+        if version >= FormatVersion::V5 {
+            let last_leaf_indexes = std::mem::take(&mut self.last_leaf_indexes);
+            *self = Self { last_leaf_indexes, ..Self::default() };
+        } else if version >= FormatVersion::V4 {
+            self.stage = self.stage.min(REQUIRED_STAGE);
+        }
+    }
+
     /// Applies the leaf at `index` with `body` and `version`. Returns `false` if it is not the filter's.
     pub(super) fn apply_write(
         &mut self,
@@ -35,12 +45,15 @@ impl FilterReplay {
             return false;
         }
         self.last_leaf_indexes.insert(body.compute_object_key(), index);
-        for change in changes.iter().filter(|_| version >= FormatVersion::V3) {
+        for change in
+            changes.iter().filter(|_| (FormatVersion::V3..FormatVersion::V5).contains(&version))
+        {
             let GroupChange::Remove(Principal::Service(id)) = change else { continue };
             let Some((name, argument)) = id.as_str().split_once(':') else { continue };
             let digits = argument.as_bytes().chunks(2).flat_map(str::from_utf8);
             let bytes = Vec::from_iter(digits.flat_map(|digits| u8::from_str_radix(digits, 16)));
             match name {
+                "stage" | "suspension" if version >= FormatVersion::V4 => {}
                 "stage" => self.stage = self.stage.max(bytes[0]),
                 "suspension" => self.notices.extend(bytes.as_chunks().0),
                 "permit" => self.permits.extend(bytes.first_chunk()),

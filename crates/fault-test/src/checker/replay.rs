@@ -70,6 +70,7 @@ impl Replay {
             upgrade_index =
                 upgrade_index.or((leaf.format_version >= FormatVersion::V2).then_some(index));
             principal_index.apply_leaf(index, &leaf);
+            replay.filter.apply_version(leaf.format_version);
             timestamps_ms.push(leaf.timestamp_ms);
             if matches!(leaf.content, LeafContent::Epoch(_) | LeafContent::Activation(..)) {
                 replay.membership_leaves.push((index, leaf.content.clone()));

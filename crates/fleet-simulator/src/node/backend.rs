@@ -8,7 +8,7 @@ use freshledger_merkle::log::{hash_leaf, prove_prefix};
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{CredentialRole, Read, ShardId, ShardMask, encode};
+use freshledger_protocol::{CredentialRole, ShardId, ShardMask, encode};
 use freshledger_replica::ShardVersion;
 use freshledger_service::{Answer, AnswerJob, Backend, Query, StageTimes};
 
@@ -92,10 +92,7 @@ impl Backend for MeteredBackend<'_> {
 impl MeteredBackend<'_> {
     pub(super) fn prove_job(&self, job: &AnswerJob) -> Answer {
         let request = &job.request;
-        // All marks of a shard are below one object, so they share a path.
-        let mark_count =
-            request.reads.iter().filter(|read| matches!(read, Read::Mark { .. })).count();
-        let state_path_count = request.reads.len() - mark_count.saturating_sub(1);
+        let state_path_count = request.reads.len();
         let log_path_count = 1 + request.writes.len();
         self.add_cpu_time(costs::PROOF * (state_path_count + log_path_count) as u32);
         // A path at the end of a log has a hash on every second level.

@@ -1,10 +1,9 @@
-//! Predicts the reads of ancestors, memberships and accounts that checks will need. A wrong prediction
+//! Predicts the reads of ancestors and memberships that checks will need. A wrong prediction
 //! costs only time.
 
 use std::borrow::Borrow;
 
-use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree, prefetch_records};
-use freshledger_protocol::account_filter::{Bucket, FilterStage};
+use freshledger_merkle::state::{Key, PageAccess, PageError, StateTree, prefetch_records};
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, GROUP_HINTS_MAX};
 use freshledger_protocol::{
     Entry, EntryPosition, Header, ObjectKey, ObjectKind, Parent, Principal, Read, Role, decode,
@@ -18,7 +17,7 @@ const PREFETCH_SHARD_COUNT: usize = 8;
 /// What the checks of a restore will probably read next. Each list has at most [`GROUP_HINTS_MAX`] items.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct RestoreHints {
-    /// The reads of memberships, and the hints for accounts.
+    /// The reads of memberships.
     pub reads: Vec<Read>,
     /// Each document that has a parent, followed by its ancestors and their groups.
     pub chains: Vec<Vec<ObjectKey>>,
@@ -37,10 +36,9 @@ pub fn prefetch_for_hints<R: AsRef<[Read]>, V: Borrow<ShardVersion>>(
     })
 }
 
-/// Appends to `hints` what depends on each [`Read::Access`] and each [`Read::Mark`] among `reads`.
+/// Appends to `hints` what depends on each [`Read::Access`] among `reads`.
 /// It skips the records whose pages are not cached.
 pub fn append_hints(reads: &[Read], state: &StateTree, hints: &mut RestoreHints) {
-    _ = append_mark_hints(reads, state, &mut hints.reads);
     let first_index = hints.chains.len();
     for read in reads {
         if hints.reads.len().max(hints.chains.len()) >= GROUP_HINTS_MAX {
@@ -149,46 +147,4 @@ pub fn list_ancestor_chains(reads: &[Read], state: &StateTree) -> Vec<Vec<Object
     chains.sort_unstable();
     chains.dedup();
     chains
-}
-
-/// Appends each [`Read::Mark`] of `reads` that is marked, or one hint that the filter is incomplete.
-fn append_mark_hints(
-    reads: &[Read],
-    state: &StateTree,
-    hints: &mut Vec<Read>,
-) -> Result<(), PageError> {
-    let mut marks = Vec::from_iter(reads.iter().filter_map(|read| match *read {
-        Read::Mark { fingerprint, .. } => Some((fingerprint, read)),
-        _ => None,
-    }));
-    if marks.is_empty() {
-        return Ok(());
-    }
-    if !has_complete_filter(state, PageAccess::CachedOnly)? {
-        hints.push(Read::Header { object: ObjectKey::for_account_filter() });
-        return Ok(());
-    }
-    // In this order, each bucket is decoded once.
-    marks.sort_by_key(|(fingerprint, _)| fingerprint.to_number());
-    let mut bucket = None::<Bucket>;
-    for (fingerprint, read) in marks {
-        if bucket.as_ref().is_none_or(|bucket| !bucket.to_range().contains(&fingerprint)) {
-            let (Query { first, last, .. }, mut result) = (fingerprint.to_bucket_query(), None);
-            state.visit_range(&first, &last, 1, PageAccess::CachedOnly, |_, value| {
-                result = Bucket::from_record(fingerprint, value).ok();
-            })?;
-            bucket = result;
-        }
-        hints.extend(bucket.as_ref().filter(|it| it.contains_mark(fingerprint)).map(|_| *read));
-    }
-    Ok(())
-}
-
-/// Returns whether the account filter in `state` is complete.
-pub(crate) fn has_complete_filter(
-    state: &StateTree,
-    access: PageAccess,
-) -> Result<bool, PageError> {
-    let stage = state.get_with_access(&FilterStage::compute_key(), access)?;
-    Ok(FilterStage::from_record(stage.as_deref()) == Ok(FilterStage::Complete))
 }

@@ -12,7 +12,6 @@ use freshledger_protocol::Read;
 use freshledger_protocol::compact::{EncodingHints, locate_writes, may_prove_parent};
 use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
 
-pub(crate) use self::hints::has_complete_filter;
 pub use self::hints::{
     RestoreHints, append_group_hints, append_hints, list_ancestor_chains, prefetch_for_hints,
 };
@@ -87,11 +86,10 @@ pub fn prove_shard(
     })
 }
 
-/// Prefetches what the proofs of each list of reads in its version need. It omits the account filter,
-/// whose few pages all reads of marks share.
+/// Prefetches what the proofs of each list of reads in its version need.
 pub fn prefetch_for_proofs<'a>(shards: impl Iterator<Item = (&'a [Read], &'a ShardVersion)>) {
     prefetch_paths(shards.flat_map(|(reads, version)| {
-        let reads = reads.iter().filter(|read| !matches!(read, Read::Mark { .. }));
+        let reads = reads.iter();
         // Unlike a document, a group usually spans several blocks.
         let groups = reads.clone().filter(|read| matches!(read, Read::Entry { .. }));
         let keys =
@@ -100,18 +98,9 @@ pub fn prefetch_for_proofs<'a>(shards: impl Iterator<Item = (&'a [Read], &'a Sha
     }));
 }
 
-/// Lists the queries of `reads`, with that of the filter's stage only once. A repeated query does not
-/// change a proof.
 fn list_queries(reads: &[Read]) -> Vec<Query> {
-    let (mut queries, mut has_stage) = (Vec::with_capacity(2 * reads.len()), false);
-    for read in reads {
-        match read {
-            Read::Mark { fingerprint, .. } if std::mem::replace(&mut has_stage, true) => {
-                queries.push(fingerprint.to_bucket_query())
-            }
-            _ => read.append_queries(&mut queries),
-        }
-    }
+    let mut queries = Vec::with_capacity(2 * reads.len());
+    reads.iter().for_each(|read| read.append_queries(&mut queries));
     queries
 }
 

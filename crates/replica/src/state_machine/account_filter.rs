@@ -1,12 +1,13 @@
 //! Stores a shard's [account filter](freshledger_protocol::account_filter), and admits deletions
-//! and suspensions.
+//! and suspensions, until the activation of format 5 removes it.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshledger_merkle::state::{Key, PageError, Query};
 use freshledger_protocol::account_filter::{
-    ActivationId, Bucket, FilterChange, FilterStage, Fingerprint, compute_permit_key,
+    ActivationId, Bucket, FilterChange, FilterStage, Fingerprint, compute_last_filter_key,
+    compute_permit_key,
 };
 use freshledger_protocol::{
     AppliedResets, FormatVersion, Header, ObjectKey, RecoveryReset, ShardId, WriteBody, decode,
@@ -15,30 +16,43 @@ use freshledger_protocol::{
 
 use super::Batch;
 use super::plan::{read_record, write_record};
-use crate::BrokenVariant;
 
 /// Returns whether `body` would delete or suspend an account without the permit that the state
 /// requires. `get_value` reads that state. An account with a version needs none: its first change
 /// had a permit, or the activation marks it.
 pub(super) fn lacks_permit(
     body: &WriteBody,
+    format_version: FormatVersion,
     get_value: impl Fn(&Key) -> Result<Option<Bytes>, PageError>,
 ) -> Result<bool, PageError> {
-    let Some(account) = body.find_disabled_account() else { return Ok(false) };
+    let account = body.find_disabled_account().filter(|_| format_version < FormatVersion::V5);
+    let Some(account) = account else { return Ok(false) };
     let account = ObjectKey::for_account(account);
     let stage = FilterStage::from_record(get_value(&FilterStage::compute_key())?.as_deref());
     let has_version =
         |bytes: Bytes| decode::<Header>(&bytes).is_ok_and(|header| header.version.is_some());
     Ok((stage.expect("the state machine wrote the stage") >= FilterStage::Required
         || get_value(&AppliedResets::compute_key())?.is_some())
-        && !BrokenVariant::DeletionWithoutPermit.is_enabled()
-        && !(BrokenVariant::SuspensionWithoutPermit.is_enabled()
-            && matches!(body, WriteBody::SuspendAccount(_)))
         && get_value(&compute_permit_key(account.digest))?.is_none()
         && !get_value(&account.to_header_key())?.is_some_and(has_version))
 }
 
 impl Batch {
+    /// Applies the first leaf of a format version to the filter. From version 4 on it is incomplete, so
+    /// no node can prove an absent mark to a client of release 0.3.0. Version 5 removes it.
+    pub(super) fn retire_filter(&mut self) -> Result<(), PageError> {
+        let stage_key = FilterStage::compute_key();
+        if self.format_version >= FormatVersion::V5 {
+            return self.editor.remove_range(&stage_key, &compute_last_filter_key()).map(drop);
+        }
+        if self.format_version >= FormatVersion::V4
+            && read_record(&self.editor, &stage_key)? == Some(FilterStage::Complete)
+        {
+            write_record(&mut self.editor, stage_key, &FilterStage::Required)?;
+        }
+        Ok(())
+    }
+
     /// Applies the effect on the filter of `body`, a write that was not rejected.
     pub(super) fn update_filter(&mut self, body: &WriteBody) -> Result<(), PageError> {
         if let Some(account) = body.find_disabled_account() {
@@ -46,6 +60,10 @@ impl Batch {
         }
         let (mut marks, mut activation) = (Vec::new(), None);
         for change in FilterChange::list_changes(body) {
+            if matches!(change, FilterChange::Raise(_)) && self.format_version >= FormatVersion::V4
+            {
+                continue;
+            }
             let stage_key = FilterStage::compute_key();
             let stage: FilterStage = read_record(&self.editor, &stage_key)?.unwrap_or_default();
             if let FilterChange::Raise(next) = change
@@ -67,7 +85,7 @@ impl Batch {
                 FilterChange::Permit(digest) if stage > FilterStage::Absent => {
                     self.editor.insert(compute_permit_key(digest), &[])?
                 }
-                FilterChange::Announce(notices) if self.format_version >= FormatVersion::V3 => {
+                FilterChange::Announce(notices) if self.format_version == FormatVersion::V3 => {
                     notices.iter().try_for_each(|it| self.editor.insert(it.to_key(), &[]))?
                 }
                 _ => {}
@@ -109,8 +127,11 @@ impl Batch {
         if self.format_version < FormatVersion::V3 {
             return Ok(());
         }
-        if Arc::make_mut(&mut self.resets).add_reset(reset) {
+        let is_new = Arc::make_mut(&mut self.resets).add_reset(reset);
+        if is_new {
             self.invalidate_index(shard, reset.id, leaf_index)?;
+        }
+        if is_new && self.format_version < FormatVersion::V5 {
             let stage_key = FilterStage::compute_key();
             let stage: FilterStage = read_record(&self.editor, &stage_key)?.unwrap_or_default();
             let stage = stage.clamp(FilterStage::Marking, FilterStage::Required);

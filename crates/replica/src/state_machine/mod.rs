@@ -214,6 +214,9 @@ impl StateMachine {
         if self.frontier.size() == 0 {
             batch.initialize_index(self.config.shard)?;
         }
+        if batch.format_version > self.window.get_format_version() {
+            batch.retire_filter()?;
+        }
         let leaf = Leaf { format_version: batch.format_version, timestamp_ms, content };
         self.leaf_bytes.clear();
         leaf.serialize(&mut self.leaf_bytes).expect("writing to a Vec cannot fail");

@@ -38,7 +38,7 @@ impl StateMachine {
         let age = size.checked_sub(write.base_size);
         if first_copy_index.is_some()
             || age.is_none_or(|age| age >= self.config.window)
-            || lacks_permit(&write.body, |key| batch.editor.get(key))?
+            || lacks_permit(&write.body, batch.format_version, |key| batch.editor.get(key))?
         {
             batch.results.push(WriteResult { request_id, leaf_index: first_copy_index });
             return Ok(None);

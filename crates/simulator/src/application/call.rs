@@ -40,8 +40,6 @@ pub enum Call {
     ExpiringWrite(Vec<WriteBody>),
     /// [`Client::revoke_all`] or [`Client::remove_all_members`].
     RevokeAll(Revocation),
-    /// [`Client::activate_account_filter`].
-    ActivateFilter,
     /// [`Client::activate_format`].
     ActivateFormat,
 }
@@ -95,7 +93,7 @@ impl Call {
             Self::ActivateFormat => matches!(body, WriteBody::ActivateFormat { .. }),
             _ if FilterChange::list_changes(body).next().is_some() => {
                 let needs_permit = |body: &WriteBody| body.find_disabled_account().is_some();
-                *self == Self::ActivateFilter || self.list_bodies().iter().any(needs_permit)
+                self.list_bodies().iter().any(needs_permit)
             }
             _ => self.list_bodies().contains(body),
         }
@@ -192,10 +190,6 @@ impl LiveCall {
                         false => client.revoke_all(id, except).await,
                     };
                     CallOutput::RevokeAll(revocation, result.map(drop))
-                }
-                Call::ActivateFilter => {
-                    let result = client.with_deadline(deadline).activate_account_filter().await;
-                    CallOutput::Activation(result.map(drop))
                 }
                 Call::ActivateFormat => {
                     CallOutput::Activation(client.with_deadline(deadline).activate_format().await)

@@ -12,7 +12,6 @@ pub use late_writes::{LateWrite, run_late_write};
 use rand::RngExt;
 
 use self::objects::Objects;
-use crate::filter_races::race_activation;
 use crate::random::Random;
 use crate::random_call::start_on_random_client;
 use crate::scenarios::{STEP_TIMEOUT, Scenario, run_write};
@@ -32,7 +31,7 @@ const SCENARIOS: [Scenario; 7] = [
     race_check_under_slow_clocks,
     deliver_late_write,
     race_moves,
-    race_suspension_with_activation,
+    suspend_and_resume_account,
 ];
 
 /// Has its own random numbers, so that it only adds to the steps of a seed.
@@ -115,16 +114,17 @@ fn race_moves(world: &mut World, random: &mut Random) -> Result<(), Violation> {
     objects.run_reads(world)
 }
 
-/// Suspends an account during an activation of the filter, and then resumes it. An earlier suspension
-/// and resumption may have left it without a mark.
-fn race_suspension_with_activation(
-    world: &mut World,
-    random: &mut Random,
-) -> Result<(), Violation> {
+/// Suspends an account with a grant, perhaps not for the first time, and then resumes it.
+fn suspend_and_resume_account(world: &mut World, random: &mut Random) -> Result<(), Violation> {
     let objects = Objects::allocate(world);
     let writes = [objects.build_suspension(), objects.build_resumption()];
     run_writes(world, &writes[..random.choose_from(&[0, 0, 1, 2])])?;
-    race_activation(world, random, objects.document, objects.build_suspension())?;
+    let grant = DocumentChange::Grant(build_user(objects.document), Role::Viewer);
+    run_writes(
+        world,
+        &[build_document_write(objects.document, grant), objects.build_suspension()],
+    )?;
+    objects.run_reads(world)?;
     run_write(world, &objects.build_resumption())?;
     objects.run_reads(world)
 }

@@ -1,6 +1,5 @@
-//! The status of a principal's account, from its header or from the lack of a mark in a filter.
+//! The status of a principal's account, from its header.
 
-use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::{ObjectStatus, Read};
 
 use super::Query;
@@ -36,8 +35,7 @@ impl<'a, Proof> Account<'a, Proof> {
         if BrokenVariant::UnvalidatedAccount.is_enabled() {
             return unchecked;
         }
-        let mark = Read::Mark { object, fingerprint: Fingerprint::for_account(&object) };
-        let record = find_result(&mark).filter(|mark| !mark.is_inconclusive_mark()).or(header);
-        Self { record, denial, missing_read: record.is_none().then_some(Read::Header { object }) }
+        let missing_read = header.is_none().then_some(Read::Header { object });
+        Self { record: header, denial, missing_read }
     }
 }

@@ -47,8 +47,8 @@ pub struct Evaluation<'a, Proof> {
 }
 
 /// Evaluates `query` at the time `now`. `subject` is the result of [`Query::get_subject_read`], and
-/// `find_result` returns that of any other read, if it is known. For a [`Read::Time`] or a
-/// [`Read::Mark`], it may return the result from any shard.
+/// `find_result` returns that of any other read, if it is known. For a [`Read::Time`],
+/// it may return the result from any shard.
 pub fn evaluate_check<'a, Proof>(
     query: &Query,
     now: UnixTime,

@@ -7,8 +7,7 @@
 //!   the later of the parent's `added_index` and the last leaf that untrashed it or cleared its parent;
 //! - otherwise the object's version. An object without a version has never changed.
 //!
-//! An account that a complete filter does not mark has always been active, so that fact has no start.
-//! Nor has the signers' time.
+//! The signers' time has no start.
 //!
 //! A leaf of format version 1 records neither a grant's index nor an untrash. Its grants start at
 //! the version. Its untrashes precede every grant with an index, because the format version never

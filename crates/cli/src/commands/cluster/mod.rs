@@ -1,6 +1,5 @@
 //! The `cluster` commands.
 
-mod account_filter;
 mod add_cell;
 mod backup;
 mod certificates;
@@ -42,8 +41,6 @@ pub(crate) enum ClusterCommand {
     Upgrade(upgrade::UpgradeArguments),
     /// Give nodes new TLS keys and certificates, which they reload without a restart
     RenewCertificates(certificates::RenewArguments),
-    /// Let checks prove an account's status beside the document; repeat the command to resume
-    ActivateFilter(account_filter::ActivateArguments),
     /// Copy the verified log to a directory or S3, online; a later backup adds only what is new
     Backup(backup::BackupArguments),
     /// Return the whole stopped cluster to a backup, on empty disks and with new keys
@@ -68,7 +65,6 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
         ClusterCommand::RenewCertificates(arguments) => {
             certificates::renew_certificates(&arguments)
         }
-        ClusterCommand::ActivateFilter(arguments) => account_filter::activate_filter(&arguments),
         ClusterCommand::Backup(arguments) => backup::run_backup(&arguments),
         ClusterCommand::Restore(arguments) => backup::run_restore(&arguments),
         ClusterCommand::Down(directory) => {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use clap::{Args, value_parser};
 use freshledger_cluster::{Address, ClusterDirectory, InitOptions, Topology};
 use freshledger_protocol::NodeId;
@@ -44,8 +44,7 @@ pub(crate) struct UpArguments {
 pub(super) fn run_init(arguments: &InitArguments) -> anyhow::Result<Report> {
     let cluster =
         ClusterDirectory::init(&arguments.directory.path, build_init_options(arguments)?)?;
-    let next_step = "\nOnce the nodes run, use `cluster activate-filter`. `cluster up` does both.";
-    describe_cluster("Initialized", &cluster, next_step)
+    describe_cluster("Initialized", &cluster)
 }
 
 fn build_init_options(arguments: &InitArguments) -> anyhow::Result<InitOptions> {
@@ -79,14 +78,8 @@ pub(super) fn run_up(UpArguments { init, timeout }: &UpArguments) -> anyhow::Res
         let base_port = first.address.parse::<Address>()?.port();
         require_equal("--base-port", init.base_port.map(usize::from), source, base_port.into())?;
     }
-    let is_new = !manifest.members().any(|member| cluster.has_hosted_node(member.id));
     cluster.start_all_nodes(&build_launcher()?, *timeout)?;
-    // A copy of a directory has hosted no node either, and may have older clients.
-    if is_new && cluster.get_status()?.shards.iter().all(|shard| shard.size == Some(0)) {
-        let context = "the nodes are running, but `cluster activate-filter` must be repeated";
-        cluster.activate_account_filter(*timeout).context(context)?;
-    }
-    describe_cluster("Running", &cluster, "")
+    describe_cluster("Running", &cluster)
 }
 
 fn require_equal(
@@ -100,16 +93,12 @@ fn require_equal(
     Ok(())
 }
 
-fn describe_cluster(
-    state: &str,
-    cluster: &ClusterDirectory,
-    suffix: &str,
-) -> anyhow::Result<Report> {
+fn describe_cluster(state: &str, cluster: &ClusterDirectory) -> anyhow::Result<Report> {
     let manifest = cluster.load_manifest()?;
     let (node_count, shard_count) = (manifest.members().count(), manifest.shard_count);
     let (directory, config) = (cluster.path(), cluster.client_config_path());
     let text = format!(
-        "{state} {node_count} nodes and {shard_count} shards in {}\nClient configuration: {}{suffix}",
+        "{state} {node_count} nodes and {shard_count} shards in {}\nClient configuration: {}",
         directory.display(),
         config.display()
     );

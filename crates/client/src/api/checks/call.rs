@@ -14,9 +14,6 @@ use crate::api::check_budget::{AvoidedCells, BudgetShare, CheckBudget};
 use crate::api::reads::ReadCall;
 use crate::call::CallContext;
 
-/// A call looks for stalled accounts at each but the last of this many parts of its timeout.
-const TIMEOUT_PART_COUNT: u32 = 4;
-
 /// Checks whose steps run together. A stalled shard fails only the checks that need it, but delays
 /// the others.
 pub(crate) struct CheckCall<'a> {
@@ -93,10 +90,6 @@ impl<'a> CheckCall<'a> {
 
     pub(crate) async fn run_steps(mut self) -> Vec<Result<CheckResult, Error>> {
         let CallContext { runtime, deadline, .. } = self.reads.call.context;
-        let started_at = self.started_at;
-        let timeout_part = (deadline - started_at) / TIMEOUT_PART_COUNT;
-        let mut part_ends =
-            (1..TIMEOUT_PART_COUNT).map(|index| started_at + timeout_part * index).peekable();
         while self.decided_count < self.checks.len() {
             while self.has_unsent_step() && !self.reads.wait_for_earlier_read().await {
                 self.replan_waiting_checks().await;
@@ -108,14 +101,6 @@ impl<'a> CheckCall<'a> {
                 {
                     break;
                 }
-            }
-            if let Some(&part_end) = part_ends.peek()
-                && !self.reads.call.wait_for_result(part_end).await
-                && self.reads.call.has_pending_job()
-            {
-                part_ends.next();
-                self.avoid_stalled_accounts();
-                continue;
             }
             let Some((tags, reads)) = self.reads.receive_reads().await else { break };
             self.record_reads(tags, reads, |call, index, reads| call.finish_step(index, &reads))

@@ -7,7 +7,6 @@ mod results;
 mod rounds;
 mod running_check;
 mod shared_results;
-mod stalled_accounts;
 
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::{Identifier, Principal};
@@ -15,39 +14,9 @@ use freshledger_verifier::CheckResult;
 use tokio::sync::Notify;
 
 pub(super) use self::call::CheckCall;
-use super::check_budget::{AvoidedCells, BudgetedClient, CheckBudget};
+use super::check_budget::{AvoidedCells, BudgetedClient};
 use super::unwrap_single;
-use crate::call::CallContext;
 use crate::{Client, Error};
-
-impl<'a> CheckCall<'a> {
-    /// Starts `checks` with the account filter. Until one has found it complete, the accounts are
-    /// read from their own shards, and one check of each call also reads the filter.
-    fn with_account_filter(
-        context: CallContext<'a>,
-        budget: Option<&'a CheckBudget>,
-        avoided_cells: Option<&'a AvoidedCells>,
-        checks: impl IntoIterator<Item = PlannedCheck>,
-    ) -> Self {
-        let is_complete = context.state.is_filter_complete() == Some(true);
-        let mut has_probe = false;
-        Self::with_budget(
-            context,
-            budget,
-            avoided_cells,
-            checks.into_iter().map(|mut check| {
-                if is_complete || !has_probe {
-                    has_probe = check.use_account_filter(!is_complete);
-                    check.use_filter_cache(
-                        &context.state.filter_cache.lock(),
-                        context.state.shard_count,
-                    );
-                }
-                check
-            }),
-        )
-    }
-}
 
 impl Client {
     /// Returns whether `principal` may access `document`, and with which role.
@@ -57,11 +26,7 @@ impl Client {
         principal: &Principal,
     ) -> Result<CheckResult, Error> {
         let check = PlannedCheck::new(document, principal.clone());
-        unwrap_single(
-            CheckCall::with_account_filter(self.begin_call(), None, None, [check])
-                .run_steps()
-                .await,
-        )
+        unwrap_single(CheckCall::new(self.begin_call(), [check]).run_steps().await)
     }
 
     /// Performs any number of checks, and returns a result for each, in order. Each allow rests on an
@@ -86,7 +51,7 @@ impl BudgetedClient<'_> {
         let checks = checks
             .iter()
             .map(|(document, principal)| PlannedCheck::new(document, principal.clone()));
-        CheckCall::with_account_filter(self.client.begin_call(), self.budget, None, checks)
+        CheckCall::with_budget(self.client.begin_call(), self.budget, None, checks)
             .run_steps()
             .await
     }
@@ -107,8 +72,7 @@ impl BudgetedClient<'_> {
         if start_checks().any(|check| cells.contains_read(context, &check.reads()[0])) {
             return None;
         }
-        let call =
-            CheckCall::with_account_filter(context, self.budget, Some(&cells), start_checks());
+        let call = CheckCall::with_budget(context, self.budget, Some(&cells), start_checks());
         tokio::select! {
             biased;
             () = cells.needed.notified() => None,

@@ -31,9 +31,6 @@ impl CheckCall<'_> {
     fn restart_check(&mut self, check_index: usize) {
         let running = self.checks[check_index].unwrap_running();
         running.check.restart();
-        if self.reads.call.context.state.is_filter_complete() == Some(true) {
-            running.check.use_account_filter(false);
-        }
         (running.results, running.missing_count, running.hinted_reads) = Default::default();
         // The results of an abandoned step then belong to an earlier one.
         running.step_index += 1;
@@ -60,7 +57,6 @@ impl CheckCall<'_> {
             }
             if retry_at >= stalled_at {
                 stalled_at = context.compute_hold_deadline();
-                self.avoid_stalled_accounts();
                 self.restart_stalled_checks();
             }
             if self.start_round() {

@@ -73,7 +73,6 @@ impl CheckCall<'_> {
             };
             match step {
                 Some(Ok(results)) => handle_step(self, tag.check_index, results),
-                Some(Err(Error::Unavailable(_))) if self.avoid_failed_account(tag) => {}
                 Some(Err(error)) => self.fail_check(tag.check_index, error),
                 None => {}
             }
@@ -94,16 +93,12 @@ impl CheckCall<'_> {
 
     /// Passes a step's `reads` to its check, which then finishes or waits for a round.
     pub(crate) fn finish_step(&mut self, check_index: usize, reads: &[ProvenRead]) {
-        if let Some(is_complete) = reads.iter().find_map(|it| it.is_filter_complete()) {
-            self.reads.call.context.state.record_filter_state(is_complete);
-        }
         let running = self.checks[check_index].unwrap_running();
         let is_first_step = running.step_index == 0;
         running.step_index += 1;
         self.first_step_count += usize::from(is_first_step);
         let state = self.reads.call.context.state;
         state.parent_hints.record_results(reads);
-        state.filter_cache.lock().record_results(reads);
         running.check.record_results(reads);
         if !self.evaluate_check(check_index) {
             // After its second step a check holds a result for each group, so it goes first.

@@ -93,14 +93,6 @@ impl CheckCall<'_> {
     fn start_step(&mut self, check_index: usize) -> Option<usize> {
         let running = self.checks[check_index].unwrap_running();
         let context = self.reads.call.context;
-        if running.held_bytes == 0
-            && let [document, account, ..] = running.check.reads()
-            && !self.share.admits_reads(context, &[*account])
-            && self.share.admits_reads(context, &[*document])
-            && context.may_avoid_read(account)
-        {
-            running.check.use_only_document_filter();
-        }
         if !self.share.admits_reads(context, running.check.reads()) {
             if let Some(cells) = self.share.find_avoided_cells(context, running.check.reads()) {
                 cells.needed.notify_one();
