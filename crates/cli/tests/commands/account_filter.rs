@@ -33,7 +33,7 @@ fn suspension_and_deletion_need_only_the_cell_of_their_account() {
             .iter()
             .enumerate()
     {
-        assert_eq!(cluster.run_successfully(command)["index"], index);
+        assert_eq!(cluster.run_successfully(command)["leaf_index"], index);
     }
     cluster.start_stopped_nodes().unwrap();
     for (user, expected) in [(suspended, "denied"), (deleted, "denied"), (active, "viewer")] {

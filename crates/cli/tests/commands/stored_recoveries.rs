@@ -63,9 +63,10 @@ fn write_fixture(path: &Path) {
     cluster.run_script(&format!("revoke {recovered} user:eve; {BACKUP}"));
     copy_disks(&cluster, &SECOND_CELL, "data", "current");
     copy_disks(&cluster, &SECOND_CELL, "old", "data");
-    // Only the discarded history gets this account's mark.
+    // Only the discarded history gets this grant.
     cluster.run_script(&format!(
         "delete-account {account} --config admin.toml; \
+         grant {recovered} user:discarded viewer --config admin.toml; \
          heads --save discarded.json --config admin.toml"
     ));
     cluster.run_json(&format!("check {recovered} user:eve")).expect_code(4);

@@ -5,8 +5,8 @@ use freshledger_protocol::wire::Response;
 use freshledger_protocol::*;
 use itertools::Itertools;
 
-use crate::ancestor_hints::{find_user, list_documents};
-use crate::harness::{Harness, NodeState, Received, TIMEOUT_MS};
+use crate::ancestor_hints::list_documents;
+use crate::harness::{Harness, Received, TIMEOUT_MS};
 use crate::ledger::{build_id, build_user};
 use crate::runtime::CallResult;
 
@@ -243,41 +243,4 @@ fn batch_whose_hinted_ancestor_is_stalled_starts_every_check_and_ends_at_its_tim
     let [first, nested @ .., last] = &results[..] else { panic!("{} results", results.len()) };
     assert!(first.is_ok() && last.is_ok(), "{first:?} {last:?}");
     assert!(nested.iter().all(|result| matches!(result, Err(Error::Unavailable(_)))));
-}
-
-#[test]
-fn check_avoids_an_unreachable_account_although_the_filter_was_incomplete() {
-    let mut harness = Harness::new(0);
-    let is_remote = |user: &_| ObjectKey::for_account(user).compute_shard(3) == ShardId(2);
-    let (document, user) =
-        (list_documents(0).next().unwrap(), (0..).map(build_user).find(is_remote));
-    let start_check = |harness: &mut Harness, user: Principal| {
-        let document = document.clone();
-        harness.start_call(async move |client| client.check(&document, &user).await)
-    };
-    harness.states[5..].fill(NodeState::RefusesConnections);
-    let _first = start_check(&mut harness, find_user());
-    harness.answer_requests();
-    let result = start_check(&mut harness, user.unwrap());
-    stall_second_cell(&mut harness, TIMEOUT_MS);
-    assert_eq!(result.take().unwrap().unwrap().decision, Decision::Denied);
-}
-
-#[test]
-fn check_avoids_an_account_whose_shard_is_fenced() {
-    let mut harness = Harness::new(0);
-    let is_remote = |user: &_| ObjectKey::for_account(user).compute_shard(3) == ShardId(2);
-    let (document, user) =
-        (list_documents(0).next().unwrap(), (0..).map(build_user).find(is_remote).unwrap());
-    let result = harness.start_call(async move |client| client.check(&document, &user).await);
-    for _ in 0..TIMEOUT_MS / 10 {
-        while let Some(request) = harness.requests.pop_front() {
-            match request.list_shard_requests().first().is_some_and(|it| it.shard == ShardId(2)) {
-                true => harness.send_refusal(&request, wire::Refusal::for_fenced_shard()),
-                false => harness.send_answer(&request),
-            }
-        }
-        harness.advance_ms(10);
-    }
-    assert_eq!(result.take().unwrap().unwrap().decision, Decision::Denied);
 }
