@@ -20,7 +20,8 @@ fn trace_herd(check_rate: u32, write_rate: u32) -> (CallSummary, TraceSummary) {
 #[test]
 fn fleet_makes_the_bare_round_trip_3_to_5_times_as_long() {
     let (idle_restores, idle) = trace_herd(0, 0);
-    let (loaded_restores, loaded) = trace_herd(250_000, 30_000);
+    // The traced 250,000 checks/s took 1.05 requests each. These take 1.67, with their accounts.
+    let (loaded_restores, loaded) = trace_herd(157_000, 30_000);
     assert!((1.3..1.7).contains(&idle.bare_round_trip.p50_ms), "{idle:?}");
     let factor = loaded.bare_round_trip.p50_ms / idle.bare_round_trip.p50_ms;
     assert!((3.0..5.0).contains(&factor), "{loaded:?} against {idle:?}");
