@@ -50,9 +50,9 @@ impl<Proof> ReadResult<Proof> {
             first_added_index,
             has_expiry,
             is_timed,
-filter_stage,
-blocks: Box::default(),
-reverse: None,
+            filter_stage,
+            blocks: Box::default(),
+            reverse: None,
             proof,
         }
     }
