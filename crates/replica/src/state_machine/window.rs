@@ -174,8 +174,11 @@ impl Window {
 }
 
 /// Combines different bytes of the two digests, because a group and a user with one id share theirs.
+/// The section tells an account's block from its grant.
 fn compute_fingerprint(object: &ObjectKey, position: &EntryPosition) -> Fingerprint {
-    std::array::from_fn(|index| object.digest[index] ^ position.digest[index + 8])
+    std::array::from_fn(|index| {
+        object.digest[index] ^ position.digest[index + 8] ^ position.section
+    })
 }
 
 #[cfg(test)]
