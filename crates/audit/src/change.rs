@@ -2,8 +2,8 @@
 
 use freshledger_client::{Error, ProvenLeaf};
 use freshledger_protocol::{
-    Assignment, Identifier, Leaf, LeafContent, ObjectStatus, Outcome, Principal, Role, ShardId,
-    UnixTime, WriteBody,
+    Assignment, Identifier, IndexWrite, Leaf, LeafContent, ObjectStatus, Outcome, Principal, Role,
+    ShardId, UnixTime, WriteBody,
 };
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
@@ -94,7 +94,10 @@ fn serialize_body<M: SerializeMap>(map: &mut M, body: &WriteBody) -> Result<(), 
             map.serialize_entry("kind", "resume_account")?;
             map.serialize_entry("account", account)
         }
-        WriteBody::Index(_) => map.serialize_entry("kind", "index"),
+        WriteBody::Index(write) => {
+            map.serialize_entry("kind", "index")?;
+            map.serialize_entry("operation", get_operation_name(write))
+        }
         WriteBody::ActivateFormat { version, .. } => {
             map.serialize_entry("kind", "activate_format")?;
             map.serialize_entry("activated_version", &version.0)
@@ -103,6 +106,20 @@ fn serialize_body<M: SerializeMap>(map: &mut M, body: &WriteBody) -> Result<(), 
             map.serialize_entry("kind", "revoke_credential")?;
             map.serialize_entry("revoked_credential", credential)
         }
+    }
+}
+
+/// Returns the `operation` of a change of the kind `index`.
+pub fn get_operation_name(write: &IndexWrite) -> &'static str {
+    match write {
+        IndexWrite::AddReverse { .. } => "add_reverse",
+        IndexWrite::ConfirmAbsent(_) => "confirm_absent",
+        IndexWrite::PruneReverse { .. } => "prune_reverse",
+        IndexWrite::Depart { .. } => "depart",
+        IndexWrite::ConfirmParent(_) => "confirm_parent",
+        IndexWrite::PruneDepartures { .. } => "prune_departures",
+        IndexWrite::Begin { .. } => "begin_backfill",
+        IndexWrite::Complete { .. } => "complete_backfill",
     }
 }
 
@@ -129,6 +146,8 @@ struct Operation<'a> {
     expires_at: Option<UnixTime>,
     #[serde(skip_serializing_if = "Option::is_none")]
     parent: Option<&'a Identifier>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    no_inherit: bool,
 }
 
 impl<'a> Operation<'a> {
@@ -154,8 +173,8 @@ impl<'a> Operation<'a> {
             Assignment::Status(ObjectStatus::Trashed) => for_action("trash"),
             Assignment::Status(ObjectStatus::Deleted) => for_action("delete"),
             Assignment::Status(ObjectStatus::Suspended) => for_action("suspend"),
-            Assignment::Parent(Some(parent), _) => {
-                Self { parent: Some(&parent.document), ..for_action("set_parent") }
+            Assignment::Parent(Some(parent), no_inherit) => {
+                Self { parent: Some(&parent.document), no_inherit, ..for_action("set_parent") }
             }
             Assignment::Block(account, is_blocked) => Self {
                 principal: Some(account),

@@ -15,7 +15,7 @@ mod range_reader;
 mod reconcile;
 mod resumption;
 
-pub use change::Change;
+pub use change::{Change, get_operation_name};
 pub use consistency::verify_saved_heads;
 pub use feed::{ChangeFeed, ChangeFilter};
 pub use history::{History, HistoryReader, read_history};

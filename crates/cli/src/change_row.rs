@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use freshledger_audit::Change;
+use freshledger_audit::{Change, get_operation_name};
 use freshledger_protocol::{DocumentChange, GroupChange, LeafContent, Outcome, WriteBody};
 
 use crate::output::format_value;
@@ -83,7 +83,9 @@ fn format_body(body: &WriteBody) -> String {
         WriteBody::DeleteAccount(account) => format!("{}\tdelete-account", quote_id(account)),
         WriteBody::SuspendAccount(account) => format!("{}\tsuspend-account", quote_id(account)),
         WriteBody::ResumeAccount(account) => format!("{}\tresume-account", quote_id(account)),
-        WriteBody::Index(_) => "index\tmaintain-index".to_owned(),
+        WriteBody::Index(write) => {
+            format!("index\t{}", get_operation_name(write).replace('_', "-"))
+        }
         WriteBody::ActivateFormat { version, .. } => {
             format!("format {}\tactivate-format", version.0)
         }

@@ -48,7 +48,15 @@ impl Principal {
         account.ok_or_else(|| InputError::new("principal", "expected user:ID or service:ID"))
     }
 
-    /// Returns whether this is a user or a service, which can join groups and be deleted.
+    /// Parses `user:ID`, `service:ID` or `group:ID`.
+    pub fn parse_member(text: &str) -> Result<Self, InputError> {
+        let member =
+            Some(text.parse()?).filter(|it: &Self| it.is_account() || matches!(it, Self::Group(_)));
+        member
+            .ok_or_else(|| InputError::new("principal", "expected user:ID, service:ID or group:ID"))
+    }
+
+    /// Returns whether this is a user or a service, which can be blocked, suspended and deleted.
     pub fn is_account(&self) -> bool {
         matches!(self, Self::User(_) | Self::Service(_))
     }

@@ -4,12 +4,12 @@
 //! meanwhile, its history since the first page gives the final entry of every principal that a write
 //! named. All other principals had the same entry in every version, so their page is right.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX};
 use freshledger_protocol::{
-    Access, Assignment, Entry, EntryPosition, Identifier, LeafContent, LeafRead, ObjectKey,
+    Access, Assignment, Entry, EntryPosition, Header, Identifier, LeafContent, LeafRead, ObjectKey,
     ObjectStatus, Outcome, Principal, Read, Role, ShardId, UnixTime, Version, WriteBody,
 };
 use serde::Serialize;
@@ -31,6 +31,12 @@ pub struct Listing {
     /// The document's parent. The grants that it passes on are not listed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parent: Option<Identifier>,
+    /// Whether the document inherits no grant from `parent` or above.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub no_inherit: bool,
+    /// The accounts that the document itself blocks.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub blocked: BTreeSet<Principal>,
     /// The object's shard.
     pub shard: ShardId,
     /// The size of a fresh head at which the object had this version.
@@ -43,13 +49,9 @@ impl Listing {
     /// Returns the JSON of this listing with a `target` field, up to and including the bracket that
     /// opens its entries. [`ListedEntry::format_json`] continues it, and `]}` ends it.
     pub fn format_json_prefix(&self, target: impl Serialize) -> String {
-        let Self { status, version, shard, size, .. } = self;
-        let mut fields = json!({
-            "status": status, "version": version, "shard": shard, "size": size, "target": target,
-        });
-        if let Some(parent) = &self.parent {
-            fields["parent"] = json!(parent);
-        }
+        let mut fields = json!(self);
+        fields["target"] = json!(target);
+        fields.as_object_mut().expect("a listing is an object").remove("entries");
         format!("{},\"entries\":[", fields.to_string().trim_end_matches('}'))
     }
 }
@@ -95,8 +97,8 @@ pub enum ListingStep {
     History(ShardId, LeafRead),
 }
 
-/// One listing in progress. Each step must be sent after the previous one's result. It keeps no page,
-/// so its memory follows only the writes to the object during the listing.
+/// One listing in progress. Each step must be sent after the previous one's result. It keeps no entry of
+/// a page, so its memory follows only the blocks, and the writes to the object during the listing.
 #[derive(Debug, Clone)]
 pub struct ListingScan {
     step: Option<ListingStep>,
@@ -105,6 +107,8 @@ pub struct ListingScan {
     summary: Option<Listing>,
     /// The final entry of each principal that a write after `first_version` named.
     changes: BTreeMap<Principal, Option<ListedEntry>>,
+    /// The accounts whose block such a write named.
+    written_blocks: BTreeSet<Principal>,
 }
 
 impl ListingScan {
@@ -112,7 +116,13 @@ impl ListingScan {
     pub fn new(object: ObjectKey) -> Self {
         let read = Read::List { object, start: EntryPosition::FIRST, limit: FIRST_PAGE_ENTRIES };
         let step = Some(ListingStep::Page(read));
-        Self { step, first_version: None, summary: None, changes: BTreeMap::new() }
+        Self {
+            step,
+            first_version: None,
+            summary: None,
+            changes: BTreeMap::new(),
+            written_blocks: BTreeSet::new(),
+        }
     }
 
     /// Returns the next step, or `None` after the last.
@@ -130,18 +140,31 @@ impl ListingScan {
         let (status, version) = (page.status(), page.version());
         let (shard, size) = (page.shard(), page.size());
         let parent = page.parent().map(|parent| parent.document.clone());
-        let summary = Listing { status, version, parent, shard, size, entries: Vec::new() };
-        if self.summary.replace(summary).is_none() {
+        let no_inherit = page.header().is_some_and(Header::is_restricted);
+        if self.summary.is_none() {
             self.first_version = version;
         }
-        let object = *page.read().object();
-        self.step = match page.find_next_start() {
-            Some(start) => {
-                Some(ListingStep::Page(Read::List { object, start, limit: PAGE_ENTRIES }))
+        let previous = self.summary.take().filter(|_| status != ObjectStatus::Deleted);
+        let mut blocked = previous.map(|summary| summary.blocked).unwrap_or_default();
+        blocked
+            .extend(page.blocks().iter().filter(|it| it.is_blocked).map(|it| it.principal.clone()));
+        let entries = Vec::new();
+        self.summary =
+            Some(Listing { status, version, parent, no_inherit, blocked, shard, size, entries });
+        let (object, limit) = (*page.read().object(), PAGE_ENTRIES);
+        let next_read = match (page.read(), page.find_next_start()) {
+            (Read::List { .. }, Some(start)) => Some(Read::List { object, start, limit }),
+            (Read::List { .. }, None) if page.header().is_some_and(Header::has_blocks) => {
+                Some(Read::Blocks {
+                    object,
+                    start: EntryPosition::FIRST_BLOCK,
+                    limit: FIRST_PAGE_ENTRIES,
+                })
             }
-            // Pages start at one leaf, because leaves before `first_version` may be in the archive.
-            None => self.build_history_step(shard, version, 1),
+            (_, start) => start.map(|start| Read::Blocks { object, start, limit }),
         };
+        // Pages start at one leaf, because leaves before `first_version` may be in the archive.
+        self.step = next_read.map(ListingStep::Page).or(self.build_history_step(shard, version, 1));
         let entries = page.into_entries().into_iter();
         entries.map(|Entry { principal, role, expires_at, .. }| {
             ListedEntry::new(principal, Access { role, expires_at })
@@ -192,6 +215,15 @@ impl ListingScan {
             if let Assignment::Entry(principal, access) = assignment {
                 let entry = access.map(|access| ListedEntry::new(principal.clone(), access));
                 self.changes.entry(principal.clone()).or_insert(entry);
+            } else if let Assignment::Block(account, is_blocked) = assignment
+                && self.written_blocks.insert(account.clone())
+                && let Some(Listing { blocked, .. }) = &mut self.summary
+            {
+                _ = if is_blocked {
+                    blocked.insert(account.clone())
+                } else {
+                    blocked.remove(account)
+                };
             }
         }
     }

@@ -22,10 +22,15 @@ pub(super) fn run_listing(
     let parent = listing
         .parent
         .as_ref()
-        .map(|parent| format!(", parent: {}", quote_id(parent)))
+        .map(|parent| {
+            let restriction = if listing.no_inherit { " (no-inherit)" } else { "" };
+            format!(", parent: {}{restriction}", quote_id(parent))
+        })
         .unwrap_or_default();
+    let blocks = listing.blocked.iter().map(|account| format!("\nblocked: {}", quote_id(account)));
+    let blocks = String::from_iter(blocks);
     let summary = format!(
-        "{} (shard {shard}, version {}), entries: {entry_count}{parent}",
+        "{} (shard {shard}, version {}), entries: {entry_count}{parent}{blocks}",
         format_value(status),
         format_value(version)
     );

@@ -68,6 +68,7 @@ fn build_status_report(summary: ObjectSummary) -> Report {
     let mut text = format!("{status} (shard {}, version {version})", summary.shard);
     if let Some(parent) = &summary.parent {
         text += &format!("\nparent: {}", quote_id(parent));
+        text += if summary.no_inherit { " (no-inherit)" } else { "" };
     }
     if let Some(ancestor) = &summary.ancestor {
         text += &format!("\nthe ancestor {} is {status}", quote_id(ancestor));

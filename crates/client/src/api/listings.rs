@@ -76,7 +76,7 @@ impl ListingStream {
             match step {
                 ListingStep::Page(read) => {
                     let page = context.read_one(read).await?;
-                    entry_count += page.entries().len();
+                    entry_count += page.entries().len() + page.blocks().len();
                     admit_total(estimate_listing_bytes(entry_count))?;
                     let entries = scan.handle_page(page);
                     sorter.add_entries(entries).map_err(describe_file_error)?;

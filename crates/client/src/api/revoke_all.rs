@@ -12,8 +12,8 @@ use freshledger_protocol::limits::{
 };
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, GroupChange, Identifier, InputError, Principal, Read, Rejection,
-    WriteBody,
+    DocumentChange, EntryPosition, GroupChange, Header, Identifier, InputError, Principal, Read,
+    Rejection, WriteBody,
 };
 use freshledger_verifier::BrokenVariant;
 use serde::Serialize;
@@ -47,7 +47,7 @@ impl Client {
     /// [`CANCELED_WRITE_VALIDITY_MAX`], and refuses a timeout that is no longer. It revokes the
     /// present grants at its start. It is not atomic: after [`Error::OutcomeUnknown`], repeat it.
     ///
-    /// A document with a parent is not private, so the call then ends with [`Error::InheritedAccess`].
+    /// A document that inherits grants is not private, so the call then ends with [`Error::InheritedAccess`].
     pub async fn revoke_all(
         &self,
         document: &Identifier,
@@ -170,7 +170,9 @@ impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
         while let Some(start) = next_start {
             let page = context.read_one(Read::List { object, start, limit }).await?;
             next_start = page.find_next_start();
-            summary.parent = page.parent().map(|parent| parent.document.clone());
+            let is_restricted = page.header().is_some_and(Header::is_restricted);
+            summary.parent =
+                page.parent().filter(|_| !is_restricted).map(|parent| parent.document.clone());
             let principals = page.into_entries().into_iter().map(|entry| entry.principal);
             let (kept, revoked): (Vec<_>, Vec<_>) =
                 principals.partition(|principal| self.except.contains(principal));

@@ -1,7 +1,7 @@
 //! The status of an object, which a document may inherit from an ancestor.
 
 use freshledger_planner::PlannedCheck;
-use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Read, ShardId, Version};
+use freshledger_protocol::{Header, Identifier, ObjectKey, ObjectStatus, Read, ShardId, Version};
 use freshledger_verifier::{CheckResult, Decision, ProvenRead};
 use serde::Serialize;
 
@@ -23,6 +23,9 @@ pub struct ObjectSummary {
     /// The document's parent at that head.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parent: Option<Identifier>,
+    /// Whether the document inherits no grant from `parent` or above.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub no_inherit: bool,
     /// The ancestor from which the document inherited its trash or deletion during the call.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ancestor: Option<Identifier>,
@@ -36,6 +39,7 @@ impl ObjectSummary {
             status: header.status(),
             version: header.version(),
             parent: header.parent().map(|parent| parent.document.clone()),
+            no_inherit: header.header().is_some_and(Header::is_restricted),
             ancestor: None,
         }
     }
