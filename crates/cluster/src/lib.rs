@@ -36,7 +36,7 @@ mod upgrade;
 mod wait;
 
 pub use address::Address;
-pub use backup::{BackupStore, BackupSummary, RestoreSummary, VerifiedBackup};
+pub use backup::{BackupStore, BackupSummary, ConcurrentMove, RestoreSummary, VerifiedBackup};
 pub use credentials::CredentialRecord;
 pub use directory::ClusterDirectory;
 pub use error::ClusterError;

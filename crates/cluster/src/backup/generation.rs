@@ -15,8 +15,8 @@ use std::path::Path;
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::{
-    Cell, Command, DocumentChange, EpochStatement, Head, Principal, RequestId, SigningKey, Write,
-    WriteBody,
+    Cell, Command, DocumentChange, EpochStatement, Head, IndexWrite, Principal, RequestId,
+    SigningKey, Write, WriteBody,
 };
 use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
 
@@ -103,12 +103,26 @@ impl Generation<'_> {
         }
         let (credential, shard_count) =
             (cross_shard.choose_credential(), self.manifest.shard_count);
-        let append_write = |builder: &mut ShardBuilder, body| {
+        let append_body = |builder: &mut ShardBuilder, body| {
             let (request_id, base_size) = (RequestId(rand::random()), builder.get_head().size);
             let write = Write { request_id, base_size, if_version: None, actor: None, body };
             builder.append_command(&Command::Write(credential, write), version, timestamp_ms)
         };
+        let append_write = |builder: &mut ShardBuilder, body: WriteBody| {
+            // These records would reject a move or a deletion. No mover of an earlier generation remains.
+            if let WriteBody::Document { document, .. } = &body {
+                while let documents @ [_, ..] = &builder.list_departures(document)?[..] {
+                    let (ancestor, documents) = (document.clone(), documents.to_vec());
+                    append_body(
+                        builder,
+                        IndexWrite::PruneDepartures { ancestor, documents }.into(),
+                    )?;
+                }
+            }
+            append_body(builder, body)
+        };
         let mut writes = cross_shard.list_writes(shard, shard_count);
+        writes.extend(self.backup.list_index_writes(shard));
         if !concurrent_moves.is_empty() || !uncertain_parents.is_empty() {
             let cycle = ParentCycle::new(self.manifest.version);
             let moves = concurrent_moves

@@ -40,12 +40,14 @@ impl Uncertainty {
 #[derive(Clone, Default)]
 struct Record {
     parent: Option<(Identifier, Uncertainty)>,
+    is_restricted: bool,
     status: (ObjectStatus, Uncertainty),
 }
 
 impl Record {
     fn apply_leaf(&mut self, leaf: &Leaf, uncertainty: Uncertainty, has_status: bool) {
-        if let Some(ConcurrentMove { parent, .. }) = find_move(leaf) {
+        if let Some(ConcurrentMove { parent, is_restricted, .. }) = find_move(leaf) {
+            self.is_restricted = is_restricted;
             self.parent = parent.map(|parent| (parent, uncertainty));
         }
         if let Some((_, status)) = find_status(leaf).filter(|_| has_status) {
@@ -81,7 +83,8 @@ impl Folders {
         if record.status.0 == ObjectStatus::Deleted {
             return false;
         }
-        for (id, Record { parent, status: (status, uncertainty) }) in self.list_chain(Some(parent))
+        for (id, Record { parent, status: (status, uncertainty), .. }) in
+            self.list_chain(Some(parent))
         {
             let Uncertainty { is_stale, is_recent } = links.combine_with(*uncertainty);
             if *status != ObjectStatus::Active && is_stale && is_recent {
@@ -156,9 +159,11 @@ impl VerifiedBackup<'_> {
             folders.has_uncertain_status(record, &detached) && detached.insert(id.clone())
         });
         let moves = records.into_iter();
-        Ok(Vec::from_iter(
-            moves.map(|(document, it)| ConcurrentMove { document, parent: get_parent(&it) }),
-        ))
+        Ok(Vec::from_iter(moves.map(|(document, it)| ConcurrentMove {
+            document,
+            parent: get_parent(&it),
+            is_restricted: it.is_restricted,
+        })))
     }
 
     /// Returns the records for which `is_needed` holds. One is forgotten as soon as that is false.

@@ -13,6 +13,7 @@ mod narrowings;
 mod rehearsal;
 mod restore;
 mod restored_heads;
+mod reverse_index;
 mod rollbacks;
 mod stopped_nodes;
 mod store;
@@ -24,6 +25,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 pub use self::download::BackupSummary;
+pub use self::narrowings::ConcurrentMove;
 pub use self::restore::RestoreSummary;
 pub use self::store::BackupStore;
 pub use self::verification::VerifiedBackup;

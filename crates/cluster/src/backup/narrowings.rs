@@ -2,11 +2,11 @@
 //!
 //! At the cut's instant, each key had its value at the backup's head, or one that a leaf of the cut
 //! gave it. A restore gives the key the lowest of them: the lowest role with the earliest expiry, and
-//! any trash, suspension or deletion. An allow is monotonic in each of those, so the restored ledger
+//! any block, trash, suspension or deletion. An allow is monotonic in each of those, so the restored ledger
 //! allows no more than the original did at that instant.
 //!
-//! Parents have no such order. Either may give more, and no parent at all may lift an inherited trash.
-//! So a moved document gets a parent in a cycle, which denies until the move is repeated. A trash
+//! Parents have no such order. Either may give more, and no parent at all may lift an inherited trash or
+//! block. So a moved or newly restricted document gets a parent in a cycle, which denies until the move is repeated. A trash
 //! would outlast that move, and may make an application purge the document.
 
 use std::collections::HashSet;
@@ -23,6 +23,8 @@ pub struct ConcurrentMove {
     pub document: Identifier,
     /// The parent that its last move gave it.
     pub parent: Option<Identifier>,
+    /// Whether that move restricted it. Repeating it without that would give the parent's grants.
+    pub is_restricted: bool,
 }
 
 /// Returns the body of `leaf` if that changed its object.
@@ -36,9 +38,10 @@ pub(super) fn find_change(leaf: &Leaf) -> Option<&WriteBody> {
 pub(super) fn find_move(leaf: &Leaf) -> Option<ConcurrentMove> {
     let body @ WriteBody::Document { document, .. } = find_change(leaf)? else { return None };
     body.list_assignments().rev().find_map(|assignment| match assignment {
-        Assignment::Parent(parent, _) => Some(ConcurrentMove {
+        Assignment::Parent(parent, is_restricted) => Some(ConcurrentMove {
             document: document.clone(),
             parent: parent.map(|parent| parent.document.clone()),
+            is_restricted,
         }),
         _ => None,
     })

@@ -63,9 +63,11 @@ impl BackupStore {
         }
         let untrashed = candidates.into_iter().filter(|(_, it)| it.was_trashed == Some(true));
         Ok(Vec::from_iter(untrashed.map(|(document, candidate)| {
-            candidate
-                .last_move
-                .unwrap_or(ConcurrentMove { document: document.clone(), parent: None })
+            candidate.last_move.unwrap_or(ConcurrentMove {
+                document: document.clone(),
+                parent: None,
+                is_restricted: false,
+            })
         })))
     }
 }

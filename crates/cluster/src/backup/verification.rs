@@ -6,7 +6,9 @@ use std::sync::Mutex;
 use freshledger_client::SavedHeads;
 use freshledger_proof::Hash;
 use freshledger_proof::log::{EMPTY_ROOT, Frontier};
-use freshledger_protocol::{CredentialId, Head, Leaf, PublicKey, ShardId, ShardMask, decode};
+use freshledger_protocol::{
+    CredentialId, FormatVersion, Head, Leaf, PublicKey, ShardId, ShardMask, decode,
+};
 
 use super::cross_shard::CrossShardState;
 use super::cut::{Cut, CutLeaves};
@@ -39,6 +41,7 @@ pub(super) struct VerifiedShard {
     /// The end of each chunk, in ascending order.
     pub(super) chunk_ends: Vec<LogPrefix>,
     pub(super) last_timestamp_ms: Option<u64>,
+    pub(super) last_format_version: Option<FormatVersion>,
     /// The leaves that follow the head in the backup's cut.
     pub(super) cut: CutLeaves,
     /// The documents that those leaves take out of the trash, each with its parent at the head.
@@ -240,6 +243,8 @@ impl BackupStore {
             leaves.iter().for_each(|leaf| cross_shard.record_leaf(leaf));
             let timestamp_ms = leaves.last().map(|leaf| leaf.timestamp_ms);
             shard.last_timestamp_ms = shard.last_timestamp_ms.or(timestamp_ms);
+            shard.last_format_version =
+                shard.last_format_version.or(leaves.last().map(|leaf| leaf.format_version));
             shard.chunk_ends.push(end);
             end = LogPrefix::from_frontier(head.shard, &chunk.start);
         }

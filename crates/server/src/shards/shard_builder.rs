@@ -4,9 +4,10 @@ use std::path::Path;
 
 use bytes::Bytes;
 use freshledger_merkle::log::hash_leaf;
+use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
-    Access, Command, Entry, EntryPosition, FormatVersion, Head, Manifest, NodeId, ObjectKey,
-    Principal, PublicKey, ShardId, decode, encode,
+    Access, Command, Entry, EntryPosition, FormatVersion, Head, Identifier, Manifest, NodeId,
+    ObjectKey, Principal, PublicKey, ReverseRecord, ShardId, decode, encode,
 };
 use freshledger_replica::state_machine::{ReplayError, StateMachine};
 use freshledger_replica::{CommittedEntry, EntryData, RaftIndex, RaftPosition};
@@ -88,6 +89,22 @@ impl ShardBuilder {
         let decode_entry =
             |bytes: Bytes| decode(&bytes).expect("the state machine wrote the entry");
         Ok(value.map(decode_entry).as_ref().map(Entry::to_access))
+    }
+
+    /// Returns the moving document and the `written_index` of as many departure records of `ancestor`
+    /// as one write can prune.
+    pub fn list_departures(
+        &self,
+        ancestor: &Identifier,
+    ) -> Result<Vec<(Identifier, u64)>, ShardBuildError> {
+        let (object, first) = (ObjectKey::for_document(ancestor), EntryPosition::FIRST_DEPARTURE);
+        let [first, last] = [first, first.to_section_end()].map(|it| object.to_entry_key(&it));
+        let records = self.machine.version().state.scan(&first, &last, WRITE_CHANGES_MAX);
+        let records = records.map_err(ReplayError::from)?.into_iter().map(|(_, bytes)| {
+            let record: ReverseRecord = decode(&bytes).expect("the state machine wrote the record");
+            (record.target, record.written_index)
+        });
+        Ok(records.collect())
     }
 
     /// Executes and stores the next `leaves` of the log.

@@ -7,8 +7,8 @@ use anyhow::{anyhow, bail};
 use clap::Args;
 use freshledger_client::{Error as ClientError, SavedHeads};
 use freshledger_cluster::{
-    Address, BackupStore, BackupSummary, ClusterDirectory, ClusterError, RestoreSummary,
-    VerifiedBackup,
+    Address, BackupStore, BackupSummary, ClusterDirectory, ClusterError, ConcurrentMove,
+    RestoreSummary, VerifiedBackup,
 };
 use freshledger_protocol::{NodeId, ShardMask};
 use serde_json::{Value, json};
@@ -21,7 +21,9 @@ use crate::quoting::quote_id;
 use crate::values::{parse_duration, parse_node_id};
 
 const LOSS_WARNING: &str = "A restore loses later writes. Before you admit users, repeat every narrowing since then: revocations of access and of \
-    credentials, lower roles, earlier expiries, trash, suspensions, deletions and moves.";
+    credentials, lower roles, earlier expiries, blocks, trash, suspensions, deletions, moves and restrictions.";
+const BACKFILL_ADVICE: &str = "A restore leaves the index of each member's groups incomplete. Run `cluster upgrade` once the nodes are up; \
+    until then, a denial beside a group with many subgroups is slow or fails.";
 const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are from different instants. Until those narrowings are \
     repeated, it may allow what the ledger never allowed.";
 const ROLLBACK_ADVICE: &str = "were rolled back, so the backup may lack their writes since the disk snapshot that they returned to. \
@@ -278,19 +280,9 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
         ("concurrent_moves", backup.get_concurrent_moves(), CONCURRENT_MOVE_ADVICE),
         ("uncertain_parents", backup.get_uncertain_parents(), UNCERTAIN_PARENT_ADVICE),
     ] {
-        let mut rows = Vec::new();
-        for (document, parent) in moves.iter().map(|it| (&it.document, &it.parent)) {
-            let quoted_document = quote_id(document);
-            let command = match parent {
-                Some(parent) => format!(
-                    "set-parent --override-deletion -- {quoted_document} {}",
-                    quote_id(parent)
-                ),
-                None => format!("clear-parent --override-deletion -- {quoted_document}"),
-            };
-            lines.push(format!("{quoted_document} {advice}: {command}"));
-            rows.push(json!({ "document": document, "parent": parent }));
-        }
+        let (move_lines, rows): (Vec<_>, Vec<_>) =
+            moves.iter().map(|it| describe_move(it, advice)).unzip();
+        lines.extend(move_lines);
         json[field] = json!(rows);
     }
     let rolled_back_shards = backup.get_rolled_back_shards();
@@ -326,8 +318,25 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
     json["newer_shards_write_time"] = json!(newer_time);
     json["last_write_time"] = json!(last_write_time);
     json["has_cut"] = json!(backup.has_cut());
+    lines.extend(backup.needs_backfill().then(|| BACKFILL_ADVICE.to_owned()));
+    json["needs_backfill"] = json!(backup.needs_backfill());
     json["warning"] = json!(LOSS_WARNING);
     (lines, json)
+}
+
+/// Returns the line and the JSON that tell the operator how to repeat a move.
+fn describe_move(
+    ConcurrentMove { document, parent, is_restricted }: &ConcurrentMove,
+    advice: &str,
+) -> (String, Value) {
+    let (quoted_document, mut row) =
+        (quote_id(document), json!({ "document": document, "parent": parent }));
+    let mut command = if parent.is_some() { "set-parent" } else { "clear-parent" };
+    if *is_restricted {
+        (command, row["no_inherit"]) = ("set-parent --no-inherit", json!(true));
+    }
+    let ids = Vec::from_iter([document].into_iter().chain(parent).map(quote_id)).join(" ");
+    (format!("{quoted_document} {advice}: {command} --override-deletion -- {ids}"), row)
 }
 
 fn format_time(timestamp_ms: u64) -> String {

@@ -1,0 +1,58 @@
+//! Keeps the invariant of the reverse index in a restore: while a membership exists, so does its record.
+//!
+//! A membership at a group's head had its record before that head was fetched. So the record is at the
+//! member's head, or was written in the [cut](super::cut), or was pruned before the member's head. In
+//! the last case the removal is in the cut, and the restore repeats it. So a restore that also repeats
+//! the cut's additions of records keeps the invariant.
+//!
+//! That argument needs a cut of every shard, during which no activation or backfill began or ended.
+//! After any other restore the index is incomplete, so that no denial rests on it until the next backfill.
+
+use freshledger_protocol::{
+    FormatVersion, IndexWrite, Leaf, LeafContent, Outcome, ShardId, WriteBody,
+};
+
+use super::VerifiedBackup;
+
+/// Returns the body of `leaf`, unless that was rejected.
+fn find_applied_body(leaf: &Leaf) -> Option<&WriteBody> {
+    match &leaf.content {
+        LeafContent::Write { write, outcome: Outcome::Changed | Outcome::Unchanged, .. } => {
+            Some(&write.body)
+        }
+        _ => None,
+    }
+}
+
+fn changes_index_state(leaf: &Leaf) -> bool {
+    match find_applied_body(leaf) {
+        Some(WriteBody::Index(write)) => {
+            matches!(**write, IndexWrite::Begin { .. } | IndexWrite::Complete { .. })
+        }
+        body => matches!(body, Some(WriteBody::ActivateFormat { .. })),
+    }
+}
+
+impl VerifiedBackup<'_> {
+    /// Returns whether a restore leaves the reverse index incomplete, although the cluster has one.
+    pub fn needs_backfill(&self) -> bool {
+        let has_exact_cut = self.has_cut()
+            && self.get_stale_shards().to_mask().is_empty()
+            && self.get_rolled_back_shards().is_empty()
+            && self.shards.iter().all(|shard| {
+                shard.last_format_version.is_none_or(|version| version >= FormatVersion::V5)
+                    && !shard.cut.leaves.iter().any(changes_index_state)
+            });
+        self.cross_shard.get_format_version() >= FormatVersion::V5 && !has_exact_cut
+    }
+
+    /// Lists the writes that keep the invariant on `shard`.
+    pub(super) fn list_index_writes(&self, shard: ShardId) -> Vec<WriteBody> {
+        if self.needs_backfill() {
+            return vec![IndexWrite::Begin { shard, id: rand::random() }.into()];
+        }
+        let bodies = self.shards[shard.index()].cut.leaves.iter().filter_map(find_applied_body);
+        let is_addition = |body: &&WriteBody| matches!(body, WriteBody::Index(write) if matches!(**write, IndexWrite::AddReverse { .. }));
+        bodies.filter(is_addition).cloned().collect()
+    }
+}
