@@ -26,7 +26,19 @@ from .messages import (
     StateProofs,
 )
 from .primitives import VerificationError, require
-from .records import Entry, Group, Header, Parent, Principal, Role, Service, Status, User, Write
+from .records import (
+    EXTENSION_BIT,
+    Entry,
+    Group,
+    Header,
+    Parent,
+    Principal,
+    Role,
+    Service,
+    Status,
+    User,
+    Write,
+)
 from .response import build_queries
 from .state_tree import compute_state_root
 
@@ -119,14 +131,17 @@ class _CompactReader(Reader):
 
     def read_header(self) -> bytes:
         is_newest, flags = divmod(self.read_integer(1), 0x80)
-        has_parent = flags & 0x40
-        status = flags & 0x1F if has_parent else flags
-        require(status < len(Status), f"unknown status {status}")
+        has_trailer = flags & 0x40
+        is_extended, status = divmod(flags & 0x1F if has_trailer else flags, EXTENSION_BIT)
+        require(is_extended <= 1, f"unknown header tag {flags}")
         index = self.read_varint()
         header = Header(Status(status), index, index if is_newest else self.read_index())
-        if has_parent:
-            document = self.read_uuid() if flags & 0x20 else read_value(Id, self)
-            header.parent = Parent(document, self.read_varint())
+        read_id = self.read_uuid if flags & 0x20 else lambda: read_value(Id, self)
+        if is_extended:
+            header_flags = self.read_integer(1) if has_trailer else 0
+            header.read_extension(header_flags, self.read_varint, read_id)
+        elif has_trailer:
+            header.parent = Parent(read_id(), self.read_varint())
         return _encode_record(header)
 
     def read_entry(self) -> bytes:

@@ -1,14 +1,18 @@
 """The signed structures, state records and log leaves of docs/reference/formats.md."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
-from enum import IntEnum
+from enum import IntEnum, IntFlag
+from functools import partial
 from typing import Annotated
 
 from .borsh import U8, U32, U64, Id, Omissible, Reader, encode_value, read_value
+from .primitives import require
 
 Hash = Annotated[bytes, 32]
 PublicKey = Annotated[bytes, 32]
 Signature = Annotated[bytes, 64]
+BackfillId = Annotated[bytes, 16]
 TrailingTime = Annotated[U64 | None, Omissible()]
 
 
@@ -162,12 +166,75 @@ class Parent:
     added_index: U64
 
 
+class HeaderFlag(IntFlag):
+    BLOCKS = 1
+    SUBGROUPS = 2
+    RESTRICTED = 4
+    LINK_INDEX = 8
+    PARENT = 16
+
+
+# Is added to the status of a header of format version 5.
+EXTENSION_BIT = 4
+
+
 @dataclass
 class Header:
     status: Status
     last_leaf_index: U64
     version: U64 | None
-    parent: Annotated[Parent | None, Omissible()] = None
+    parent: Parent | None = None
+    # `None` before format version 5.
+    flags: HeaderFlag | None = None
+    link_index: U64 | None = None
+
+    @classmethod
+    def read_from(cls, reader: Reader) -> "Header":
+        is_extended, status = divmod(reader.read_tag(2 * EXTENSION_BIT), EXTENSION_BIT)
+        header = cls(Status(status), reader.read_integer(8), read_value(U64 | None, reader))
+        if is_extended:
+            read_index, read_id = partial(reader.read_integer, 8), partial(read_value, Id, reader)
+            flags = None if reader.is_at_end() else reader.read_integer(1)
+            require(flags != 0, "a header without flags has a byte for them")
+            header.read_extension(flags or 0, read_index, read_id)
+        elif not reader.is_at_end():
+            header.parent = read_value(Parent, reader)
+        return header
+
+    def read_extension(
+        self, flags: int, read_index: Callable[[], int], read_id: Callable[[], str]
+    ) -> None:
+        """Set `flags`, and read the fields that they name."""
+        require(flags < 2 * HeaderFlag.PARENT, f"unknown header flags {flags}")
+        self.flags = HeaderFlag(flags)
+        self.link_index = read_index() if HeaderFlag.LINK_INDEX in self.flags else None
+        if HeaderFlag.PARENT in self.flags:
+            require(self.link_index is not None, "a header has a parent and no link_index")
+            self.parent = Parent(read_id(), self.link_index or 0)
+
+    def encode(self) -> bytes:
+        tag = self.status + (0 if self.flags is None else EXTENSION_BIT)
+        data = bytes([tag]) + encode_value(self.last_leaf_index, U64)
+        data += encode_value(self.version, U64 | None)
+        if self.flags is None:
+            return data + (encode_value(self.parent) if self.parent else b"")
+        data += bytes([self.flags]) if self.flags else b""
+        data += b"" if self.link_index is None else encode_value(self.link_index, U64)
+        return data + (encode_value(self.parent.document) if self.parent else b"")
+
+
+@dataclass
+class BlockRecord:
+    principal: Principal
+    is_blocked: bool
+    changed_index: U64
+
+
+@dataclass
+class IndexState:
+    base_size_min: U64
+    id: BackfillId
+    is_complete: bool
 
 
 @dataclass
@@ -223,6 +290,22 @@ class ClearParent:
 
 
 @dataclass
+class SetRestrictedParent:
+    document: Id
+    ancestor_hints: list[Object]
+
+
+@dataclass
+class Block:
+    principal: Principal
+
+
+@dataclass
+class Unblock:
+    principal: Principal
+
+
+@dataclass
 class AddMember:
     principal: Principal
 
@@ -241,7 +324,19 @@ class AddMemberUntil:
 @dataclass
 class DocumentBody:
     id: Id
-    changes: list[Grant | Revoke | Trash | Untrash | Delete | GrantUntil | SetParent | ClearParent]
+    changes: list[
+        Grant
+        | Revoke
+        | Trash
+        | Untrash
+        | Delete
+        | GrantUntil
+        | SetParent
+        | ClearParent
+        | SetRestrictedParent
+        | Block
+        | Unblock
+    ]
 
 
 @dataclass
@@ -278,6 +373,81 @@ class ActivateFormat:
 
 
 @dataclass
+class Edge:
+    group: Id
+    member: Principal
+
+
+@dataclass
+class AddReverse:
+    shard: U8
+    edges: list[Edge]
+
+
+@dataclass
+class PrunedEdge:
+    edge: Edge
+    written_index: U64
+
+
+@dataclass
+class PruneReverse:
+    shard: U8
+    edges: list[PrunedEdge]
+
+
+@dataclass
+class Depart:
+    ancestor: Id
+    parent: Id | None
+    documents: list[Id]
+
+
+@dataclass
+class ConfirmParent:
+    document: Id
+
+
+@dataclass
+class PrunedDeparture:
+    document: Id
+    written_index: U64
+
+
+@dataclass
+class PruneDepartures:
+    ancestor: Id
+    documents: list[PrunedDeparture]
+
+
+@dataclass
+class BeginBackfill:
+    shard: U8
+    id: BackfillId
+
+
+@dataclass
+class CompleteBackfill:
+    shard: U8
+    id: BackfillId
+
+
+@dataclass
+class IndexBody:
+    # An `Edge` confirms that it is absent.
+    write: (
+        AddReverse
+        | Edge
+        | PruneReverse
+        | Depart
+        | ConfirmParent
+        | PruneDepartures
+        | BeginBackfill
+        | CompleteBackfill
+    )
+
+
+@dataclass
 class Actor:
     principal: Principal
 
@@ -301,6 +471,7 @@ class Write:
         | SuspendAccount
         | ResumeAccount
         | ActivateFormat
+        | IndexBody
     )
 
 
@@ -321,6 +492,10 @@ class Rejection(IntEnum):
     STALE_BASE = 3
     TOO_MANY_GROUPS = 4
     ACCOUNT_DELETED = 5
+    HAS_DEPARTURES = 6
+    PARENT_CHANGED = 7
+    CONTENDED = 8
+    PRESENT = 9
 
 
 @dataclass

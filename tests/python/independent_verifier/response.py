@@ -160,6 +160,8 @@ def verify_reads(reads: list[Read], head: Head, state_proof: bytes) -> list[Obje
         state = ObjectState(None if header is None else decode_value(Header, header), entries)
         if untrash is not None:
             state.untrash_index = decode_value(Entry, untrash).added_index
+        elif state.header and state.header.flags is not None:
+            state.untrash_index = state.header.link_index
         elif len(results[queries[0]]) > INDIRECT_GRANTS_MAX:
             state.untrash_index = state.version
         states.append(state)
