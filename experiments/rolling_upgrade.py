@@ -181,7 +181,9 @@ def check_new_commands(deleted_names):
 
 def start_recorder(cluster, program, history, duration=LOAD_DURATION):
     options = ("--config", cluster.config_path, "--output", history, "--duration", duration)
-    return start_process(f"{program}-fault-test", "record", *options, *RATE_OPTIONS)
+    # The load begins before the activation of format version 5.
+    rates = (*RATE_OPTIONS, "--hierarchy-rate", 0) if program == NEW_PROGRAM else RATE_OPTIONS
+    return start_process(f"{program}-fault-test", "record", *options, *rates)
 
 
 def run_upgrade(cluster, agent):

@@ -16,7 +16,7 @@ use crate::model::{ObjectId, ObjectState, WriteCall};
 use crate::namespace::Namespace;
 
 /// The magic bytes and the format version.
-pub(crate) const FILE_PREFIX: ([u8; 8], u32) = (*b"FLDGHIST", 3);
+pub(crate) const FILE_PREFIX: ([u8; 8], u32) = (*b"FLDGHIST", 4);
 
 /// What a client was asked to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,7 +88,7 @@ pub enum Failure {
     LinkNotFound,
     /// The caller dropped the call's future.
     Canceled,
-    /// A move would have formed a cycle, or an old or new ancestor is deleted.
+    /// A move or a subgroup would have formed a cycle, or an old or new ancestor is deleted.
     InvalidMove,
 }
 

@@ -11,6 +11,7 @@ use freshledger_protocol::{ObjectStatus, Role, UnixTime, Version};
 
 pub(crate) const DOCUMENT_COUNT: u8 = 4;
 pub(crate) const ACCOUNT_COUNT: u8 = 4;
+/// Each can be a member of the other.
 pub(crate) const GROUP_COUNT: u8 = 2;
 /// The slot of a tenant's group 0.
 pub const FIRST_GROUP_SLOT: u8 = ACCOUNT_COUNT;
@@ -45,6 +46,11 @@ impl ObjectId {
     /// Returns another object of the same tenant.
     pub const fn to_sibling(self, kind: Kind, index: u8) -> Self {
         Self { kind, index, ..self }
+    }
+
+    /// Returns the other group of this group's tenant.
+    pub(crate) const fn to_other_group(self) -> Self {
+        Self { index: GROUP_COUNT - 1 - self.index, ..self }
     }
 
     /// Iterates over the account and the groups that a check of this document for `slot` may read.
@@ -89,6 +95,10 @@ pub enum Change {
     GrantUntil(u8, Role, Expiry),
     /// Moves a document into its tenant's document with this index, or removes its parent.
     SetParent(Option<u8>),
+    /// Like [`Self::SetParent`], but the document inherits no grants.
+    SetRestrictedParent(u8),
+    /// Blocks the account in a slot, or unblocks it.
+    SetBlock(u8, bool),
 }
 
 impl Change {
@@ -96,8 +106,12 @@ impl Change {
     pub(crate) fn is_removal(self) -> bool {
         matches!(
             self,
-            Self::Revoke(_) | Self::SetStatus(ObjectStatus::Trashed) | Self::SetParent(_)
-        )
+            Self::Revoke(_) | Self::SetStatus(ObjectStatus::Trashed) | Self::SetBlock(_, true)
+        ) || self.is_move()
+    }
+
+    pub(crate) fn is_move(self) -> bool {
+        matches!(self, Self::SetParent(_) | Self::SetRestrictedParent(_))
     }
 }
 
@@ -136,6 +150,15 @@ impl WriteCall {
         Self { is_link_listed: true, ..Self::new(document, Change::Grant(LINK_SLOT, role)) }
     }
 
+    /// Returns the group that the first change adds to another.
+    pub(crate) fn find_added_subgroup(&self) -> Option<ObjectId> {
+        let (Change::Grant(slot, _) | Change::GrantUntil(slot, ..)) = self.changes.0 else {
+            return None;
+        };
+        let index = slot.checked_sub(FIRST_GROUP_SLOT).filter(|_| self.object.kind == Kind::Group);
+        Some(ObjectId { index: index?, ..self.object })
+    }
+
     pub(crate) fn iter_changes(&self) -> impl Iterator<Item = Change> + use<> {
         std::iter::once(self.changes.0).chain(self.changes.1)
     }
@@ -155,9 +178,21 @@ pub struct ObjectState {
     pub expiries: [Option<Expiry>; SLOT_COUNT as usize],
     /// The index of a document's parent.
     pub parent: Option<u8>,
+    /// Whether the document inherits no grants from `parent`.
+    pub is_restricted: bool,
+    /// Whether the account in each slot is blocked.
+    pub blocks: [bool; ACCOUNT_COUNT as usize],
 }
 
 impl ObjectState {
+    pub(crate) fn is_blocked(&self, slot: u8) -> bool {
+        self.blocks.get(usize::from(slot)) == Some(&true)
+    }
+
+    pub(crate) fn get_link(&self) -> (Option<u8>, bool) {
+        (self.parent, self.is_restricted)
+    }
+
     pub(crate) fn get_role(&self, slot: u8) -> Option<Role> {
         self.roles[usize::from(slot)]
     }
@@ -186,7 +221,11 @@ impl ObjectState {
             }
             Change::Revoke(slot) => self.set_entry(slot, None, None),
             Change::SetStatus(status) => self.status = status,
-            Change::SetParent(parent) => self.parent = parent,
+            Change::SetParent(parent) => (self.parent, self.is_restricted) = (parent, false),
+            Change::SetRestrictedParent(parent) => {
+                (self.parent, self.is_restricted) = (Some(parent), true)
+            }
+            Change::SetBlock(slot, is_blocked) => self.blocks[usize::from(slot)] = is_blocked,
         }
         match self.status {
             status @ ObjectStatus::Deleted => Self { status, ..Self::default() },
@@ -208,7 +247,8 @@ impl ObjectState {
             Change::SetStatus(ObjectStatus::Active) => {
                 matches!(self.status, ObjectStatus::Trashed | ObjectStatus::Suspended)
             }
-            Change::SetParent(parent) => parent != self.parent,
+            Change::SetBlock(slot, is_blocked) => !is_blocked && self.is_blocked(slot),
+            _ if change.is_move() => self.apply_change(change).get_link() != self.get_link(),
             _ => self.apply_change(change).exceeds_entries(self),
         }
     }
@@ -222,7 +262,8 @@ impl ObjectState {
     /// Returns whether `later` may lack some access that this state gives.
     pub(crate) fn is_narrowed_in(&self, later: &Self) -> bool {
         (self.status != later.status && later.status != ObjectStatus::Active)
-            || self.parent != later.parent
+            || self.get_link() != later.get_link()
+            || (0..ACCOUNT_COUNT).any(|slot| later.is_blocked(slot) && !self.is_blocked(slot))
             || self.exceeds_entries(later)
     }
 }

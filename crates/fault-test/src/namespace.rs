@@ -20,8 +20,16 @@ use crate::model::{
 pub struct Namespace(pub u32);
 
 impl Namespace {
-    pub(crate) fn build_identifier(self, object: ObjectId) -> Identifier {
+    /// Returns the id of `object`.
+    pub fn build_identifier(self, object: ObjectId) -> Identifier {
         parse_identifier(format!("{:x}-{}-{}", self.0, object.tenant, object.index))
+    }
+
+    /// Inverts [`Self::build_identifier`]. Returns `None` if `id` is outside this namespace.
+    pub(crate) fn find_object(self, kind: Kind, id: &Identifier) -> Option<ObjectId> {
+        let mut numbers = id.as_str().rsplit('-');
+        let (index, tenant) = (numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?);
+        Some(ObjectId { tenant, kind, index }).filter(|it| self.build_identifier(*it) == *id)
     }
 
     /// Returns the principal in `slot` of the tenant of `object`.
@@ -76,6 +84,12 @@ impl Namespace {
                     Change::SetParent(parent) => DocumentChange::for_parent(
                         parent.map(|index| self.build_identifier(ObjectId { index, ..object })),
                     ),
+                    Change::SetRestrictedParent(index) => DocumentChange::for_move(
+                        Some(self.build_identifier(ObjectId { index, ..object })),
+                        true,
+                    ),
+                    Change::SetBlock(slot, true) => DocumentChange::Block(build_principal(slot)),
+                    Change::SetBlock(slot, false) => DocumentChange::Unblock(build_principal(slot)),
                     Change::SetStatus(ObjectStatus::Active) => DocumentChange::Untrash,
                     Change::SetStatus(ObjectStatus::Trashed) => DocumentChange::Trash,
                     Change::SetStatus(ObjectStatus::Deleted) => DocumentChange::Delete,
@@ -93,9 +107,7 @@ impl Namespace {
                     Change::GrantUntil(slot, _, expiry) => {
                         GroupChange::AddUntil(build_principal(slot), expiry.to_time())
                     }
-                    Change::SetStatus(_) | Change::SetParent(_) => {
-                        panic!("{call:?} sets the status or the parent of a group")
-                    }
+                    _ => panic!("{call:?} sets the status, the parent or a block of a group"),
                 });
                 let changes = tag.map(GroupChange::Remove).chain(changes).collect();
                 WriteBody::Group { group: self.build_identifier(object), changes }

@@ -4,7 +4,7 @@ mod scenario_support;
 
 use freshledger_fault_test::checker::Report;
 use freshledger_fault_test::scenarios::Scenario;
-use scenario_support::{check_scenario, check_with_folder_rate};
+use scenario_support::{check_scenario, check_with_tenant_rates};
 
 const SHARD_COUNT: u8 = 4;
 
@@ -82,7 +82,7 @@ define_scenario_tests! {
 
 #[test]
 fn overlapping_random_faults_break_no_promise_with_folders_expiries_and_suspensions() {
-    let report = check_with_folder_rate(Scenario::Mixed, SHARD_COUNT, 8);
+    let report = check_with_tenant_rates(Scenario::Mixed, SHARD_COUNT, [8, 0]);
     let Report { move_count, expiring_count, suspension_count, actor_count, .. } = report;
     assert!(![move_count, expiring_count, suspension_count, actor_count].contains(&0));
 }

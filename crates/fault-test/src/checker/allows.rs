@@ -83,6 +83,10 @@ struct Requirement {
     parent: Option<Option<u8>>,
     /// A slot, with the lowest role that it has at a time.
     entry: Option<(u8, Role, UnixTime)>,
+    /// Whether the document must inherit its parent's grants.
+    is_inheriting: bool,
+    /// A slot that is not blocked.
+    unblocked_slot: Option<u8>,
 }
 
 /// A test of records that together give a result. The first one is the checked document.
@@ -132,23 +136,33 @@ impl Allow {
     fn has_path(&self, predicate: PathPredicate<'_>) -> bool {
         let Self { document, slot, role, start_time } = *self;
         let is_account = slot < ACCOUNT_COUNT;
-        let build_requirement =
-            |kind, index, entry| Requirement::for_active(document.to_sibling(kind, index), entry);
+        let build_edge = |group: ObjectId, member| {
+            Requirement::for_active(group, Some((member, MEMBER_ROLE, start_time)))
+        };
+        // Each grantee, with the edges that lead from the principal to it.
+        let mut grantees = vec![(slot, Vec::new()), (ANYONE_SLOT, Vec::new())];
+        for group in (0..GROUP_COUNT).filter(|_| is_account) {
+            let (grantee, group) =
+                (FIRST_GROUP_SLOT + group, document.to_sibling(Kind::Group, group));
+            let subgroup = group.to_other_group();
+            let nesting = build_edge(group, FIRST_GROUP_SLOT + subgroup.index);
+            grantees.push((grantee, vec![build_edge(group, slot)]));
+            grantees.push((grantee, vec![nesting, build_edge(subgroup, slot)]));
+        }
+        let account = Requirement::for_active(document.to_sibling(Kind::Account, slot), None);
         let has_grant = |chain: &[Requirement], depth: usize| {
-            let groups = (0..GROUP_COUNT).filter(|_| is_account);
-            let grantees = groups.map(|group| (FIRST_GROUP_SLOT + group, Some(group)));
-            [(slot, None), (ANYONE_SLOT, None)].into_iter().chain(grantees).any(
-                |(grantee, group)| {
-                    let (mut path, membership) =
-                        (chain.to_vec(), Some((slot, MEMBER_ROLE, start_time)));
-                    path[depth].entry = Some((grantee, role, start_time));
-                    path.extend(is_account.then(|| build_requirement(Kind::Account, slot, None)));
-                    path.extend(
-                        group.map(|group| build_requirement(Kind::Group, group, membership)),
-                    );
-                    predicate(&path)
-                },
-            )
+            grantees.iter().any(|(grantee, edges)| {
+                let mut path =
+                    Vec::from_iter(chain.iter().enumerate().map(|(index, link)| Requirement {
+                        is_inheriting: index < depth,
+                        unblocked_slot: Some(slot),
+                        ..*link
+                    }));
+                path[depth].entry = Some((*grantee, role, start_time));
+                path.extend(is_account.then_some(account));
+                path.extend(edges);
+                predicate(&path)
+            })
         };
         has_chain(&[document], &|chain| (0..chain.len()).any(|depth| has_grant(chain, depth)))
     }
@@ -156,12 +170,21 @@ impl Allow {
 
 impl Requirement {
     fn for_active(object: ObjectId, entry: Option<(u8, Role, UnixTime)>) -> Self {
-        Self { object, status: Some(ObjectStatus::Active), parent: None, entry }
+        Self {
+            object,
+            status: Some(ObjectStatus::Active),
+            parent: None,
+            entry,
+            is_inheriting: false,
+            unblocked_slot: None,
+        }
     }
 
     fn is_satisfied_by(&self, state: &ObjectState) -> bool {
         self.status.is_none_or(|status| state.status == status)
             && self.parent.is_none_or(|parent| state.parent == parent)
+            && !(self.is_inheriting && state.is_restricted)
+            && self.unblocked_slot.is_none_or(|slot| !state.is_blocked(slot))
             && self
                 .entry
                 .is_none_or(|(slot, role, time)| state.get_role_at(slot, time) >= Some(role))

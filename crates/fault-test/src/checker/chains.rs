@@ -21,6 +21,11 @@ pub(super) fn find_status(chain: &Chain) -> Option<ObjectStatus> {
     chain.last()?.1.parent.is_none().then_some(status.unwrap_or(ObjectStatus::Active))
 }
 
+/// Returns the part of `chain` whose grants count: up to and including the first restricted document.
+pub(super) fn select_granting_documents(chain: &Chain) -> &Chain {
+    chain.split_inclusive(|(_, state)| state.is_restricted).next().unwrap_or_default()
+}
+
 /// Bounds the latest of the clocks of `operation`'s client, which is the recording's, and of its signers.
 pub(super) fn compute_clock_times(
     history: &History,
@@ -37,9 +42,20 @@ pub(super) struct CallContext<'a> {
     pub(super) history: &'a History,
     pub(super) shards: &'a [Shard<'a>],
     pub(super) operation: &'a Operation,
+    /// The part of the call that is considered.
+    pub(super) start_ns: u64,
+    pub(super) end_ns: u64,
 }
 
-impl CallContext<'_> {
+impl<'a> CallContext<'a> {
+    pub(super) fn new(
+        history: &'a History,
+        shards: &'a [Shard<'a>],
+        operation: &'a Operation,
+    ) -> Self {
+        Self { history, shards, operation, start_ns: operation.start_ns, end_ns: operation.end_ns }
+    }
+
     /// Returns whether `object` can have satisfied `predicate` at one of `times` during the call.
     pub(super) fn is_state_possible(
         self,
@@ -47,8 +63,8 @@ impl CallContext<'_> {
         times: RangeInclusive<u64>,
         predicate: impl Fn(&ObjectState) -> bool,
     ) -> bool {
-        let start_ns = self.operation.start_ns.max(*times.start());
-        let end_ns = self.operation.end_ns.min(*times.end());
+        let start_ns = self.start_ns.max(*times.start());
+        let end_ns = self.end_ns.min(*times.end());
         let shard = &self.shards[self.history.header.compute_shard(object).index()];
         let mut revisions = shard.iter_current_revisions(object, start_ns..=end_ns);
         revisions.any(|(revision, _)| predicate(&revision.state))

@@ -1,4 +1,4 @@
-//! Checks a history against P1 to P5, R1 to R4 and R7, and for linearizability.
+//! Checks a history against P1 to P5, R1 to R4, R7 and R8, and for linearizability.
 //!
 //! The final log is the witness, so no search is needed. It orders a shard's writes, including
 //! those with an unknown outcome, and each read names the log size at which it holds. The history
@@ -10,7 +10,9 @@ mod allows;
 mod availability;
 mod call_conditions;
 mod chains;
+mod final_deletions;
 mod hashing;
+mod index_records;
 mod late_writes;
 mod object_log;
 mod positions;
@@ -110,6 +112,7 @@ pub fn check_history(
         late_writes::check_deadlines(history, shard, &violations);
         call_conditions::check_conditions(shard, &violations);
         reads::check_reads(history, shard, &shards, &violations);
+        final_deletions::check_deletions(history, shard, &shards, &violations);
         allows::check_allows(history, shard, &shards, &violations);
     });
     availability::check_failures(history, &violations);
@@ -128,7 +131,12 @@ pub fn check_history(
         unknown_count: count_replies(|it| matches!(it, Reply::OutcomeUnknown(_)).into()),
         failed_count: count_replies(|it| matches!(it, Reply::Failed(_)).into()),
         head_count: count_replies(|it| if let Reply::Heads(heads) = it { heads.len() } else { 0 }),
-        move_count: count_changes(history, |it| matches!(it.changes.0, Change::SetParent(_))),
+        move_count: count_changes(history, |it| it.changes.0.is_move()),
+        subgroup_count: count_changes(history, |it| it.find_added_subgroup().is_some()),
+        block_count: count_changes(history, |it| matches!(it.changes.0, Change::SetBlock(_, true))),
+        restriction_count: count_changes(history, |it| {
+            matches!(it.changes.0, Change::SetRestrictedParent(_))
+        }),
         expiring_count: count_changes(history, |it| matches!(it.changes.0, Change::GrantUntil(..))),
         suspension_count: count_changes(history, |it| {
             it.changes.0 == Change::SetStatus(ObjectStatus::Suspended)
@@ -139,6 +147,7 @@ pub fn check_history(
         signed_head_count: history.signed_heads.len(),
         leaf_count: shards.iter().map(|shard| shard.replay.get_size()).sum(),
         stale_base_count: shards.iter().map(|shard| shard.replay.stale_base_count).sum(),
+        departure_conflict_count: shards.iter().map(|it| it.replay.departure_conflict_count).sum(),
         send_time_count: shards.iter().map(|shard| shard.replay.send_time_count).sum(),
         state_root_count: shards.iter().filter(|it| it.replay.is_state_root_checked).count(),
         faults: availability::measure_gaps(history, &shards),

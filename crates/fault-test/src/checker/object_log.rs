@@ -5,28 +5,34 @@ use std::collections::HashMap;
 
 use borsh::BorshSerialize;
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, ObjectKey, ObjectStatus, Outcome, Rejection, ShardId, Write,
-    WriteBody, encode,
+    DocumentChange, EntryPosition, Identifier, ObjectKey, ObjectStatus, Outcome, Rejection,
+    ShardId, Write, WriteBody, encode,
 };
 
 use super::hashing::StateRecord;
+use super::index_records::encode_reverse_record;
 use super::send_time::SendSizes;
-use crate::model::{Change, Kind, ObjectId, ObjectState, SLOT_COUNT, WriteCall};
+use crate::model::{
+    ACCOUNT_COUNT, Change, FIRST_GROUP_SLOT, Kind, ObjectId, ObjectState, SLOT_COUNT, WriteCall,
+};
 use crate::namespace::Namespace;
 
 pub(super) const STALE_BASE: Outcome = Outcome::Rejected(Rejection::StaleBase);
+pub(super) const HAS_DEPARTURES: Outcome = Outcome::Rejected(Rejection::HasDepartures);
 const LIFETIME_MS_MAX: u64 = 8_192;
+const PARENT_KEY_INDEX: usize = SLOT_COUNT as usize + 1;
 
 #[derive(Default)]
 pub(super) struct ObjectLog {
     /// Each leaf that changed the object, with the state after it.
     pub(super) changes: Vec<(u64, ObjectState)>,
     pub(super) last_leaf_index: Option<u64>,
-    /// For each slot, and then for the status and the parent, the log size after the newest write that named it.
-    written_sizes: [u64; SLOT_COUNT as usize + 2],
+    /// For each slot, and then for the status, the parent and each block, the log size after the newest write
+    /// that named it.
+    written_sizes: [u64; PARENT_KEY_INDEX + 1 + ACCOUNT_COUNT as usize],
     /// The log size after the newest narrowing.
     pub(super) narrowed_size: u64,
-    /// The index of each revocation, removal, trash and move.
+    /// The index of each revocation, removal, block, trash and move.
     removal_indexes: Vec<u64>,
     /// The index of the newest leaf that lowered a role or made an entry expire earlier.
     lowering_index: Option<u64>,
@@ -34,13 +40,20 @@ pub(super) struct ObjectLog {
     ancestor_hints: Vec<ObjectKey>,
     /// The index of the first leaf of format version 2, unless all of this object's leaves precede it.
     upgrade_index: Option<u64>,
+    /// Once the object has a leaf of format version 5, its version before that leaf.
+    extended_version: Option<Option<u64>>,
+    /// The `written_index` of each departure record, by moving document.
+    pub(super) departures: HashMap<Identifier, u64>,
+    /// The time of the last rejection for a departure record, unless a move or a deletion followed.
+    pub(super) paused_at_ms: Option<u64>,
 }
 
 fn get_key_index(change: Change) -> usize {
     match change {
         Change::Grant(slot, _) | Change::GrantUntil(slot, ..) | Change::Revoke(slot) => slot.into(),
         Change::SetStatus(_) => SLOT_COUNT.into(),
-        Change::SetParent(_) => usize::from(SLOT_COUNT) + 1,
+        Change::SetParent(_) | Change::SetRestrictedParent(_) => PARENT_KEY_INDEX,
+        Change::SetBlock(slot, _) => PARENT_KEY_INDEX + 1 + usize::from(slot),
     }
 }
 
@@ -81,13 +94,59 @@ impl ObjectChanges {
 }
 
 impl ObjectLog {
+    pub(super) fn get_state(&self) -> ObjectState {
+        self.changes.last().map(|(_, state)| *state).unwrap_or_default()
+    }
+
+    /// Makes `leaf` the newest, and returns the index of the one before.
+    fn record_leaf(&mut self, leaf: &WriteLeaf) -> Option<u64> {
+        self.upgrade_index = leaf.upgrade_index;
+        if leaf.has_version_5 {
+            self.extended_version.get_or_insert(self.changes.last().map(|(index, _)| *index));
+        }
+        self.last_leaf_index.replace(leaf.index)
+    }
+
+    /// Applies `leaf`, which confirms that the member in `slot` is absent. Returns the outcome and the
+    /// previous leaf that the rules demand.
+    pub(super) fn confirm_absence(
+        &mut self,
+        leaf: &WriteLeaf,
+        slot: Option<u8>,
+    ) -> (Outcome, Option<u64>) {
+        let is_present = slot.is_some_and(|slot| self.get_state().get_role(slot).is_some());
+        self.confirm_key(leaf, slot.map(usize::from), is_present.then_some(Rejection::Present))
+    }
+
+    /// Like [`Self::confirm_absence`], for the parent.
+    pub(super) fn confirm_parent(&mut self, leaf: &WriteLeaf) -> (Outcome, Option<u64>) {
+        let is_deleted = self.get_state().status == ObjectStatus::Deleted;
+        self.confirm_key(
+            leaf,
+            Some(PARENT_KEY_INDEX),
+            is_deleted.then_some(Rejection::DocumentDeleted),
+        )
+    }
+
+    fn confirm_key(
+        &mut self,
+        leaf: &WriteLeaf,
+        key_index: Option<usize>,
+        rejection: Option<Rejection>,
+    ) -> (Outcome, Option<u64>) {
+        if let Some(key_index) = key_index.filter(|_| rejection.is_none()) {
+            self.written_sizes[key_index] = leaf.index + 1;
+        }
+        (rejection.map_or(Outcome::Unchanged, Outcome::Rejected), self.record_leaf(leaf))
+    }
+
     /// Applies `call` as `leaf`, and returns the outcome that the rules demand.
     pub(super) fn apply_write(&mut self, leaf: &WriteLeaf, call: &ObjectChanges) -> Outcome {
         let WriteLeaf { index, write: Write { base_size, if_version, .. }, .. } = *leaf;
         let is_narrowed = self.is_narrowed_since_base(leaf) && !leaf.is_unexpired();
         let (version, state) = self.changes.last().copied().unzip();
         let state = state.unwrap_or_default();
-        (self.last_leaf_index, self.upgrade_index) = (Some(index), leaf.upgrade_index);
+        self.record_leaf(leaf);
         if call.object.kind == Kind::Document && state.status == ObjectStatus::Deleted {
             return Outcome::Rejected(Rejection::DocumentDeleted);
         }
@@ -101,6 +160,20 @@ impl ObjectLog {
         let is_late = |change| is_narrowed || self.written_sizes[get_key_index(change)] > base_size;
         if call.iter_changes().any(|change| state.is_widened_by(change) && is_late(change)) {
             return STALE_BASE;
+        }
+        let is_deletion = new_state.status == ObjectStatus::Deleted;
+        let is_move = new_state.parent != state.parent && !is_deletion;
+        let is_addition =
+            |change| !matches!(change, Change::Revoke(_)) && state.apply_change(change) != state;
+        let has_addition = call.object.kind == Kind::Group && call.iter_changes().any(is_addition);
+        if (is_move || has_addition) && base_size < leaf.base_size_min {
+            return STALE_BASE;
+        }
+        if is_move || is_deletion {
+            self.paused_at_ms = (!self.departures.is_empty()).then_some(leaf.timestamp_ms);
+            if self.paused_at_ms.is_some() {
+                return HAS_DEPARTURES;
+            }
         }
         call.iter_changes().for_each(|it| self.written_sizes[get_key_index(it)] = index + 1);
         if leaf.upgrade_index.is_some() && call.iter_changes().any(|it| state.is_lowered_by(it)) {
@@ -152,20 +225,84 @@ impl ObjectLog {
         })
     }
 
+    /// Lists each change with the states before and after it, newest first.
+    fn iter_transitions(&self) -> impl Iterator<Item = (u64, ObjectState, ObjectState)> {
+        (0..self.changes.len()).rev().map(|count| {
+            let old = self.changes[..count].last().map(|(_, state)| *state).unwrap_or_default();
+            (self.changes[count].0, old, self.changes[count].1)
+        })
+    }
+
+    /// Returns `None` if the object has only departure records.
+    fn encode_header(&self, namespace: Namespace, object: ObjectId) -> Option<Vec<u8>> {
+        let (state, version) = (self.get_state(), self.changes.last().map(|(index, _)| *index));
+        let build_header = |tag: u8| Some((tag, self.last_leaf_index?, version));
+        let parent =
+            state.parent.map(|index| namespace.build_identifier(ObjectId { index, ..object }));
+        let Some(extended_version) = self.extended_version.filter(|_| object.kind != Kind::Account)
+        else {
+            let parent = parent.zip(self.find_start_index(|it| it.parent == state.parent));
+            return Some(encode_with_trailer(build_header(state.status as u8)?, parent));
+        };
+        let link_change = self.iter_transitions().find(|(_, old, new)| {
+            (old.status, new.status) == (ObjectStatus::Trashed, ObjectStatus::Active)
+                || (old.get_link() != new.get_link() && new.status != ObjectStatus::Deleted)
+        });
+        let link_index = link_change.map(|(index, ..)| index).max(extended_version);
+        let link_index = link_index.filter(|_| object.kind == Kind::Document);
+        let has_had = |predicate: &dyn Fn(&ObjectState) -> bool| {
+            self.changes.iter().any(|(_, it)| predicate(it))
+        };
+        let flags = [
+            has_had(&|it| it.blocks.contains(&true)),
+            object.kind == Kind::Group
+                && has_had(&|it| it.roles[FIRST_GROUP_SLOT.into()..].iter().any(Option::is_some)),
+            state.is_restricted,
+            link_index.is_some(),
+            parent.is_some(),
+        ];
+        let flags = flags.into_iter().rfold(0_u8, |bits, flag| bits << 1 | u8::from(flag));
+        let mut bytes = encode_with_trailer(
+            build_header(state.status as u8 + 4)?,
+            (flags > 0).then_some(flags),
+        );
+        bytes.extend(link_index.iter().flat_map(encode).chain(parent.iter().flat_map(encode)));
+        Some(bytes)
+    }
+
+    /// Encodes the blocks, the departure records and their pause.
+    fn encode_hierarchy_records(&self, namespace: Namespace, object: ObjectId) -> Vec<StateRecord> {
+        let (key, state) = (namespace.compute_key(object), self.get_state());
+        let mut records = Vec::from_iter(self.departures.iter().map(|(document, index)| {
+            encode_reverse_record(key, EntryPosition::FIRST_DEPARTURE, document, *index)
+        }));
+        records.extend(
+            self.paused_at_ms.map(|it| (encode(&(key, 0xff_u8, [0xfe_u8; 32])), encode(&it))),
+        );
+        for slot in (0..ACCOUNT_COUNT).filter(|_| state.status != ObjectStatus::Deleted) {
+            let mut transitions = self.iter_transitions();
+            let change =
+                transitions.find(|(_, old, new)| old.is_blocked(slot) != new.is_blocked(slot));
+            let account = namespace.build_principal(object, slot);
+            let position = encode(&(key, EntryPosition::for_block(&account)));
+            records.extend(
+                change.map(|(index, ..)| {
+                    (position, encode(&(account, state.is_blocked(slot), index)))
+                }),
+            );
+        }
+        records
+    }
+
     pub(super) fn encode_records(
         &self,
         namespace: Namespace,
         object: ObjectId,
     ) -> Vec<StateRecord> {
-        let key = namespace.compute_key(object);
-        let (version, state) = self.changes.last().copied().unzip();
-        let state = state.unwrap_or_default();
-        let header = (state.status, self.last_leaf_index.expect("it has a leaf"), version);
-        let parent =
-            state.parent.map(|index| namespace.build_identifier(ObjectId { index, ..object }));
-        let parent = parent.zip(self.find_start_index(|it| it.parent == state.parent));
-        let mut records =
-            vec![(encode(&(key, EntryPosition::HEADER)), encode_with_trailer(header, parent))];
+        let (key, state) = (namespace.compute_key(object), self.get_state());
+        let mut records = self.encode_hierarchy_records(namespace, object);
+        let header = self.encode_header(namespace, object);
+        records.extend(header.map(|header| (encode(&(key, EntryPosition::HEADER)), header)));
         if state.parent.is_some() && !self.ancestor_hints.is_empty() {
             records.push((
                 encode(&(key, 0xff_u8, [0_u8; 32])),
@@ -177,6 +314,7 @@ impl ObjectLog {
         }
         let is_upgraded = |index: &u64| self.upgrade_index.is_some_and(|first| first <= *index);
         if let Some(index) = self.find_untrash_index().filter(is_upgraded)
+            && self.extended_version.is_none()
             && state.status != ObjectStatus::Deleted
         {
             records.push((encode(&(key, [0_u8, 1], [0_u8; 31])), encode(&([0_u8, 0, 1], index))));
@@ -213,6 +351,9 @@ pub(super) struct WriteLeaf {
     pub(super) index: u64,
     /// The index of the first leaf of format version 2, unless this leaf precedes it.
     pub(super) upgrade_index: Option<u64>,
+    pub(super) has_version_5: bool,
+    /// The lowest base of an addition or a move, which a backfill raises.
+    pub(super) base_size_min: u64,
     pub(super) timestamp_ms: u64,
     /// `None` for a rejection as late, because a leader may ignore any send time.
     pub(super) send_sizes: Option<SendSizes>,

@@ -23,6 +23,9 @@ pub(super) struct PrincipalIndex {
 impl PrincipalIndex {
     pub(super) fn apply_leaf(&mut self, index: u64, leaf: &Leaf) {
         let LeafContent::Write { write, outcome, .. } = &leaf.content else { return };
+        if matches!(&write.body, WriteBody::Index(write) if !write.is_confirmation()) {
+            return;
+        }
         let is_indexed = leaf.format_version >= FormatVersion::V3;
         self.write_count += usize::from(is_indexed);
         self.has_older_write |= !is_indexed;

@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 
 use freshledger_protocol::{ObjectStatus, Role};
 
-use super::chains::{CallContext, Chain, compute_clock_times, find_status};
+use super::chains::{
+    CallContext, Chain, compute_clock_times, find_status, select_granting_documents,
+};
 use super::{Property, Shard, Violations};
 use crate::history::{Call, Failure, History, ReadValue, Reply};
 use crate::model::{
@@ -18,7 +20,7 @@ pub(super) fn check_reads(
     violations: &Violations,
 ) {
     for operation in &shard.operations {
-        let call = CallContext { history, shards, operation };
+        let call = CallContext::new(history, shards, operation);
         if operation.reply == Reply::Failed(Failure::InvalidMove) && !may_refuse_move(call) {
             violations.add(
                 Property::Linearizability,
@@ -65,9 +67,14 @@ pub(super) fn check_reads(
     }
 }
 
-/// Returns whether the move of `call` can have formed a cycle, or have had an old or new deleted ancestor.
+/// Returns whether the move or the subgroup of `call` can have formed a cycle, or the move can have had
+/// an old or new deleted ancestor.
 fn may_refuse_move(call: CallContext<'_>) -> bool {
     let Call::Write(write) = call.operation.call else { return false };
+    if let Some(subgroup) = write.find_added_subgroup() {
+        let slot = FIRST_GROUP_SLOT + write.object.index;
+        return call.is_state_possible(subgroup, 0..=u64::MAX, |it| it.get_role(slot).is_some());
+    }
     let state = write.iter_changes().fold(ObjectState::default(), ObjectState::apply_change);
     let has_deleted_ancestor =
         |chain: &Chain| chain[1..].iter().any(|(_, it)| it.status == ObjectStatus::Deleted);
@@ -131,17 +138,36 @@ impl ReadContext<'_> {
         if role.is_none() && disabled.into_iter().any(|it| self.is_status_possible(slot, it)) {
             return true;
         }
+        if chain.iter().any(|(_, state)| state.is_blocked(slot)) {
+            return role.is_none();
+        }
+        let chain = select_granting_documents(chain);
         let (earliest, latest) =
             compute_clock_times(self.call.history, self.call.operation).into_inner();
         // Whether `applies` can have described the grant of `grantee` at one of `times`, by `clock_time`.
-        let is_possible = |grantee: u8, applies, times, clock_time| {
+        let is_possible = |grantee: u8, applies, times: RangeInclusive<u64>, clock_time| {
             if slot >= ACCOUNT_COUNT || !(FIRST_GROUP_SLOT..ANYONE_SLOT).contains(&grantee) {
                 return [slot, ANYONE_SLOT].contains(&grantee) == applies;
             }
             let group = self.object.to_sibling(Kind::Group, grantee - FIRST_GROUP_SLOT);
-            self.call.is_state_possible(group, times, |it| {
-                it.get_role_at(slot, clock_time).is_some() == applies
-            })
+            let is_edge_possible = |group, member| {
+                self.call.is_state_possible(group, times.clone(), |it| {
+                    it.get_role_at(member, clock_time).is_some() == applies
+                })
+            };
+            let subgroup = group.to_other_group();
+            let mut path =
+                [(group, FIRST_GROUP_SLOT + subgroup.index), (subgroup, slot)].into_iter();
+            match applies {
+                true => {
+                    is_edge_possible(group, slot)
+                        || path.all(|(it, member)| is_edge_possible(it, member))
+                }
+                false => {
+                    is_edge_possible(group, slot)
+                        && path.any(|(it, member)| is_edge_possible(it, member))
+                }
+            }
         };
         let mut grants =
             chain.iter().flat_map(|it| (0..SLOT_COUNT).map(move |grantee| (it, grantee)));

@@ -10,7 +10,8 @@ use freshledger_protocol::{
 
 use super::account_filter::FilterReplay;
 use super::hashing::{StateRecord, compute_state_root};
-use super::object_log::{ObjectChanges, ObjectLog, STALE_BASE, WriteLeaf};
+use super::index_records::IndexReplay;
+use super::object_log::{HAS_DEPARTURES, ObjectChanges, ObjectLog, STALE_BASE, WriteLeaf};
 use super::principal_index::PrincipalIndex;
 use super::send_time::find_send_sizes;
 use super::{Property, ShardLog, Violations};
@@ -27,7 +28,8 @@ pub(super) struct Revision {
     pub(super) next_version: Version,
 }
 
-/// The leaves of one operation. All but the last were rejected as late, and then reissued.
+/// The leaves of one operation. All but the last were rejected as late or for a departure
+/// record, and then reissued.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct LoggedWrite {
     pub(super) first_index: u64,
@@ -40,6 +42,7 @@ pub(super) struct LoggedWrite {
 pub(super) struct Replay {
     objects: HashMap<ObjectId, ObjectLog>,
     filter: FilterReplay,
+    pub(super) index: IndexReplay,
     /// By operation id.
     pub(super) writes: HashMap<u64, LoggedWrite>,
     /// For each leaf, the latest start of an operation that wrote it or an earlier leaf.
@@ -47,6 +50,7 @@ pub(super) struct Replay {
     /// The epoch and activation leaves, with their indexes.
     pub(super) membership_leaves: Vec<(u64, LeafContent)>,
     pub(super) stale_base_count: usize,
+    pub(super) departure_conflict_count: usize,
     pub(super) send_time_count: usize,
     pub(super) is_state_root_checked: bool,
 }
@@ -69,6 +73,9 @@ impl Replay {
             replay.earliest_times_ns.push(replay.get_earliest_time_ns(index));
             upgrade_index =
                 upgrade_index.or((leaf.format_version >= FormatVersion::V2).then_some(index));
+            if index == 0 {
+                replay.index.apply_first_leaf(leaf.format_version);
+            }
             principal_index.apply_leaf(index, &leaf);
             replay.filter.apply_version(leaf.format_version);
             timestamps_ms.push(leaf.timestamp_ms);
@@ -87,6 +94,8 @@ impl Replay {
                 shard,
                 index,
                 upgrade_index,
+                has_version_5: leaf.format_version >= FormatVersion::V5,
+                base_size_min: replay.index.get_base_size_min(),
                 timestamp_ms: leaf.timestamp_ms,
                 send_sizes: find_send_sizes(&write, &timestamps_ms).filter(|_| has_send_times),
                 ancestor_hints: take_hints(&mut write.body),
@@ -94,25 +103,13 @@ impl Replay {
                 outcome,
                 previous_leaf_index,
             };
-            let Some(operation_id) = namespace.find_operation_id(&leaf.write) else {
-                match ObjectChanges::from_revocations(namespace, &revoked_documents, &leaf.write) {
-                    Some(changes) => replay.apply_leaf(&changes, &leaf, violations),
-                    None => has_foreign_write = true,
-                }
-                continue;
-            };
-            match find_sender(history, operation_id, &leaf) {
-                Some((operation, call)) => {
-                    replay.check_identity(history, operation, &leaf, violations);
-                    replay.apply_leaf(&ObjectChanges::from_call(call), &leaf, violations);
-                }
-                None => violations
-                    .add(Property::Linearizability, format_args!("no operation sent {leaf:?}")),
-            }
+            has_foreign_write |=
+                !replay.apply_write(history, &revoked_documents, &leaf, violations);
         }
         if let Some(head) = log.head.filter(|_| !has_foreign_write)
-            && let Some(index_records) = principal_index.encode_records()
+            && let Some(mut index_records) = principal_index.encode_records()
         {
+            index_records.extend(replay.index.encode_records(shard));
             replay.is_state_root_checked = true;
             if replay.compute_state_root(namespace, index_records) != head.state_root {
                 let reason = "the state root differs from that of a replay";
@@ -120,6 +117,41 @@ impl Replay {
             }
         }
         Ok(replay)
+    }
+
+    /// Returns `false` if the write in `leaf` is not this recording's.
+    fn apply_write(
+        &mut self,
+        history: &History,
+        revoked_documents: &HashMap<ObjectKey, ObjectId>,
+        leaf: &WriteLeaf,
+        violations: &Violations,
+    ) -> bool {
+        let namespace = history.header.namespace;
+        if let WriteBody::Index(write) = &leaf.write.body {
+            let expected = self.index.apply_write(namespace, &mut self.objects, write, leaf);
+            if expected.is_some_and(|it| it != (leaf.outcome, leaf.previous_leaf_index)) {
+                violations.add(
+                    Property::Linearizability,
+                    format_args!("expected {expected:?} in {leaf:?}"),
+                );
+            }
+            return expected.is_some();
+        }
+        let Some(operation_id) = namespace.find_operation_id(&leaf.write) else {
+            let changes =
+                ObjectChanges::from_revocations(namespace, revoked_documents, &leaf.write);
+            return changes.map(|changes| self.apply_leaf(&changes, leaf, violations)).is_some();
+        };
+        match find_sender(history, operation_id, leaf) {
+            Some((operation, call)) => {
+                self.check_identity(history, operation, leaf, violations);
+                self.apply_leaf(&ObjectChanges::from_call(call), leaf, violations);
+            }
+            None => violations
+                .add(Property::Linearizability, format_args!("no operation sent {leaf:?}")),
+        }
+        true
     }
 
     /// Checks the rules for retries: at most once, inside the window, and no late reissue.
@@ -141,7 +173,8 @@ impl Replay {
             report_violation("reissued after the call returned");
         }
         let previous = self.writes.get(&operation.id);
-        if previous.is_some_and(|it| it.outcome != STALE_BASE || it.last_index >= base_size) {
+        let is_reissuable = |it: &LoggedWrite| [STALE_BASE, HAS_DEPARTURES].contains(&it.outcome);
+        if previous.is_some_and(|it| !is_reissuable(it) || it.last_index >= base_size) {
             report_violation("applied twice");
         }
         let first_index = previous.map_or(index, |previous| previous.first_index);
@@ -159,6 +192,7 @@ impl Replay {
             follows_narrowing && leaf.send_sizes.is_some() && outcome == Outcome::Changed,
         );
         self.stale_base_count += usize::from(outcome == STALE_BASE);
+        self.departure_conflict_count += usize::from(outcome == HAS_DEPARTURES);
         if call.object.kind == Kind::Account
             && call.iter_changes().ne([Change::SetStatus(ObjectStatus::Active)])
             && !matches!(outcome, Outcome::Rejected(_))
@@ -222,7 +256,9 @@ impl Replay {
 fn take_hints(body: &mut WriteBody) -> Option<Vec<ObjectKey>> {
     let WriteBody::Document { changes, .. } = body else { return None };
     changes.iter_mut().find_map(|change| match change {
-        DocumentChange::SetParent(parent) => Some(std::mem::take(&mut parent.ancestor_hints)),
+        DocumentChange::SetParent(parent) | DocumentChange::SetRestrictedParent(parent) => {
+            Some(std::mem::take(&mut parent.ancestor_hints))
+        }
         _ => None,
     })
 }

@@ -34,6 +34,8 @@ pub enum Property {
     /// A widening write follows neither a change to its key since its base, nor a narrowing of its
     /// object that began after its deadline.
     R7,
+    /// No move revives a document whose ancestor is deleted.
+    R8,
     /// A grant that names a link by its listed hash changes a role, and never creates a grant.
     RoleChange,
     /// A revocation of all grants leaves no grant of a call that had ended before it began.
@@ -94,6 +96,12 @@ pub struct Report {
     pub acknowledged_count: usize,
     /// Those of them that changed a document's parent.
     pub move_count: usize,
+    /// Those that added a subgroup or changed its expiry.
+    pub subgroup_count: usize,
+    /// Those that blocked an account.
+    pub block_count: usize,
+    /// Those that restricted a document, or moved a restricted one.
+    pub restriction_count: usize,
     /// Those that changed an entry, and gave it an expiry.
     pub expiring_count: usize,
     /// Those that suspended an active account.
@@ -118,6 +126,8 @@ pub struct Report {
     pub leaf_count: u64,
     /// Those of them that hold a write which was rejected as late.
     pub stale_base_count: usize,
+    /// Those that hold a deletion or a move which a departure record prevented.
+    pub departure_conflict_count: usize,
     /// Those that apply a write with a send time, although its object was narrowed since its base.
     pub send_time_count: usize,
     /// Shards whose final state root was recomputed: those that only this recording wrote to.
@@ -136,6 +146,9 @@ impl fmt::Display for Report {
             ("    allows without a version", self.unversioned_allow_count),
             ("  acknowledged writes", self.acknowledged_count),
             ("    moves", self.move_count),
+            ("    subgroups", self.subgroup_count),
+            ("    blocks", self.block_count),
+            ("    restrictions", self.restriction_count),
             ("    expiring entries", self.expiring_count),
             ("    suspensions", self.suspension_count),
             ("    changes with an actor", self.actor_count),
@@ -147,6 +160,7 @@ impl fmt::Display for Report {
             ("heads with known signers", self.signed_head_count),
             ("replayed leaves", self.leaf_count as usize),
             ("  rejected as late", self.stale_base_count),
+            ("  rejected for a departure", self.departure_conflict_count),
             ("  applied by a send time", self.send_time_count),
             ("recomputed log roots", self.head_count),
             ("recomputed state roots", self.state_root_count),
@@ -164,6 +178,6 @@ impl fmt::Display for Report {
             examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
         }
         let verdict = if self.violations.is_empty() { "no violation" } else { "FAILED" };
-        write!(formatter, "\nP1 to P5, R1 to R4, R7 and linearizability: {verdict}")
+        write!(formatter, "\nP1 to P5, R1 to R4, R7, R8 and linearizability: {verdict}")
     }
 }

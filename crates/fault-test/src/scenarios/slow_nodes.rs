@@ -74,7 +74,7 @@ fn run_at_peak_load(
     let fleet =
         ClientPool::with_client_count(recorder, parts, Vec::new(), harness.options.herd_size);
     // Two workloads would race on the same documents.
-    let rates = Rates { race_rate: 0, folder_rate: 0, ..harness.options.rates };
+    let rates = Rates { race_rate: 0, folder_rate: 0, hierarchy_rate: 0, ..harness.options.rates };
     let workload = Workload::start(&harness.runtime, fleet, rates, harness.rng.random());
     let result = run_with_slow_node(harness, slowdown, node, document);
     workload.stop(&harness.runtime)?;

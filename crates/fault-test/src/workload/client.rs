@@ -17,9 +17,7 @@ use freshledger_transport::TextFile;
 use super::Recorder;
 use super::signers::list_signed_heads;
 use crate::history::{Call, Event, Failure, Operation, ReadValue, Reply};
-use crate::model::{
-    Change, DOCUMENT_COUNT, Expiry, Kind, MEMBER_ROLE, ObjectId, ObjectState, WriteCall,
-};
+use crate::model::{DOCUMENT_COUNT, Expiry, Kind, MEMBER_ROLE, ObjectId, ObjectState, WriteCall};
 use crate::namespace::Namespace;
 
 /// The documented time for which an attempt of a canceled call stays valid.
@@ -179,7 +177,7 @@ impl RecordingClient {
                         Reply::Failed(Failure::LinkNotFound)
                     }
                     Err(Error::InvalidInput(_))
-                        if matches!(call.changes.0, Change::SetParent(_)) =>
+                        if call.changes.0.is_move() || call.find_added_subgroup().is_some() =>
                     {
                         Reply::Failed(Failure::InvalidMove)
                     }
@@ -263,6 +261,14 @@ fn convert_listing(namespace: Namespace, object: ObjectId, listing: &Listing) ->
     state.parent = (0..DOCUMENT_COUNT).find(is_parent);
     if state.parent.is_some() != listing.parent.is_some() {
         return Reply::Failed(Failure::UnexpectedEntry(format!("{:?}", listing.parent).into()));
+    }
+    state.is_restricted = listing.no_inherit;
+    for account in &listing.blocked {
+        let slot = namespace.find_slot(object, account).map(usize::from);
+        match slot.and_then(|slot| state.blocks.get_mut(slot)) {
+            Some(is_blocked @ false) => *is_blocked = true,
+            _ => return Reply::Failed(Failure::UnexpectedEntry(format!("{account:?}").into())),
+        }
     }
     let mut marked_slots = 0;
     for entry in &listing.entries {

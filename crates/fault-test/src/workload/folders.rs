@@ -20,14 +20,28 @@ pub(super) const CALLER_COUNT: usize = 3;
 const CALLS_PER_CALLER: usize = 20;
 /// A caller starts no call after this time, so that an outage leaves a bounded number of them.
 const CALLER_DURATION_MAX: Duration = Duration::from_secs(4);
-const FIRST_FOLDER_TENANT: u32 = 2 * FIRST_RACE_TENANT;
 /// All calls concern this account and group 0, so that most writes change an answer.
-const USER_SLOT: u8 = 0;
+pub(super) const USER_SLOT: u8 = 0;
 const LIFETIMES_SECONDS: [u64; 4] = [0, 1, 1, 3_600];
 
+/// The calls on one range of tenants.
+#[derive(Clone, Copy)]
+pub(super) struct CallMix {
+    pub(super) first_tenant: u32,
+    /// Draws a call on a document, or on another object of its tenant.
+    pub(super) draw_call: fn(ObjectId, &mut SmallRng) -> Call,
+}
+
+pub(super) const FOLDER_MIX: CallMix = CallMix { first_tenant: 2 * FIRST_RACE_TENANT, draw_call };
+
 /// Makes the calls of one of the callers of the tenant with this `tenant_index`.
-pub(super) async fn run_caller(pool: Arc<ClientPool>, tenant_index: u32, mut rng: SmallRng) {
-    let (tenant, start, rng) = (FIRST_FOLDER_TENANT + tenant_index, Instant::now(), &mut rng);
+pub(super) async fn run_caller(
+    pool: Arc<ClientPool>,
+    mix: CallMix,
+    tenant_index: u32,
+    mut rng: SmallRng,
+) {
+    let (tenant, start, rng) = (mix.first_tenant + tenant_index, Instant::now(), &mut rng);
     let build_document = |index| ObjectId { tenant, kind: Kind::Document, index };
     for call_index in (0..CALLS_PER_CALLER).take_while(|_| start.elapsed() < CALLER_DURATION_MAX) {
         // An ancestor can be on any shard.
@@ -39,8 +53,11 @@ pub(super) async fn run_caller(pool: Arc<ClientPool>, tenant_index: u32, mut rng
             client.restore_working_set(&Vec::from_iter(checks)).await;
         } else {
             // All callers begin with a move at the same time, which sometimes forms a cycle.
-            let mut call =
-                if call_index == 0 { draw_move(document, rng) } else { draw_call(document, rng) };
+            let mut call = if call_index == 0 {
+                draw_move(document, rng)
+            } else {
+                (mix.draw_call)(document, rng)
+            };
             if let Call::Write(write) = &mut call {
                 write.actor = rng.random_bool(0.5).then(|| rng.random_range(0..ACCOUNT_COUNT));
                 // A tag is a revocation, so it would hide a node that overlooks the other narrowings.
@@ -54,12 +71,12 @@ pub(super) async fn run_caller(pool: Arc<ClientPool>, tenant_index: u32, mut rng
     }
 }
 
-fn draw_move(document: ObjectId, rng: &mut SmallRng) -> Call {
+pub(super) fn draw_move(document: ObjectId, rng: &mut SmallRng) -> Call {
     let parent = (document.index + rng.random_range(1..DOCUMENT_COUNT)) % DOCUMENT_COUNT;
     Call::Write(WriteCall::new(document, Change::SetParent(Some(parent))))
 }
 
-fn draw_entry_change(slot: u8, role: Role, rng: &mut SmallRng) -> Change {
+pub(super) fn draw_entry_change(slot: u8, role: Role, rng: &mut SmallRng) -> Change {
     let lifetime =
         Duration::from_secs(LIFETIMES_SECONDS[rng.random_range(0..LIFETIMES_SECONDS.len())]);
     match rng.random_range(0..4) {

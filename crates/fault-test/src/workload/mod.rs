@@ -3,6 +3,7 @@
 mod client;
 mod folders;
 mod generator;
+mod hierarchies;
 mod pool;
 mod quiet_shard;
 mod races;
@@ -53,6 +54,9 @@ pub struct Rates {
     /// New tenants each second with 60 concurrent calls on folders, expiring entries and suspensions
     #[arg(long, default_value_t = 20)]
     pub folder_rate: u32,
+    /// The same with nested groups, blocks, restrictions and more deletions; it needs format version 5
+    #[arg(long, default_value_t = 20)]
+    pub hierarchy_rate: u32,
 }
 
 /// A running workload.
@@ -87,6 +91,7 @@ async fn offer_load(
     // Separate, so that races only add to the calls of a seed.
     let race_rng = &mut SmallRng::seed_from_u64(!seed);
     let folder_rng = &mut SmallRng::seed_from_u64(seed ^ 1 << 63);
+    let hierarchy_rng = &mut SmallRng::seed_from_u64(seed ^ 1 << 62);
     let mut tasks = JoinSet::new();
     let [mut ticks, mut backup_ticks] = [TICK_INTERVAL, BACKUP_INTERVAL].map(interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -116,10 +121,15 @@ async fn offer_load(
             let rng = SmallRng::from_rng(race_rng);
             tasks.spawn(races::run_race(Arc::clone(&pool), race_index as u32, rng));
         }
-        for tenant_index in list_due_calls(rates.folder_rate) {
-            for _ in 0..folders::CALLER_COUNT {
-                let rng = SmallRng::from_rng(folder_rng);
-                tasks.spawn(folders::run_caller(Arc::clone(&pool), tenant_index as u32, rng));
+        for (mix, rate, mix_rng) in [
+            (folders::FOLDER_MIX, rates.folder_rate, &mut *folder_rng),
+            (hierarchies::HIERARCHY_MIX, rates.hierarchy_rate, &mut *hierarchy_rng),
+        ] {
+            for tenant_index in list_due_calls(rate) {
+                for _ in 0..folders::CALLER_COUNT {
+                    let (pool, rng) = (Arc::clone(&pool), SmallRng::from_rng(mix_rng));
+                    tasks.spawn(folders::run_caller(pool, mix, tenant_index as u32, rng));
+                }
             }
         }
         for _ in list_due_calls(rates.restore_rate) {

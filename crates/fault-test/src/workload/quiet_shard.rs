@@ -6,7 +6,7 @@ use freshledger_protocol::ShardId;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use crate::history::{Call, HistoryHeader};
-use crate::model::{ACCOUNT_COUNT, Kind};
+use crate::model::{ACCOUNT_COUNT, Change, Kind};
 
 /// No random call uses the shard while this exists.
 pub(crate) type QuietShard = [OwnedRwLockWriteGuard<()>; 2];
@@ -40,6 +40,17 @@ impl ShardLocks {
             // A listing marks the deleted accounts.
             Call::List(_) => objects
                 .extend((0..ACCOUNT_COUNT).map(|slot| object.to_sibling(Kind::Account, slot))),
+            // A member's shard holds its reverse records.
+            Call::Write(write) if object.kind == Kind::Group => {
+                for change in write.iter_changes() {
+                    if let Change::Grant(slot, _)
+                    | Change::GrantUntil(slot, ..)
+                    | Change::Revoke(slot) = change
+                    {
+                        objects.extend(object.iter_dependencies(slot));
+                    }
+                }
+            }
             _ => {}
         }
         let shards = objects.into_iter().map(|object| self.header.compute_shard(object));

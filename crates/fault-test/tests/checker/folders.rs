@@ -13,17 +13,17 @@ use crate::{
     build_write,
 };
 
-const FOLDER: ObjectId = DOCUMENT.to_sibling(Kind::Document, 1);
-const ENTRY: Change = Change::SetParent(Some(1));
-const EXIT: Change = Change::SetParent(None);
+pub(crate) const FOLDER: ObjectId = DOCUMENT.to_sibling(Kind::Document, 1);
+pub(crate) const ENTRY: Change = Change::SetParent(Some(1));
+pub(crate) const EXIT: Change = Change::SetParent(None);
 const TRASH: Change = Change::SetStatus(ObjectStatus::Trashed);
 const SUSPENSION: Change = Change::SetStatus(ObjectStatus::Suspended);
 const REACTIVATION: Change = Change::SetStatus(ObjectStatus::Active);
 const EXPIRY: Expiry = Expiry(NonZeroU32::new(100).unwrap());
 const EXPIRING_GRANT: Change = Change::GrantUntil(0, Role::Editor, EXPIRY);
-const ALLOWED: ReadValue = ReadValue::Decision(ObjectStatus::Active, EDITOR);
-const DENIED: ReadValue = ReadValue::Decision(ObjectStatus::Active, None);
-const DELETED: ReadValue = ReadValue::Decision(ObjectStatus::Deleted, None);
+pub(crate) const ALLOWED: ReadValue = ReadValue::Decision(ObjectStatus::Active, EDITOR);
+pub(crate) const DENIED: ReadValue = ReadValue::Decision(ObjectStatus::Active, None);
+pub(crate) const DELETED: ReadValue = ReadValue::Decision(ObjectStatus::Deleted, None);
 
 fn build_script(writes: &[(ObjectId, Change)]) -> Script {
     writes.iter().fold(Script::new(), |script, &(object, change)| script.add_write(object, change))
@@ -31,9 +31,19 @@ fn build_script(writes: &[(ObjectId, Change)]) -> Script {
 
 /// Adds a check after `writes` that reports `value`, and the document at `size`.
 fn build_check(writes: &[(ObjectId, Change)], size: usize, value: ReadValue) -> Script {
+    add_check(build_script(writes), writes, size, value)
+}
+
+/// Like [`build_check`], for a `script` that has the `writes`.
+pub(crate) fn add_check(
+    script: Script,
+    writes: &[(ObjectId, Change)],
+    size: usize,
+    value: ReadValue,
+) -> Script {
     let version = writes[..size].iter().rposition(|it| it.0 == DOCUMENT).map(|index| index as u64);
     let reply = Reply::Read { size: size as u64, version, value };
-    build_script(writes).add_operation(Call::Check(DOCUMENT, 0), reply)
+    script.add_operation(Call::Check(DOCUMENT, 0), reply)
 }
 
 #[test]

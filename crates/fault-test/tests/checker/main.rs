@@ -3,6 +3,7 @@
 mod allows;
 mod call_conditions;
 mod folders;
+mod hierarchies;
 mod late_writes;
 mod positions;
 mod script;

@@ -23,6 +23,8 @@ const NAMESPACE: Namespace = Namespace(7);
 pub(crate) struct Script {
     pub(crate) history: History,
     pub(crate) logs: Vec<ShardLog>,
+    /// The version of the leaves that are appended.
+    pub(crate) format_version: FormatVersion,
     /// For each shard, the object that each leaf wrote.
     leaf_objects: Vec<Vec<Option<ObjectId>>>,
 }
@@ -50,6 +52,7 @@ impl Script {
                 ..History::new(header)
             },
             logs: vec![ShardLog::default(); shard_count.into()],
+            format_version: FormatVersion::V2,
             leaf_objects: vec![Vec::new(); shard_count.into()],
         }
     }
@@ -87,7 +90,7 @@ impl Script {
     /// Appends a leaf with `content` to the shard of `object`, or to shard 0.
     pub(crate) fn append_content(mut self, object: Option<ObjectId>, content: LeafContent) -> Self {
         let shard_index = object.map_or(0, |object| self.find_shard_index(object));
-        let leaf = Leaf { format_version: FormatVersion::V2, timestamp_ms: 0, content };
+        let leaf = Leaf { format_version: self.format_version, timestamp_ms: 0, content };
         self.logs[shard_index].leaves.push(encode(&leaf));
         self.leaf_objects[shard_index].push(object);
         self

@@ -12,14 +12,14 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger-fault-test");
 
 /// Runs `scenario`, and panics if it fails or its history violates a promise.
 pub(crate) fn check_scenario(scenario: Scenario, shard_count: u8) -> Report {
-    check_with_folder_rate(scenario, shard_count, 0)
+    check_with_tenant_rates(scenario, shard_count, [0, 0])
 }
 
-/// Any `folder_rate` above 0 makes nearly all certificates timed, so most tests use 0.
-pub(crate) fn check_with_folder_rate(
+/// Either rate above 0 makes nearly all certificates timed, so most tests use 0.
+pub(crate) fn check_with_tenant_rates(
     scenario: Scenario,
     shard_count: u8,
-    folder_rate: u32,
+    [folder_rate, hierarchy_rate]: [u32; 2],
 ) -> Report {
     let mut output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     output_directory.disable_cleanup(true);
@@ -35,6 +35,7 @@ pub(crate) fn check_with_folder_rate(
             restore_rate: 4,
             race_rate: 10,
             folder_rate,
+            hierarchy_rate,
         },
         shards: shard_count,
         herd_size: 100,
