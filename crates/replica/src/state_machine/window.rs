@@ -174,11 +174,10 @@ impl Window {
 }
 
 /// Combines different bytes of the two digests, because a group and a user with one id share theirs.
-/// The section tells an account's block from its grant.
+/// An account's block has the digest of its grant, and is told apart by one bit.
 fn compute_fingerprint(object: &ObjectKey, position: &EntryPosition) -> Fingerprint {
-    std::array::from_fn(|index| {
-        object.digest[index] ^ position.digest[index + 8] ^ position.section
-    })
+    let block_bit = u8::from(position.section == EntryPosition::FIRST_BLOCK.section);
+    std::array::from_fn(|index| object.digest[index] ^ position.digest[index + 8] ^ block_bit)
 }
 
 #[cfg(test)]
