@@ -6,7 +6,9 @@ use std::sync::Arc;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Identifier, InputError, NodeId, Rejection, ShardId};
 use freshledger_transport::FileError;
-use freshledger_verifier::{CallEnded, ForkEvidence, InvalidProof, SearchError, VerifyError};
+use freshledger_verifier::{
+    CallEnded, ForkEvidence, InvalidProof, SearchError, TooManyGroups, VerifyError,
+};
 
 /// The error of a call. For a write, every variant except [`Self::OutcomeUnknown`] and
 /// [`Self::InheritedAccess`] guarantees that the write had no effect and never will.
@@ -188,10 +190,17 @@ impl Error {
 impl From<VerifyError> for Error {
     fn from(error: VerifyError) -> Self {
         match error {
+            VerifyError::InvalidProof(InvalidProof::TooManyGroups(error)) => error.into(),
             VerifyError::InvalidProof(reason) => Self::InvalidProof(reason),
             VerifyError::Fork(evidence) => Self::Fork(evidence),
             VerifyError::EpochMismatch { .. } => Unavailable::OtherEpoch(error).into(),
         }
+    }
+}
+
+impl From<TooManyGroups> for Error {
+    fn from(error: TooManyGroups) -> Self {
+        InputError::new("check", error.to_string()).into()
     }
 }
 

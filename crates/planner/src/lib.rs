@@ -10,6 +10,8 @@
 mod next_reads;
 mod parent_hints;
 mod planned_check;
+mod proof_reads;
 
 pub use parent_hints::{HintTable, ParentHints};
 pub use planned_check::PlannedCheck;
+pub use proof_reads::list_proof_reads;

@@ -35,7 +35,7 @@ fn list_repeated_reads<'a>(conclusion: &Conclusion<'a>, is_first_step: bool) -> 
         // Any membership is probably older than that answer, so only a new grant makes a read early.
         let paths = open_paths.iter();
         early_reads
-            .chain(paths.flat_map(|(_, path)| conclusion.list_early_reads_of(*path)))
+            .chain(paths.flat_map(|(_, path)| conclusion.list_early_reads_of(path)))
             .collect()
     } else {
         // Without a recent head of the group's shard, a membership probably makes both reads early.

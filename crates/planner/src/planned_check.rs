@@ -7,7 +7,7 @@
 use freshledger_protocol::{Identifier, ObjectKey, ObjectKind, Principal, Read, Role, UnixTime};
 use freshledger_verifier::{
     Chain, ChainEnd, CheckDriver, CheckResult, CheckStep, Goals, ProvenRead, Query, ResultSet,
-    evaluate_check,
+    TooManyGroups, evaluate_check,
 };
 
 use crate::next_reads::list_next_reads;
@@ -205,9 +205,13 @@ impl PlannedCheck {
     ///
     /// # Panics
     /// If no step has finished.
-    pub fn plan_step(&mut self, shared_results: &ResultSet) -> Option<CheckResult> {
+    pub fn plan_step(
+        &mut self,
+        shared_results: &ResultSet,
+    ) -> Option<Result<CheckResult, TooManyGroups>> {
         let conclusion = match self.driver.decide_check(shared_results) {
-            CheckStep::Decided(result) => return Some(result),
+            CheckStep::Decided(result) => return Some(Ok(result)),
+            CheckStep::TooManyGroups => return Some(Err(TooManyGroups)),
             CheckStep::Undecided(conclusion) => conclusion,
         };
         let paths = conclusion.evaluation.paths.as_ref();

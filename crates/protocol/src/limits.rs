@@ -41,6 +41,13 @@ pub const LINK_TOKEN_BYTES_MIN: usize = 16;
 pub const WRITE_CHANGES_MAX: usize = 1_000;
 /// Ancestors of one document. A check of a document with more denies.
 pub const ANCESTORS_MAX: usize = 16;
+/// The limit before format version 5. It holds unless the header of the document, or of one of this
+/// many ancestors, proves that version.
+pub const OLD_ANCESTORS_MAX: usize = 16;
+/// Groups above an account that a check visits. Beyond that it goes down from the grants.
+pub const CLOSURE_GROUPS_MAX: usize = 4_096;
+/// Subgroups that a check visits on its way down from the grants of one role. Beyond that it fails.
+pub const DESCENT_GROUPS_MAX: usize = 1_024;
 /// Documents of the new chain that one move names, with its parent. Outcomes depend on it.
 pub const HINTED_ANCESTORS_MAX: usize = 16;
 /// Edges from an account to a group that it is a member of. A longer path gives no access.

@@ -55,6 +55,18 @@ pub enum BrokenVariant {
     IgnoredResumption,
     /// A write is sent without its caller's actor.
     OmittedActor,
+    /// A subgroup's interval starts before the leaf that added it.
+    IgnoredEdgeStart,
+    /// The absence of a block starts before the leaf that lifted it.
+    IgnoredUnblockStart,
+    /// A restricted document inherits grants.
+    IgnoredRestriction,
+    /// A reverse record counts as its membership.
+    AllowFromReverse,
+    /// A check trusts the reverse records of an incomplete index.
+    DenyFromIncompleteIndex,
+    /// A block counts as absent although its document was deleted before its read.
+    AbsentBlockOfDeletedDocument,
 }
 
 #[cfg(feature = "broken-variants")]
@@ -88,6 +100,12 @@ impl BrokenVariant {
         Self::IgnoredSuspension,
         Self::IgnoredResumption,
         Self::OmittedActor,
+        Self::IgnoredEdgeStart,
+        Self::IgnoredUnblockStart,
+        Self::IgnoredRestriction,
+        Self::AllowFromReverse,
+        Self::DenyFromIncompleteIndex,
+        Self::AbsentBlockOfDeletedDocument,
     ];
 
     /// Returns the variant's identifier.
@@ -116,6 +134,12 @@ impl BrokenVariant {
             Self::IgnoredSuspension => "IgnoredSuspension",
             Self::IgnoredResumption => "IgnoredResumption",
             Self::OmittedActor => "OmittedActor",
+            Self::IgnoredEdgeStart => "IgnoredEdgeStart",
+            Self::IgnoredUnblockStart => "IgnoredUnblockStart",
+            Self::IgnoredRestriction => "IgnoredRestriction",
+            Self::AllowFromReverse => "AllowFromReverse",
+            Self::DenyFromIncompleteIndex => "DenyFromIncompleteIndex",
+            Self::AbsentBlockOfDeletedDocument => "AbsentBlockOfDeletedDocument",
         }
     }
 

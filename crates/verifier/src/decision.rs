@@ -1,5 +1,8 @@
 //! The result of a check.
 
+use freshledger_protocol::limits::{
+    ANCESTORS_MAX, CLOSURE_GROUPS_MAX, DESCENT_GROUPS_MAX, OLD_ANCESTORS_MAX,
+};
 use freshledger_protocol::{Identifier, Nonce, Principal, Role, ShardId, UnixTime, Version};
 use serde::Serialize;
 
@@ -7,7 +10,7 @@ use serde::Serialize;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Decision {
     /// The principal's highest role from a direct, `anyone` or group grant, on the document or an
-    /// ancestor.
+    /// ancestor. A check with a [sufficient role](crate::Goals) may have missed a higher one.
     Allowed(Role),
     /// The principal has no access, for some [`DenialReason`].
     Denied,
@@ -54,7 +57,7 @@ pub struct CheckResult {
     pub grant: Option<Box<DecidingGrant>>,
     /// The reason of a denial.
     pub reason: Option<DenialReason>,
-    /// The ancestor from which the document inherits its trash or deletion.
+    /// The ancestor from which the document inherits its trash, deletion or block.
     pub ancestor: Option<Identifier>,
     /// The document's shard.
     pub shard: ShardId,
@@ -114,7 +117,13 @@ pub struct DecidingGrant {
     pub role: Role,
     /// The ancestor that holds the grant, unless the document itself does.
     pub inherited_from: Option<Identifier>,
-    /// The earlier expiry of the grant and of any membership. Another grant may last longer.
+    /// The ancestors between the document and `inherited_from`, nearest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub via_folders: Vec<Identifier>,
+    /// The subgroups that lead from the grantee down to the account.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub via_groups: Vec<Principal>,
+    /// The earliest expiry of the grant and of its memberships. Another grant may last longer.
     pub expires_at: Option<UnixTime>,
 }
 
@@ -123,10 +132,10 @@ pub struct DecidingGrant {
 #[serde(rename_all = "snake_case")]
 #[non_exhaustive]
 pub enum DenialReason {
-    /// No other reason applies. The account may be deleted or suspended as well.
+    /// No other reason applies. The account may be deleted, suspended or blocked as well.
     #[error("no grant applies")]
     NoGrant,
-    /// The action needs a higher role. Only an [`Explanation`] has this reason.
+    /// The action needs a higher role. Only an [`Explanation`], or a check with a sufficient role, has it.
     #[error("the role is too low")]
     RoleTooLow,
     /// A membership, or a grant to the principal or to `anyone`, has expired.
@@ -142,6 +151,19 @@ pub enum DenialReason {
     #[error("the document's parents form a cycle")]
     ParentCycle,
     /// The document has too many ancestors.
-    #[error("the document has more than {} ancestors", freshledger_protocol::limits::ANCESTORS_MAX)]
+    #[error(
+        "the document has more than {ANCESTORS_MAX} ancestors, or {OLD_ANCESTORS_MAX} in format 4"
+    )]
     ChainTooLong,
+    /// The principal's account is blocked on the document or on an ancestor.
+    #[error("the account is blocked")]
+    Blocked,
 }
+
+/// The error of a check that is neither allowed nor denied within the limits of a search.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the granted groups exceed the limit of {DESCENT_GROUPS_MAX} subgroups, and the account's own groups \
+     exceed {CLOSURE_GROUPS_MAX} or are not indexed until `cluster upgrade` has run"
+)]
+pub struct TooManyGroups;

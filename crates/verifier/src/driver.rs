@@ -8,14 +8,12 @@
 //! themselves add steps.
 
 use std::cell::Cell;
-use std::cmp::Reverse;
 
-use freshledger_protocol::{Nonce, Read, UnixTime};
+use freshledger_protocol::{Nonce, ObjectKey, Read, UnixTime};
 
 use crate::clocks::Clocks;
-use crate::evaluator::{AccessPath, Evaluation, Query, evaluate_check};
-use crate::interval::list_early_reads;
-use crate::{BrokenVariant, Certified, CheckResult, ProvenRead, ResultSet};
+use crate::evaluator::{Evaluation, Query, evaluate_with_entries};
+use crate::{Certified, CheckResult, Conclusion, ProvenRead, ResultSet};
 
 /// One check in progress. Alternate [`Self::record_results`] and [`Self::decide_check`].
 #[derive(Debug, Clone)]
@@ -109,12 +107,15 @@ impl CheckDriver {
         if current.is_proven() {
             return CheckStep::Decided(self.build_result(&current, clocks.get()));
         }
+        if current.evaluation.is_too_large && current.evaluation.missing_reads.is_empty() {
+            return CheckStep::TooManyGroups;
+        }
         // The subject's new state can make other reads early although it changes nothing.
         if current.evaluation.missing_reads.is_empty()
             && let Some(previous) = self.replaced_subject.as_ref().map(evaluate_subject)
             && previous.is_proven()
             && previous.evaluation.decision == current.evaluation.decision
-            && previous.path.map(|path| path.role) == current.path.map(|path| path.role)
+            && previous.get_path().map(|it| it.role) == current.get_path().map(|it| it.role)
         {
             return CheckStep::Decided(self.build_result(&previous, clocks.get()));
         }
@@ -134,30 +135,35 @@ impl CheckDriver {
             clocks.set(clocks.get().with_results(std::slice::from_ref(result)));
             Some(result)
         };
+        let find_result = |read: &Read| {
+            self.results.find_result(read).or_else(|| find_shared_result(read)).map(|it| &**it)
+        };
+        let list_entry_reads = |object: &ObjectKey| {
+            [&self.results, shared_results].map(|results| results.list_entry_reads(object)).concat()
+        };
         loop {
             let now = clocks.get().get_latest_time();
-            let evaluation = evaluate_check(&self.query, now, subject, |read| {
-                self.results.find_result(read).or_else(|| find_shared_result(read)).map(|it| &**it)
-            });
+            let evaluation =
+                evaluate_with_entries(&self.query, now, subject, find_result, list_entry_reads);
             if clocks.get().get_latest_time() == now {
-                return Conclusion::new(evaluation, self.query.goals.is_version_required);
+                return Conclusion::new(evaluation);
             }
         }
     }
 
     pub(crate) fn build_result(&self, conclusion: &Conclusion<'_>, clocks: Clocks) -> CheckResult {
-        let Conclusion { evaluation: Evaluation { decision, reason, chain, .. }, path, .. } =
-            conclusion;
-        let (subject, ancestor) =
-            (chain.get_subject(), chain.find_ancestor_id(chain.find_status().1));
+        let evaluation @ Evaluation { decision, reason, chain, .. } = &conclusion.evaluation;
+        let (subject, path) = (chain.get_subject(), conclusion.get_path());
         CheckResult {
             decision: *decision,
             grant: path.map(|path| Box::new(path.to_deciding_grant(chain))),
             reason: *reason,
-            ancestor: ancestor.filter(|_| reason.is_none()).cloned(),
+            ancestor: evaluation.find_denying_ancestor().cloned(),
             shard: subject.shard(),
             size: subject.size(),
-            version: subject.version().filter(|_| path.is_none_or(proves_version)),
+            version: subject
+                .version()
+                .filter(|_| path.is_none_or(|it| conclusion.proves_version(it))),
             nonce: self.first_nonce.expect("the subject was read"),
             signers_time: clocks.signers_time,
         }
@@ -165,68 +171,15 @@ impl CheckDriver {
 }
 
 /// The result of [`CheckDriver::decide_check`].
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is returned once for each step, and never stored"
+)]
 pub enum CheckStep<'a> {
     /// The check has ended.
     Decided(CheckResult),
     /// The check needs its missing reads, and its early reads again, under later nonces.
     Undecided(Conclusion<'a>),
-}
-
-/// An evaluation of proven reads, with the path on which its result would rest.
-pub struct Conclusion<'a> {
-    /// The evaluation.
-    pub evaluation: Evaluation<'a, Certified>,
-    path: Option<AccessPath<'a, Certified>>,
-    is_path_proven: bool,
-    is_version_required: bool,
-}
-
-impl<'a> Conclusion<'a> {
-    /// Of the deciding paths, selects one that needs no further step, and then the nearest.
-    fn new(evaluation: Evaluation<'a, Certified>, is_version_required: bool) -> Self {
-        let conclusion = Self { evaluation, path: None, is_path_proven: true, is_version_required };
-        let mut best = None;
-        for &path in conclusion.evaluation.list_deciding_paths() {
-            let is_proven = conclusion.list_early_reads_of(path).next().is_none();
-            let rank = (is_proven, proves_version(path), Reverse(path.depth));
-            best = best.filter(|(best_rank, _)| *best_rank >= rank).or(Some((rank, path)));
-            // A rank costs time quadratic in the chain, which can hold thousands of deciding paths.
-            if let (true, true, _) = rank {
-                break;
-            }
-        }
-        let is_path_proven = best.is_none_or(|((is_proven, ..), _)| is_proven);
-        Self { path: best.map(|(_, path)| path), is_path_proven, ..conclusion }
-    }
-
-    /// Returns whether no read is missing, and the status and the path each held at one instant.
-    fn is_proven(&self) -> bool {
-        self.evaluation.missing_reads.is_empty()
-            && self.is_path_proven
-            && (BrokenVariant::UnvalidatedStatus.is_enabled()
-                || list_early_reads(self.evaluation.chain.list_status_witnesses()).next().is_none())
-    }
-
-    /// Lists the reads that must be repeated before `path` can allow.
-    pub fn list_early_reads_of(
-        &self,
-        path: AccessPath<'a, Certified>,
-    ) -> impl Iterator<Item = &'a Read> {
-        let version = path.list_version_witnesses().filter(|_| self.is_version_required);
-        list_early_reads(self.evaluation.list_path_witnesses(path)).chain(list_early_reads(version))
-    }
-
-    /// Lists the reads to repeat for the status, and for the deciding paths of one document. Those of
-    /// two documents could each make the other's read early, without end. A read may occur twice.
-    pub fn list_early_reads(&self) -> impl Iterator<Item = &'a Read> {
-        let depth = self.path.map(|path| path.depth);
-        let paths = self.evaluation.list_deciding_paths().iter();
-        let paths = paths.filter(move |path| Some(path.depth) == depth);
-        list_early_reads(self.evaluation.chain.list_status_witnesses())
-            .chain(paths.flat_map(|path| self.list_early_reads_of(*path)))
-    }
-}
-
-fn proves_version(path: AccessPath<'_, Certified>) -> bool {
-    list_early_reads(path.list_version_witnesses()).next().is_none()
+    /// The check has failed with [`TooManyGroups`](crate::TooManyGroups).
+    TooManyGroups,
 }

@@ -41,6 +41,9 @@ impl From<InvalidProof> for VerifyError {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum InvalidProof {
+    /// A saved check cannot end within the limits of a search.
+    #[error(transparent)]
+    TooManyGroups(crate::TooManyGroups),
     /// The root key did not sign the manifest.
     #[error(transparent)]
     Manifest(#[from] ManifestError),

@@ -18,26 +18,47 @@
 //! Otherwise, repeat each *early* read, whose instant may precede a start. The client has by then
 //! accepted a head above every start leaf, so the set passes unless a repeated read returns a new one.
 
-use freshledger_protocol::Read;
+use freshledger_protocol::{Read, ShardId};
+use smallvec::SmallVec;
 
 use crate::evaluator::Witness;
-use crate::{Certified, ReadResult};
 
-/// Returns whether the interval of `witness` is proven to start before the instant of `result`.
-fn starts_before(witness: &Witness<'_, Certified>, result: &ReadResult<Certified>) -> bool {
-    let shard = witness.record.shard();
-    witness.start_index.is_none_or(|start_index| match shard == result.shard() {
-        true => start_index < result.size(),
-        false => result.get_request_start().follows_leaf(shard, start_index),
-    })
+/// What is known about the instant at which a read's head was current.
+pub trait ReadInstant {
+    /// Returns the head's shard.
+    fn get_shard(&self) -> ShardId;
+
+    /// Returns the head's size.
+    fn get_size(&self) -> u64;
+
+    /// Returns whether leaf `leaf_index` of another `shard` is proven to precede the instant.
+    fn follows_leaf(&self, shard: ShardId, leaf_index: u64) -> bool;
 }
 
 /// Lists the early reads of `witnesses`. If there is none, all of them held at one instant.
-pub(crate) fn list_early_reads<'a>(
-    witnesses: impl Iterator<Item = Witness<'a, Certified>> + Clone,
-) -> impl Iterator<Item = &'a Read> {
-    let others = witnesses.clone();
-    witnesses
-        .filter(move |witness| !others.clone().all(|other| starts_before(&other, witness.record)))
-        .map(|witness| witness.record.read())
+pub(crate) fn list_early_reads<'a, Proof: ReadInstant>(
+    witnesses: &[Witness<'a, Proof>],
+) -> Vec<&'a Read> {
+    // A shard's leaves take effect in order, so only its latest start matters.
+    let mut latest_starts = SmallVec::<[(ShardId, u64); 8]>::new();
+    for witness in witnesses {
+        let (shard, Some(index)) = (witness.record.proof.get_shard(), witness.start_index) else {
+            continue;
+        };
+        match latest_starts.iter_mut().find(|(other, _)| *other == shard) {
+            Some((_, latest_index)) => *latest_index = index.max(*latest_index),
+            None => latest_starts.push((shard, index)),
+        }
+    }
+    let follows_all_starts = |instant: &Proof| {
+        latest_starts.iter().all(|&(shard, index)| match shard == instant.get_shard() {
+            true => index < instant.get_size(),
+            false => instant.follows_leaf(shard, index),
+        })
+    };
+    let records = witnesses.iter().map(|witness| witness.record);
+    records
+        .filter(|record| !follows_all_starts(&record.proof))
+        .map(|record| record.read())
+        .collect()
 }

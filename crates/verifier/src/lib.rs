@@ -19,6 +19,7 @@ mod broken_variant;
 mod certified_head;
 mod certified_state;
 mod clocks;
+mod conclusion;
 mod curve;
 mod decision;
 mod driver;
@@ -50,11 +51,14 @@ pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
 pub use broken_variant::BrokenVariant;
 pub use certified_head::CertifiedHead;
 pub use certified_state::CertifiedState;
-pub use decision::{CheckResult, DecidingGrant, Decision, DenialReason, Explanation};
-pub use driver::{CheckDriver, CheckStep, Conclusion};
+pub use conclusion::Conclusion;
+pub use decision::{
+    CheckResult, DecidingGrant, Decision, DenialReason, Explanation, TooManyGroups,
+};
+pub use driver::{CheckDriver, CheckStep};
 pub use error::{InvalidProof, VerifyError};
 pub use evaluator::{
-    AccessPath, AccessPaths, Chain, ChainEnd, Evaluation, Goals, Query, evaluate_check,
+    AccessPath, AccessPaths, Chain, ChainEnd, Evaluation, Goals, OpenPath, Query, evaluate_check,
 };
 pub use file::{
     CheckRecorder, FileError, HistoryRecorder, PreviousCursor, Recorder, SavedCheck, SavedHeads,
@@ -64,6 +68,7 @@ pub use fork::{ForkEvidence, ForkKind, HeadPair};
 pub use history_search::{
     HistorySearch, RetrySearch, SearchError, SearchStep, WriteAbsent, WriteProof,
 };
+pub use interval::ReadInstant;
 pub use leaves::{ProvenLeaf, WriteReceipt};
 pub use listing::{ListedEntry, Listing, ListingScan, ListingStep};
 pub use manifest::TrustedManifest;

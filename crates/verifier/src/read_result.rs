@@ -6,14 +6,14 @@ use freshledger_proof::state::{self, Record};
 use freshledger_protocol::account_filter::FilterStage;
 use freshledger_protocol::limits::INDIRECT_GRANTS_MAX;
 use freshledger_protocol::{
-    BlockRecord, DecodeError, Entry, EntryPosition, Header, IndexState, ObjectKey, ObjectStatus,
-    Parent, Principal, Read, ReverseRecord, UntrashRecord, Version, decode,
+    BlockRecord, DecodeError, Entry, EntryPosition, Header, HeaderExtension, IndexState, ObjectKey,
+    ObjectStatus, Parent, Principal, Read, ReverseRecord, UntrashRecord, Version, decode,
 };
 
 use crate::BrokenVariant;
 
 /// The result of one [`Read`]. `Proof` states why it is true: [`Certified`](crate::Certified) in a
-/// [`ProvenRead`](crate::ProvenRead), and `()` for a node's own state.
+/// [`ProvenRead`](crate::ProvenRead), and anything else for a caller that only selects reads.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ReadResult<Proof> {
     read: Read,
@@ -57,8 +57,9 @@ impl<Proof> ReadResult<Proof> {
         }
     }
 
-    /// Decodes the records of the up to two [queries](Read::append_queries) of `read`.
-    pub(crate) fn decode_records(
+    /// Decodes the records of the up to two [queries](Read::append_queries) of `read`. `is_timed`
+    /// states whether they come with a reading of the clocks. Only this crate can create a `Certified`.
+    pub fn decode_unproven(
         read: Read,
         [first, second]: [&[Record]; 2],
         is_timed: bool,
@@ -98,9 +99,6 @@ impl<Proof> ReadResult<Proof> {
         self.header = take_value(&EntryPosition::HEADER).map(decode).transpose()?;
         self.untrash_index = match take_value(&EntryPosition::UNTRASH) {
             Some(value) => Some(decode::<UntrashRecord>(value)?.leaf_index),
-            None if let Some(extension) = self.header().and_then(|header| header.extension) => {
-                extension.link_index
-            }
             // A document with that many indirect grants omits its untrash record.
             None => self.version().filter(|_| first.len() > INDIRECT_GRANTS_MAX),
         };
@@ -123,6 +121,20 @@ impl<Proof> ReadResult<Proof> {
     /// Returns the object's header, or `None` if the object was never written.
     pub fn header(&self) -> Option<&Header> {
         self.header.as_ref()
+    }
+
+    /// Returns why the result is true.
+    pub fn proof(&self) -> &Proof {
+        &self.proof
+    }
+
+    /// Returns the header's fields of format version 5.
+    pub(crate) fn get_extension(&self) -> Option<HeaderExtension> {
+        self.header()?.extension
+    }
+
+    pub(crate) fn has_subgroups(&self) -> bool {
+        self.header().is_some_and(Header::has_subgroups)
     }
 
     /// Returns the object's status.
@@ -160,7 +172,8 @@ impl<Proof> ReadResult<Proof> {
         self.is_timed || self.has_expiry || self.header().is_some_and(Header::needs_version_3)
     }
 
-    /// For a [`Read::Access`], returns an index that no untrash of format version 2 or later exceeds.
+    /// For a [`Read::Access`] without an extension, returns an index that no untrash of format version
+    /// 2 or later exceeds.
     pub(crate) fn get_untrash_index(&self) -> Option<u64> {
         self.untrash_index
     }
@@ -237,13 +250,5 @@ impl<Proof> ReadResult<Proof> {
     /// For a [`Read::Mark`], returns the stage of the shard's account filter.
     pub fn filter_stage(&self) -> Option<FilterStage> {
         self.filter_stage
-    }
-}
-
-impl ReadResult<()> {
-    /// Decodes the `records` of the up to two [queries](Read::append_queries) of `read`, for a caller of
-    /// [`evaluate_check`](crate::evaluate_check) that only predicts reads.
-    pub fn decode_unproven(read: Read, records: [&[Record]; 2]) -> Result<Self, DecodeError> {
-        Self::decode_records(read, records, false, ())
     }
 }

@@ -8,7 +8,7 @@ use freshledger_protocol::limits::ACCESS_RECORD_LIMIT;
 use freshledger_protocol::{Entry, Nonce, ObjectKey, Read, ShardId, UnixTime};
 
 use crate::request_start::RequestStart;
-use crate::{CertifiedHead, InvalidProof, ReadResult};
+use crate::{CertifiedHead, InvalidProof, ReadInstant, ReadResult};
 
 /// The proven result of one [`Read`]. Its clones share the records.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -26,6 +26,20 @@ struct AnswerFacts {
     /// The earliest and the latest clock of the signers of a timed round.
     signer_times: Option<(UnixTime, UnixTime)>,
     start: Arc<RequestStart>,
+}
+
+impl ReadInstant for Certified {
+    fn get_shard(&self) -> ShardId {
+        self.0.shard
+    }
+
+    fn get_size(&self) -> u64 {
+        self.0.size
+    }
+
+    fn follows_leaf(&self, shard: ShardId, leaf_index: u64) -> bool {
+        self.0.start.follows_leaf(shard, leaf_index)
+    }
 }
 
 impl Deref for ProvenRead {
@@ -121,7 +135,7 @@ pub(crate) fn verify_reads(
             return Err(InvalidProof::IncompleteAccess(shard));
         }
         let result =
-            ReadResult::decode_records(read, records, signer_times.is_some(), proof.clone())?;
+            ReadResult::decode_unproven(read, records, signer_times.is_some(), proof.clone())?;
         proven_reads.push(ProvenRead(Arc::new(result)));
     }
     Ok(proven_reads)

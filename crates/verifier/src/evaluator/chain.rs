@@ -1,10 +1,11 @@
 //! A document with its ancestors, as far as a check has read them.
 
-use freshledger_protocol::limits::ANCESTORS_MAX;
-use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus};
+use freshledger_protocol::limits::{ANCESTORS_MAX, OLD_ANCESTORS_MAX};
+use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Read, Role};
 use smallvec::{SmallVec, smallvec};
 
-use super::Witness;
+use super::Query;
+use super::records::Records;
 use crate::{BrokenVariant, DenialReason, ReadResult};
 
 /// What follows the last document of a [`Chain`].
@@ -35,9 +36,11 @@ impl<'a, Proof> Chain<'a, Proof> {
         while chain.end == ChainEnd::Root
             && let Some(&parent) = chain.documents.last().and_then(|last| last.parent_key())
         {
+            let is_new_format = chain.list_documents().any(|it| it.get_extension().is_some());
+            let ancestor_count_max = if is_new_format { ANCESTORS_MAX } else { OLD_ANCESTORS_MAX };
             if chain.list_documents().any(|document| *document.read().object() == parent) {
                 chain.end = ChainEnd::Invalid(DenialReason::ParentCycle);
-            } else if chain.documents.len() > ANCESTORS_MAX {
+            } else if chain.documents.len() > ancestor_count_max {
                 chain.end = ChainEnd::Invalid(DenialReason::ChainTooLong);
             } else if let Some(document) = find_document(parent) {
                 chain.documents.push(document);
@@ -51,6 +54,30 @@ impl<'a, Proof> Chain<'a, Proof> {
         chain
     }
 
+    /// Like [`Self::new`]. It takes the header of each document from its [`Read::Access`] if possible.
+    pub(super) fn from_records(
+        records: &Records<'a, '_, Proof>,
+        subject: &'a ReadResult<Proof>,
+    ) -> Self {
+        // A deletion drops the blocks, so a later read of one proves nothing but that deletion.
+        let apply_deletion = |document: &'a ReadResult<Proof>| {
+            let read = records.query.build_block_read(document);
+            read.and_then(|read| records.find_result(&read))
+                .filter(|block| block.status() == ObjectStatus::Deleted)
+                .filter(|_| !BrokenVariant::AbsentBlockOfDeletedDocument.is_enabled())
+                .unwrap_or(document)
+        };
+        let find_access = |object| records.find_result(&records.query.build_access_read(object));
+        let subject = find_access(*subject.read().object())
+            .filter(|_| records.query.is_for_document())
+            .unwrap_or(subject);
+        Self::new(apply_deletion(subject), |object| {
+            let document =
+                find_access(object).or_else(|| records.find_result(&Read::Header { object }));
+            document.map(apply_deletion)
+        })
+    }
+
     /// Returns the checked object.
     pub fn get_subject(&self) -> &'a ReadResult<Proof> {
         self.documents[0]
@@ -59,6 +86,28 @@ impl<'a, Proof> Chain<'a, Proof> {
     /// Lists the checked object, and then its ancestors.
     pub fn list_documents(&self) -> impl Iterator<Item = &'a ReadResult<Proof>> + Clone {
         self.documents.iter().copied()
+    }
+
+    /// Lists the documents whose grants count: up to and including the first restricted one.
+    pub(super) fn list_granting_documents(&self) -> impl Iterator<Item = &'a ReadResult<Proof>> {
+        self.list_documents().take(self.find_restriction().map_or(usize::MAX, |depth| depth + 1))
+    }
+
+    fn find_restriction(&self) -> Option<usize> {
+        (self.list_documents().position(|it| it.get_extension().is_some_and(|it| it.is_restricted)))
+            .filter(|_| !BrokenVariant::IgnoredRestriction.is_enabled())
+    }
+
+    /// Returns the read of an unread parent: only its header, if its grants cannot change `role`.
+    pub(super) fn find_missing_read(&self, query: &Query, role: Option<Role>) -> Option<Read> {
+        let ChainEnd::Unread(object) = self.end else { return None };
+        let is_sufficient = query.goals.sufficient_role.is_some() && role.is_some();
+        // Before format version 5, a header starts at its version, so two busy ones could starve a check.
+        let is_new_format = self.list_documents().any(|it| it.get_extension().is_some());
+        Some(match is_new_format && (is_sufficient || self.find_restriction().is_some()) {
+            true => Read::Header { object },
+            false => query.build_access_read(object),
+        })
     }
 
     /// Returns the id of the ancestor at `depth`, or `None` for the checked object.
@@ -80,20 +129,5 @@ impl<'a, Proof> Chain<'a, Proof> {
             .or_else(|| find_depth(ObjectStatus::Trashed))
             .filter(|(_, depth)| *depth == 0 || !BrokenVariant::UninheritedStatus.is_enabled())
             .unwrap_or_default()
-    }
-
-    /// Returns the nearest document with an expiry that its own result cannot judge.
-    pub(super) fn find_untimed_document(&self) -> Option<ObjectKey> {
-        Some(*self.list_documents().find(|document| document.lacks_time())?.read().object())
-    }
-
-    /// Lists what must have held at one instant for an inherited status or an invalid chain. An
-    /// application may erase a document that a check reports as deleted.
-    pub(crate) fn list_status_witnesses(&self) -> impl Iterator<Item = Witness<'a, Proof>> + Clone {
-        let (link_count, status) = match (self.end, self.find_status().1) {
-            (ChainEnd::Invalid(_), _) => (usize::MAX, None),
-            (_, depth) => (depth, Some(Witness::for_record(self.documents[depth]))),
-        };
-        self.list_documents().take(link_count).map(Witness::for_link).chain(status)
     }
 }

@@ -1,156 +1,249 @@
-//! The paths from a chain to a principal: a grant, and a membership if that grant is to a group.
+//! The paths from a chain to a principal: a grant, and the memberships below it if it is to a group.
 
 use std::cmp::Reverse;
 
-use freshledger_protocol::{Entry, ObjectKey, ObjectKind, Principal, Read, Role, UnixTime};
-use smallvec::SmallVec;
+use freshledger_protocol::{Entry, ObjectKey, ObjectKind, Principal, Read, Role};
+use smallvec::{SmallVec, smallvec};
 
-use super::{Chain, Query, Witness};
-use crate::{BrokenVariant, DecidingGrant, ReadResult};
+use super::groups::{GroupSearch, Membership};
+use super::records::{PathEntry, Records};
+use super::{Chain, Witness};
+use crate::{DecidingGrant, ReadResult};
 
-/// An unexpired grant in the chain, and the records that lead from its grantee to the principal.
+/// An unexpired grant in the chain, and the memberships that lead from its grantee to the principal.
 pub struct AccessPath<'a, Proof> {
     /// The granted role.
     pub role: Role,
-    /// The depth in the chain of `document`, which holds `grant`.
+    /// The depth in the chain of the document with the grant.
     pub(crate) depth: usize,
-    document: &'a ReadResult<Proof>,
-    pub(super) grant: &'a Entry,
-    pub(crate) membership: Option<&'a ReadResult<Proof>>,
+    /// The grant, unless the subject is a group, and then the memberships from the top down.
+    pub(crate) entries: SmallVec<[PathEntry<'a, Proof>; 2]>,
 }
 
-// A derived implementation would require `Proof: Copy`.
-impl<Proof> Copy for AccessPath<'_, Proof> {}
-
+// A derived implementation would require `Proof: Clone`.
 impl<Proof> Clone for AccessPath<'_, Proof> {
     fn clone(&self) -> Self {
-        *self
+        Self { entries: self.entries.clone(), ..*self }
     }
 }
 
 impl<'a, Proof> AccessPath<'a, Proof> {
-    /// Lists the grant and any membership, each with the record that holds it.
-    pub(super) fn list_entries(self) -> impl Iterator<Item = (&'a ReadResult<Proof>, &'a Entry)> {
-        let membership = self.membership.map(|record| (record, &record.entries()[0]));
-        [(self.document, self.grant)].into_iter().chain(membership)
+    /// Lists the grant and the memberships, each with the result that holds it.
+    pub fn list_entries(&self) -> impl Iterator<Item = (&'a ReadResult<Proof>, &'a Entry)> + Clone {
+        self.entries.iter().map(|it| (it.record, it.entry))
     }
 
-    /// Lists what must have held at one instant for the result to report the document's version.
-    pub(crate) fn list_version_witnesses(self) -> impl Iterator<Item = Witness<'a, Proof>> + Clone {
-        let records = self.membership.filter(|_| self.depth == 0).map(|it| [self.document, it]);
-        records.into_iter().flatten().map(Witness::for_record)
-    }
-
-    pub(crate) fn to_deciding_grant(self, chain: &Chain<'a, Proof>) -> DecidingGrant {
+    pub(crate) fn to_deciding_grant(&self, chain: &Chain<'a, Proof>) -> DecidingGrant {
+        let principals = self.list_entries().map(|(_, entry)| &entry.principal);
+        let groups = principals.skip(1).filter(|it| matches!(it, Principal::Group(_)));
         DecidingGrant {
-            principal: self.grant.principal.clone(),
+            principal: self.entries[0].entry.principal.clone(),
             role: self.role,
             inherited_from: chain.find_ancestor_id(self.depth).cloned(),
+            via_folders: (1..self.depth)
+                .flat_map(|it| chain.find_ancestor_id(it))
+                .cloned()
+                .collect(),
+            via_groups: groups.cloned().collect(),
             expires_at: self.list_entries().filter_map(|(_, entry)| entry.expires_at).min(),
         }
     }
 
     /// Of two direct paths, the greater has the higher role, lasts longer, is nearer or is older.
     fn compute_direct_rank(&self) -> impl Ord + use<Proof> {
-        let start_index = Witness::for_grant(self.document, self.grant).start_index;
-        let expires_at = self.grant.expires_at;
-        (self.role, expires_at.is_none(), expires_at, Reverse((self.depth, start_index)))
+        let grant @ PathEntry { record, entry } = self.entries[0];
+        let start_index =
+            Witness::for_entry(grant).start_index.max(Witness::for_link(record).start_index);
+        (
+            self.role,
+            entry.expires_at.is_none(),
+            entry.expires_at,
+            Reverse((self.depth, start_index)),
+        )
     }
 }
+
+/// A path that ends at a group, and so gives its role only to the members of that group.
+pub type OpenPath<'a, Proof> = (ObjectKey, AccessPath<'a, Proof>);
 
 /// The paths that decide a principal's role, and those that still might.
 pub struct AccessPaths<'a, Proof> {
     /// The highest role of a grant to the principal itself or to `anyone`.
     pub direct_role: Option<Role>,
-    /// The complete paths with the highest role. Of the direct ones, only the best is listed.
+    /// Complete paths with the highest role. Of the direct and the nested ones, only one is listed.
     pub(super) deciding: SmallVec<[AccessPath<'a, Proof>; 1]>,
-    /// The grants above `direct_role` to a group whose membership is unread.
-    pub(super) open: Vec<(ObjectKey, AccessPath<'a, Proof>)>,
-    /// A group whose membership has an expiry that its own result cannot judge.
-    pub(super) untimed_group: Option<ObjectKey>,
-    /// Whether a membership, or a grant to the principal or to `anyone`, has expired.
-    pub(super) has_expired_entry: bool,
+    /// The grants above `direct_role` to a group whose direct membership is unread.
+    pub(super) open: Vec<OpenPath<'a, Proof>>,
+    /// The grants above `direct_role` to a group with subgroups, of which it is no direct member.
+    nested: Vec<OpenPath<'a, Proof>>,
+    /// The reads that can raise the role.
+    pub(super) missing_reads: Vec<Read>,
+    /// Whether a group that could raise it is beyond the limits of a search.
+    pub(super) is_too_large: bool,
+    /// Whether a grant to the principal or to `anyone` is below the sufficient role.
+    pub(super) has_low_grant: bool,
 }
 
 impl<'a, Proof> AccessPaths<'a, Proof> {
-    pub(super) fn new(
-        query: &Query,
-        now: UnixTime,
-        chain: &Chain<'a, Proof>,
-        find_result: impl Fn(&Read) -> Option<&'a ReadResult<Proof>>,
-    ) -> Self {
-        let (direct_role, deciding, open, untimed_group, has_expired_entry) = Default::default();
-        let mut paths = Self { direct_role, deciding, open, untimed_group, has_expired_entry };
-        paths.add_direct_path(query, now, chain);
-        if query.get_account().is_none() {
-            return paths;
+    pub(super) fn new(records: &Records<'a, '_, Proof>, chain: &Chain<'a, Proof>) -> Self {
+        let (direct_role, deciding, open, nested, missing_reads) = Default::default();
+        let (is_too_large, has_low_grant, query) = (false, false, records.query);
+        let mut paths = Self {
+            direct_role,
+            deciding,
+            open,
+            nested,
+            missing_reads,
+            is_too_large,
+            has_low_grant,
+        };
+        let subject = chain.get_subject();
+        let grant_records = list_grant_records(records, chain);
+        if subject.read().object().kind == ObjectKind::Group {
+            let path = AccessPath { role: Role::Viewer, depth: 0, entries: smallvec![] };
+            paths.add_group_path(records, *subject.read().object(), path);
+        } else {
+            paths.add_direct_path(records, &grant_records);
         }
-        for (depth, document) in chain.list_documents().enumerate() {
-            for (index, grant) in document.entries().iter().enumerate() {
-                let Some(role) = grant.role.filter(|role| Some(*role) > paths.direct_role) else {
-                    continue;
-                };
-                if !grant.is_expired_at(now)
-                    && let Some(group) = document.find_group_key(index)
+        let account = query.get_account().filter(|_| !query.is_sufficient(paths.direct_role));
+        let Some(account) = account else { return paths.require_grants(records, chain) };
+        for &(depth, record) in &grant_records {
+            for (index, entry) in record.entries().iter().enumerate() {
+                if let Some(role) = entry.role.filter(|role| Some(*role) > paths.direct_role)
+                    && Some(role) >= query.goals.sufficient_role
+                    && !entry.is_expired_at(records.now)
+                    && let Some(group) = record.find_group_key(index)
                 {
-                    let membership = find_result(&query.build_membership_read(group));
-                    let path = AccessPath { role, depth, document, grant, membership };
-                    paths.add_group_path(group, path, now);
+                    let entries = smallvec![PathEntry { record, entry }];
+                    paths.add_group_path(records, group, AccessPath { role, depth, entries });
                 }
             }
         }
-        paths
+        paths.add_nested_path(&GroupSearch::new(records, account));
+        paths.require_grants(records, chain)
     }
 
-    fn add_direct_path(&mut self, query: &Query, now: UnixTime, chain: &Chain<'a, Proof>) {
-        let member_role =
-            (query.get_subject_read().object().kind == ObjectKind::Group).then_some(Role::Viewer);
-        let mut best: Option<AccessPath<'a, Proof>> = None;
-        for (depth, document) in chain.list_documents().enumerate() {
-            for grant in document.entries() {
-                if grant.principal != Principal::Anyone && grant.principal != query.principal {
+    fn add_direct_path(
+        &mut self,
+        records: &Records<'a, '_, Proof>,
+        grant_records: &[(usize, &'a ReadResult<Proof>)],
+    ) {
+        let (query, mut best) = (records.query, None::<AccessPath<'a, Proof>>);
+        for &(depth, record) in grant_records {
+            records.require_time(record);
+            for entry in record.entries() {
+                if entry.principal != Principal::Anyone && entry.principal != query.principal {
                     continue;
                 }
-                if grant.is_expired_at(now) {
-                    self.has_expired_entry = true;
-                } else if let Some(role) = grant.role.or(member_role) {
-                    let path = AccessPath { role, depth, document, grant, membership: None };
-                    best = best.into_iter().chain([path]).max_by_key(|it| it.compute_direct_rank());
+                if entry.is_expired_at(records.now) {
+                    records.has_expired_entry.set(true);
+                } else if entry.role < query.goals.sufficient_role {
+                    self.has_low_grant = true;
+                } else if let Some(role) = entry.role {
+                    let entries = smallvec![PathEntry { record, entry }];
+                    let paths = best.into_iter().chain([AccessPath { role, depth, entries }]);
+                    best = paths.max_by_key(AccessPath::compute_direct_rank);
                 }
             }
         }
-        self.direct_role = best.map(|path| path.role);
+        self.direct_role = best.as_ref().map(|path| path.role);
         self.deciding.extend(best);
     }
 
-    fn add_group_path(&mut self, group: ObjectKey, path: AccessPath<'a, Proof>, now: UnixTime) {
-        let Some(membership) = path.membership else { return self.open.push((group, path)) };
-        let Some(entry) = membership.entries().first() else { return };
-        if membership.lacks_time() {
-            self.untimed_group.get_or_insert(group);
-        }
-        if entry.is_expired_at(now) && !BrokenVariant::IgnoredMembershipExpiry.is_enabled() {
-            self.has_expired_entry = true;
-        } else if Some(path.role) >= self.get_highest_role() {
-            if Some(path.role) > self.get_highest_role() {
-                self.deciding.clear();
+    /// Completes `path` by a direct membership of `group`, or else keeps it for a search.
+    fn add_group_path(
+        &mut self,
+        records: &Records<'a, '_, Proof>,
+        group: ObjectKey,
+        mut path: AccessPath<'a, Proof>,
+    ) {
+        let Some(record) = records.find_result(&records.query.build_membership_read(group)) else {
+            return self.open.push((group, path));
+        };
+        match records.find_membership(record, 0) {
+            Some(membership) => {
+                path.entries.push(membership);
+                self.add_complete_path(path);
             }
+            None if record.has_subgroups() => self.nested.push((group, path)),
+            None => {}
+        }
+    }
+
+    fn add_complete_path(&mut self, path: AccessPath<'a, Proof>) {
+        if Some(path.role) > self.get_highest_role() {
+            self.deciding.clear();
+        }
+        if Some(path.role) >= self.get_highest_role() {
             self.deciding.push(path);
         }
+    }
+
+    /// Searches the groups of each role that is above the highest so far, from the top down.
+    fn add_nested_path(&mut self, search: &GroupSearch<'a, '_, Proof>) {
+        for role in Role::ALL.into_iter().rev() {
+            let paths = self.nested.iter().chain(&self.open).filter(|(_, path)| path.role == role);
+            if Some(role) <= self.get_highest_role() || paths.clone().next().is_none() {
+                continue;
+            }
+            let groups = Vec::from_iter(paths.clone().map(|(group, _)| *group));
+            let has_subgroups = self.nested.iter().any(|(_, path)| path.role == role);
+            match search.find_membership(&groups, has_subgroups) {
+                Membership::Present(index, memberships) => {
+                    let mut path =
+                        paths.clone().nth(index).expect("each group has a path").1.clone();
+                    path.entries.extend(memberships);
+                    self.add_complete_path(path);
+                }
+                Membership::Absent(reads) => self.missing_reads.extend(reads),
+                Membership::TooManyGroups => self.is_too_large = true,
+            }
+        }
+    }
+
+    /// Unless the role is sufficient, a document that was read without all its grants can raise it.
+    fn require_grants(
+        mut self,
+        records: &Records<'a, '_, Proof>,
+        chain: &Chain<'a, Proof>,
+    ) -> Self {
+        let query = records.query;
+        if query.is_sufficient(self.get_highest_role()) {
+            return Self { missing_reads: Vec::new(), is_too_large: false, ..self };
+        }
+        let reads = chain.list_granting_documents().map(ReadResult::read);
+        let partial = reads.filter(|read| {
+            read.object().kind == ObjectKind::Document && !matches!(read, Read::Access { .. })
+        });
+        self.missing_reads.extend(partial.map(|read| query.build_access_read(*read.object())));
+        // Two roles can lead to one group, or need one closure.
+        self.missing_reads.sort_unstable();
+        self.missing_reads.dedup();
+        self
     }
 
     pub(super) fn get_highest_role(&self) -> Option<Role> {
         self.deciding.first().map(|path| path.role)
     }
+}
 
-    /// Lists the read of each group of the open paths once.
-    pub(super) fn list_missing_reads(&self, query: &Query) -> impl Iterator<Item = Read> {
-        let mut groups = Vec::from_iter(self.open.iter().map(|(group, _)| group));
-        // One document names each group once.
-        if self.open.windows(2).any(|pair| pair[0].1.depth != pair[1].1.depth) {
-            groups.sort_unstable();
-            groups.dedup();
+/// Lists the results that hold the known grants of `chain`, each with the depth of its document.
+fn list_grant_records<'a, Proof>(
+    records: &Records<'a, '_, Proof>,
+    chain: &Chain<'a, Proof>,
+) -> SmallVec<[(usize, &'a ReadResult<Proof>); 4]> {
+    let mut results = SmallVec::new();
+    for (depth, document) in chain.list_granting_documents().enumerate() {
+        match *document.read() {
+            Read::Access { .. } => results.push((depth, document)),
+            read if read.object().kind == ObjectKind::Document => {
+                let mut reads = (records.list_entry_reads)(read.object());
+                reads.push(records.query.build_membership_read(*read.object()));
+                results
+                    .extend(reads.iter().filter_map(|it| Some((depth, records.find_result(it)?))));
+            }
+            _ => {}
         }
-        groups.into_iter().map(|group| query.build_membership_read(*group))
     }
+    results
 }

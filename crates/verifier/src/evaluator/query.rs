@@ -1,6 +1,9 @@
 //! What a check asks.
 
-use freshledger_protocol::{EntryPosition, ObjectKey, Principal, Read};
+use freshledger_protocol::call::CheckItem;
+use freshledger_protocol::{EntryPosition, ObjectKey, ObjectKind, Principal, Read, Role};
+
+use crate::ReadResult;
 
 /// What a check proves besides its decision. Each costs a step at times.
 #[derive(Debug, Clone, Copy)]
@@ -9,15 +12,24 @@ pub struct Goals {
     pub is_version_required: bool,
     /// [`CheckResult::grant`](crate::CheckResult::grant), for a trashed document.
     pub is_trashed_role_required: bool,
+    /// If set, only grants of at least this role count, and the first path to any of them allows. The
+    /// result's role then need not be the highest.
+    pub sufficient_role: Option<Role>,
 }
 
 impl Goals {
     /// Every field of the result.
-    pub const ALL: Self = Self { is_version_required: true, is_trashed_role_required: true };
+    pub const ALL: Self =
+        Self { is_version_required: true, is_trashed_role_required: true, sufficient_role: None };
     /// What a saved check proves.
     pub const SAVED: Self = Self { is_trashed_role_required: false, ..Self::ALL };
     /// Only the decision with its role.
     pub const RESTORE: Self = Self { is_version_required: false, ..Self::SAVED };
+
+    /// Only whether the principal has at least `role`.
+    pub fn for_decision(role: Role) -> Self {
+        Self { sufficient_role: Some(role), ..Self::RESTORE }
+    }
 }
 
 /// A principal, and the object to which it asks for access.
@@ -36,14 +48,54 @@ impl Query {
         let position = EntryPosition::for_principal(&principal);
         let account =
             principal.is_account().then(|| ObjectKey::for_principal_digest(&position.digest));
-        let subject_read = Read::Access { object: document, position };
+        let subject_read = match (document.kind, goals.sufficient_role) {
+            (ObjectKind::Document, None) => Read::Access { object: document, position },
+            _ => Read::Entry { object: document, position },
+        };
         Self { principal, goals, position, subject_read, account }
     }
 
     /// Asks whether `principal` is a member of `group`. A member is allowed, with the lowest role.
     pub fn for_group(group: ObjectKey, principal: Principal) -> Self {
-        let query = Self::for_document(group, principal, Goals::RESTORE);
-        Self { subject_read: query.build_membership_read(group), ..query }
+        Self::for_document(group, principal, Goals::for_decision(Role::Viewer))
+    }
+
+    /// Returns this query with other `goals`.
+    #[must_use]
+    pub fn with_goals(&self, goals: Goals) -> Self {
+        Self::for_document(*self.subject_read.object(), self.principal.clone(), goals)
+    }
+
+    /// Returns the query as a gateway receives it.
+    pub fn to_item(&self) -> CheckItem {
+        let Goals { is_version_required, is_trashed_role_required, sufficient_role } = self.goals;
+        let (object, principal) = (*self.subject_read.object(), self.principal.clone());
+        CheckItem {
+            object,
+            principal,
+            is_version_required,
+            is_trashed_role_required,
+            sufficient_role,
+        }
+    }
+
+    /// Returns who asks for access.
+    pub fn get_principal(&self) -> &Principal {
+        &self.principal
+    }
+
+    /// Returns what the check proves.
+    pub fn get_goals(&self) -> Goals {
+        self.goals
+    }
+
+    /// Returns whether `role` makes every further grant needless.
+    pub fn is_sufficient(&self, role: Option<Role>) -> bool {
+        role >= Some(self.goals.sufficient_role.unwrap_or(Role::Owner))
+    }
+
+    pub(super) fn is_for_document(&self) -> bool {
+        self.subject_read.object().kind == ObjectKind::Document
     }
 
     /// Returns the read of the checked document or group.
@@ -76,8 +128,33 @@ impl Query {
         Read::Access { object, position: self.position }
     }
 
-    /// Returns the read of the principal's membership of the group `object`.
+    /// Returns the read of the account's block on `document`, if that has ever had a block.
+    pub(super) fn build_block_read<Proof>(&self, document: &ReadResult<Proof>) -> Option<Read> {
+        let (object, has_blocks) =
+            (*document.read().object(), document.get_extension()?.has_blocks);
+        let position = EntryPosition { digest: self.position.digest, ..EntryPosition::FIRST_BLOCK };
+        (has_blocks && self.account.is_some()).then_some(Read::Block { object, position })
+    }
+
+    /// Returns the read of the principal's own membership or grant in `object`.
     pub fn build_membership_read(&self, object: ObjectKey) -> Read {
         Read::Entry { object, position: self.position }
+    }
+}
+
+impl From<CheckItem> for Query {
+    fn from(item: CheckItem) -> Self {
+        let CheckItem {
+            object,
+            principal,
+            is_version_required,
+            is_trashed_role_required,
+            sufficient_role,
+        } = item;
+        let goals = Goals { is_version_required, is_trashed_role_required, sufficient_role };
+        match object.kind {
+            ObjectKind::Group => Self::for_group(object, principal),
+            _ => Self::for_document(object, principal, goals),
+        }
     }
 }

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{Identifier, Nonce, ObjectKey, Principal, PublicKey, SignedManifest};
+use freshledger_protocol::{
+    Identifier, Nonce, ObjectKey, Principal, PublicKey, Read, Role, SignedManifest, encode,
+};
 use serde::{Deserialize, Serialize};
 
 use super::check_steps::CheckSteps;
@@ -16,17 +18,21 @@ use crate::{CheckResult, Goals, InvalidProof, Query, TrustedManifest, VerifyErro
 
 pub(super) const FORMAT: &str = "freshledger-check";
 /// Version 3 has the rules of version 2. It marks a file with a record or a certificate that an older
-/// program cannot decode.
-pub(super) const FORMAT_VERSIONS: &[u32] = &[1, 2, 3];
+/// program cannot decode. Version 4 has records of format 5 or a sufficient role, and lists its reads.
+pub(super) const FORMAT_VERSIONS: &[u32] = &[1, 2, 3, 4];
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CheckFile {
     document: String,
     principal: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    sufficient_role: Option<String>,
     decision: String,
     role: Option<String>,
     manifest: Encoded<SignedManifest>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    reads: Vec<Encoded<Vec<Read>>>,
     steps: Vec<RecordedStep>,
 }
 
@@ -37,6 +43,8 @@ pub struct SavedCheck {
     pub document: Identifier,
     /// The checked principal.
     pub principal: Principal,
+    /// If set, the file proves only whether the principal has at least this role.
+    pub sufficient_role: Option<Role>,
     /// The result, computed from the responses.
     pub result: CheckResult,
     /// The file's `format_version`.
@@ -59,20 +67,31 @@ impl SavedCheck {
 pub struct CheckRecorder {
     document: Identifier,
     principal: Principal,
+    sufficient_role: Option<Role>,
     check: CheckSteps,
+    /// The reads of each finished step.
+    step_reads: Vec<Encoded<Vec<Read>>>,
     transcript: Transcript,
 }
 
 impl CheckRecorder {
     /// Starts a check of `principal`'s access to `document`.
     pub fn new(manifest: TrustedManifest, document: Identifier, principal: Principal) -> Self {
-        let query = Query::for_document(
-            ObjectKey::for_document(&document),
-            principal.clone(),
-            Goals::SAVED,
-        );
-        let check = CheckSteps::new(query, 2);
-        Self { document, principal, check, transcript: Transcript::new(manifest) }
+        Self::with_sufficient_role(manifest, document, principal, None)
+    }
+
+    /// Like [`Self::new`]. With a `sufficient_role`, it proves only the decision for that role.
+    pub fn with_sufficient_role(
+        manifest: TrustedManifest,
+        document: Identifier,
+        principal: Principal,
+        sufficient_role: Option<Role>,
+    ) -> Self {
+        let goals = sufficient_role.map_or(Goals::SAVED, Goals::for_decision);
+        let query =
+            Query::for_document(ObjectKey::for_document(&document), principal.clone(), goals);
+        let (check, transcript) = (CheckSteps::new(query), Transcript::new(manifest));
+        Self { document, principal, sufficient_role, check, step_reads: Vec::new(), transcript }
     }
 }
 
@@ -108,22 +127,30 @@ impl Recorder for CheckRecorder {
             let reads = shards.map(|shard| shard_reads.get_mut(&shard)?.next());
             reads.collect::<Option<Vec<_>>>().ok_or(InvalidProof::FieldMismatch("responses"))
         })?;
+        self.step_reads.push(Encoded(self.check.reads.clone()));
         let Some((result, is_account_unvalidated)) = self.check.handle_reads(&reads)? else {
+            // One proof of absence answers many reads, so the file could otherwise name another.
+            if self.check.format_version == 4 {
+                self.transcript.nonce_suffix = encode(&self.check.reads);
+            }
             return Ok(None);
         };
         let (document, principal) = (self.document.clone(), self.principal.clone());
+        let (format_version, sufficient_role) = (self.check.format_version, self.sufficient_role);
         let file = CheckFile {
             document: document.to_string(),
             principal: principal.to_string(),
+            sufficient_role: sufficient_role.map(|role| role.to_string()),
+            reads: if format_version == 4 { self.step_reads.clone() } else { Vec::new() },
             decision: result.decision.as_str().to_owned(),
             role: result.decision.role().map(|role| role.to_string()),
             manifest: Encoded(self.transcript.manifest().signed().clone()),
             steps: self.transcript.steps().to_vec(),
         };
-        let format_version = self.check.format_version;
         Ok(Some(SavedCheck {
             document,
             principal,
+            sufficient_role,
             result,
             format_version,
             is_account_unvalidated,
@@ -139,13 +166,17 @@ pub(super) fn verify_check(
     root_key: &PublicKey,
     nonce: Nonce,
 ) -> Result<SavedCheck, FileError> {
-    let mut recorder = CheckRecorder::new(
+    let mut recorder = CheckRecorder::with_sufficient_role(
         TrustedManifest::open(root_key, file.manifest.0.clone()).map_err(InvalidProof::from)?,
         Identifier::parse("document", &file.document)?,
         Principal::parse_listed(&file.principal)?,
+        file.sufficient_role.as_deref().map(str::parse).transpose()?,
     );
-    if format_version == 1 {
-        recorder.check.format_version = 1;
+    let check = &mut recorder.check;
+    if format_version == 4 {
+        check.listed_reads = Some(file.reads.iter().skip(1).rev().map(|it| it.0.clone()).collect());
+    } else if format_version == 1 && file.sufficient_role.is_none() {
+        check.format_version = 1;
     }
     let saved = replay_steps(recorder, &file.steps, nonce)?;
     let expected = &saved.file;
@@ -154,6 +185,8 @@ pub(super) fn verify_check(
         ("principal", expected.principal == file.principal),
         ("decision", expected.decision == file.decision),
         ("role", expected.role == file.role),
+        ("sufficient_role", expected.sufficient_role == file.sufficient_role),
+        ("reads", expected.reads == file.reads),
         ("steps", expected.steps == file.steps),
     ];
     match comparisons.into_iter().find(|(_, is_equal)| !is_equal) {

@@ -1,16 +1,18 @@
 //! The reads of each step of a saved check.
 //!
-//! A file holds proofs, but not the reads that they answer. So these rules are a part of its format,
-//! which `docs/reference/saved-files.md` defines, and cannot follow a client's way to select reads.
+//! Up to version 3, a file holds proofs, but not the reads that they answer. So these rules are a part
+//! of its format, which `docs/reference/saved-files.md` defines. A file of version 4 lists its reads,
+//! and is valid if their results decide the check, whichever they are.
 
 use std::cell::Cell;
 
+use freshledger_protocol::limits::SHARD_READS_MAX;
 use freshledger_protocol::{ObjectKind, Read};
 
 use crate::evaluator::{ChainEnd, Evaluation, Query};
 use crate::{
     Certified, CheckDriver, CheckResult, CheckStep, Conclusion, Decision, InvalidProof, ProvenRead,
-    ReadResult, ResultSet, evaluate_check,
+    ReadResult, ResultSet, TooManyGroups, evaluate_check,
 };
 
 /// A check's result, and [`SavedCheck::is_account_unvalidated`](super::SavedCheck).
@@ -22,11 +24,15 @@ pub(super) struct CheckSteps {
     /// The reads of the next step.
     pub(super) reads: Vec<Read>,
     pub(super) format_version: u32,
+    /// While a file of version 4 is verified, the reads of its later steps, in reverse order.
+    pub(super) listed_reads: Option<Vec<Vec<Read>>>,
 }
 
 impl CheckSteps {
-    pub(super) fn new(query: Query, format_version: u32) -> Self {
-        Self { reads: query.list_first_reads(), driver: CheckDriver::new(query), format_version }
+    pub(super) fn new(query: Query) -> Self {
+        let format_version = if query.goals.sufficient_role.is_some() { 4 } else { 2 };
+        let (reads, driver) = (query.list_first_reads(), CheckDriver::new(query));
+        Self { reads, driver, format_version, listed_reads: None }
     }
 
     /// Takes the results of `self.reads`. Returns `None` if another step is needed.
@@ -38,19 +44,42 @@ impl CheckSteps {
             if self.format_version == 1 {
                 return Err(InvalidProof::FieldMismatch("format_version"));
             }
-            self.format_version = 3;
+            let is_new_format = results.iter().any(|result| result.get_extension().is_some());
+            self.format_version = self.format_version.max(if is_new_format { 4 } else { 3 });
         }
         let previous = self.driver.find_result(self.driver.get_query().get_subject_read()).cloned();
         self.driver.record_results(results);
         if self.format_version == 1 {
             return self.finish_version_1_step(&results[0], previous.as_ref());
         }
-        let no_results = ResultSet::default();
-        match self.driver.decide_with_rule(&no_results, |it| self.require_group_time(it)) {
+        if let Some(reads) = self.listed_reads.as_mut().and_then(Vec::pop) {
+            self.reads = reads;
+            return Ok(None);
+        }
+        let (no_results, is_listed) = (ResultSet::default(), self.format_version == 4);
+        let adjust_reads = |evaluation: &mut Evaluation<'_, Certified>| {
+            if !is_listed {
+                self.require_open_groups(evaluation);
+                self.require_group_time(evaluation);
+            }
+        };
+        match self.driver.decide_with_rule(&no_results, adjust_reads) {
             CheckStep::Decided(result) => return Ok(Some((result, false))),
             CheckStep::Undecided(next) => self.reads = list_next_reads(&next, previous.is_none()),
+            CheckStep::TooManyGroups => return Err(InvalidProof::TooManyGroups(TooManyGroups)),
         }
+        self.reads.truncate(if is_listed { SHARD_READS_MAX } else { usize::MAX });
         Ok(None)
+    }
+
+    /// A file reads each group above the direct role, even one that is below another group's.
+    fn require_open_groups(&self, evaluation: &mut Evaluation<'_, Certified>) {
+        let groups = evaluation.list_open_paths().iter().map(|(group, _)| *group);
+        let reads =
+            Vec::from_iter(groups.map(|it| self.driver.get_query().build_membership_read(it)));
+        evaluation.missing_reads.extend(reads);
+        evaluation.missing_reads.sort_unstable();
+        evaluation.missing_reads.dedup();
     }
 
     /// A file reads the time for any expiring membership, even for one that no longer matters.
@@ -104,7 +133,7 @@ impl CheckSteps {
     }
 }
 
-/// Lists the reads of the next step of version 2 or 3.
+/// Lists the reads of the next step from version 2 on.
 fn list_next_reads(conclusion: &Conclusion<'_>, is_first_step: bool) -> Vec<Read> {
     let Evaluation { chain, account, missing_reads, .. } = &conclusion.evaluation;
     let (document, account) = (chain.get_subject(), account.map(ReadResult::read));
@@ -136,5 +165,7 @@ fn is_decided_by(current: &ProvenRead, earlier: &Evaluation<'_, Certified>) -> b
         membership.entries()[0].added_index.is_some_and(|added_index| added_index < known_size)
     };
     earlier.decision == Decision::Denied
-        || earlier.list_deciding_paths().iter().any(|path| path.membership.is_none_or(is_validated))
+        || earlier.list_deciding_paths().iter().any(|path| {
+            path.entries.get(1).is_none_or(|membership| is_validated(membership.record))
+        })
 }

@@ -56,11 +56,13 @@ pub(super) struct Transcript {
     /// The heads of `steps` alone.
     tracker: HeadTracker,
     steps: Vec<RecordedStep>,
+    /// Further bytes to which the next nonce commits.
+    pub(super) nonce_suffix: Vec<u8>,
 }
 
 impl Transcript {
     pub(super) fn new(manifest: TrustedManifest) -> Self {
-        Self { tracker: HeadTracker::new(manifest), steps: Vec::new() }
+        Self { tracker: HeadTracker::new(manifest), steps: Vec::new(), nonce_suffix: Vec::new() }
     }
 
     pub(super) fn manifest(&self) -> &TrustedManifest {
@@ -74,7 +76,13 @@ impl Transcript {
     pub(super) fn derive_nonce(&self, seed: [u8; 32]) -> Nonce {
         let Some(step) = self.steps.last() else { return Nonce(seed) };
         let hasher = Sha256::new_with_prefix(NONCE_DOMAIN).chain_update(seed);
-        Nonce(hasher.chain_update(encode(&step.responses)).finalize().into())
+        Nonce(
+            hasher
+                .chain_update(encode(&step.responses))
+                .chain_update(&self.nonce_suffix)
+                .finalize()
+                .into(),
+        )
     }
 
     /// Verifies a step, and appends it if `decode_results` accepts the results of all `requests`.

@@ -1,7 +1,7 @@
 //! Saved checks, histories and heads.
 
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{LeafRead, Nonce, Role};
+use freshledger_protocol::{FormatVersion, LeafRead, Nonce, Role};
 use freshledger_verifier::*;
 use serde_json::{Value, json};
 
@@ -48,6 +48,13 @@ fn record_check(script: &str, principal: &str) -> SavedCheck {
     let mut ledger = TestLedger::new(4, script);
     let recorder = create_recorder(&ledger, principal);
     run_recorder(&mut ledger, recorder)
+}
+
+/// Applies `script` to the empty `ledger` under format version 3.
+fn apply_old_script(mut ledger: TestLedger, script: &str) -> TestLedger {
+    ledger.format_version = FormatVersion::V3;
+    ledger.apply_script(script);
+    ledger
 }
 
 fn verify_check(text: &str) -> Result<Box<SavedCheck>, FileError> {
@@ -270,7 +277,8 @@ fn version_1_allow_whose_last_step_proves_the_revocation_is_rejected() {
 
 #[test]
 fn allow_without_its_account_step_verifies_only_as_an_unvalidated_version_1_file() {
-    let mut ledger = TestLedger::with_separate_shards("grant d user:u editor");
+    let mut ledger =
+        apply_old_script(TestLedger::with_separate_shards(""), "grant d user:u editor");
     let recorder = create_recorder(&ledger, "user:u");
     let text = run_recorder(&mut ledger, recorder).to_json();
     let mut file: Value = serde_json::from_str(&text).unwrap();
@@ -283,9 +291,9 @@ fn allow_without_its_account_step_verifies_only_as_an_unvalidated_version_1_file
 #[test]
 fn version_1_file_that_needs_no_account_step_is_fully_validated() {
     for (mut ledger, principal) in [
-        (TestLedger::new(1, "grant d user:u editor"), "user:u"),
-        (TestLedger::with_separate_shards("grant d anyone editor"), "anyone"),
-        (TestLedger::with_separate_shards("grant d user:v editor"), "user:u"),
+        (apply_old_script(TestLedger::new(1, ""), "grant d user:u editor"), "user:u"),
+        (apply_old_script(TestLedger::with_separate_shards(""), "grant d anyone editor"), "anyone"),
+        (apply_old_script(TestLedger::with_separate_shards(""), "grant d user:v editor"), "user:u"),
     ] {
         let recorder = create_recorder(&ledger, principal);
         let saved = run_recorder(&mut ledger, recorder);
@@ -322,7 +330,9 @@ fn saved_check_of_a_new_record_has_version_3_and_cannot_pass_for_an_older_one() 
         ("grant d anyone viewer 0", Decision::Denied),
         ("grant d anyone viewer; suspend user:u", Decision::Denied),
     ] {
-        let text = record_check(script, "user:u").to_json();
+        let mut ledger = apply_old_script(TestLedger::new(4, ""), script);
+        let recorder = create_recorder(&ledger, "user:u");
+        let text = run_recorder(&mut ledger, recorder).to_json();
         let saved = verify_check(&text).unwrap();
         assert_eq!((saved.result.decision, saved.format_version), (expected, 3), "{script}");
         for version in [1, 2] {

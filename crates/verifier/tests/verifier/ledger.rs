@@ -148,7 +148,7 @@ pub(crate) trait HandleReads {
 impl HandleReads for PlannedCheck {
     fn handle_reads(&mut self, results: &[ProvenRead]) -> Option<CheckResult> {
         self.record_results(results);
-        self.plan_step(&ResultSet::default())
+        self.plan_step(&ResultSet::default()).map(Result::unwrap)
     }
 }
 

@@ -82,7 +82,7 @@ impl Run {
                 self.shared_results.insert_result(result);
             }
             if let Some(result) = check.plan_step(&self.shared_results) {
-                return result;
+                return result.unwrap();
             }
         }
         panic!("the check does not end: {check:?}");
@@ -99,7 +99,7 @@ impl Run {
             let results = verify_proof(&answer.head.state_root, &queries, &answer.state_proof);
             records.iter_mut().zip(results.unwrap().iter()).for_each(|(all, it)| all.extend(it));
         }
-        ReadResult::decode_unproven(read, [&records[0], &records[1]]).unwrap()
+        ReadResult::decode_unproven(read, [&records[0], &records[1]], false, ()).unwrap()
     }
 }
 

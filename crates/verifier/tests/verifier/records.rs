@@ -33,7 +33,8 @@ fn build_grant(principal: &str, role: &str, inherited_from: Option<&str>) -> Val
 #[test]
 fn check_names_the_highest_grant_of_the_chain_and_the_ancestor_that_decides() {
     let base = "set-parent d f; set-parent f top; grant d user:u viewer; grant top group:g editor; add g user:u";
-    let inherited = build_grant("group:g", "editor", Some("top"));
+    let mut inherited = build_grant("group:g", "editor", Some("top"));
+    inherited["via_folders"] = json!(["f"]);
     let own = json!({ "grant": build_grant("user:u", "viewer", None) });
     for (script, decision, explanation) in [
         ("", Decision::Allowed(Role::Editor), json!({ "grant": inherited })),

@@ -1,6 +1,6 @@
 //! Passes the results of a call's reads to its checks, and evaluates those whose step has ended.
 
-use freshledger_verifier::ProvenRead;
+use freshledger_verifier::{CheckResult, ProvenRead};
 
 use super::CheckCall;
 use super::running_check::{CheckState, ReadTag};
@@ -138,7 +138,7 @@ impl CheckCall<'_> {
             self.share.set_held_bytes(&mut running.held_bytes, byte_count);
             return false;
         };
-        if let Some(signers_time) = result.signers_time {
+        if let Ok(CheckResult { signers_time: Some(signers_time), .. }) = result {
             state.clock_alert.compare_clocks(
                 signers_time,
                 now,
@@ -146,7 +146,7 @@ impl CheckCall<'_> {
             );
         }
         self.share.set_held_bytes(&mut running.held_bytes, 0);
-        self.checks[check_index] = CheckState::Finished(Ok(result));
+        self.checks[check_index] = CheckState::Finished(result.map_err(Error::from));
         self.decided_count += 1;
         true
     }
