@@ -97,6 +97,7 @@ pub fn build_startup(node: u8) -> Startup {
         next_wal_sequence: 2,
         checkpoints: vec![machine.version().clone()],
         mark: None,
+        cell_index: None,
         voucher: None,
         fence_record: Default::default(),
     }

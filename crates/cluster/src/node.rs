@@ -12,7 +12,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use freshledger_protocol::{DiskSurvey, Voucher};
-use freshledger_server::NodeConfig;
+use freshledger_server::{NodeConfig, NodeExit};
 use freshledger_transport::{FileAccess, write_file_atomically};
 use rustix::process::Signal;
 
@@ -42,8 +42,8 @@ pub fn run_node_process(config_path: &Path) -> Result<(), ClusterError> {
     if voucher_path.exists() {
         fs::remove_file(&voucher_path).with_path(&voucher_path)?;
     }
-    freshledger_server::run_node(config, voucher)?;
-    if read_own_voucher(&voucher_path).is_some() {
+    let exit = freshledger_server::run_node(config, voucher)?;
+    if exit == NodeExit::Restart || read_own_voucher(&voucher_path).is_some() {
         return Err(Command::new(&program).args(env::args_os().skip(1)).exec()).with_path(&program);
     }
     Ok(())

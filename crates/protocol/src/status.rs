@@ -67,6 +67,46 @@ pub struct ClockStatus {
     pub accepts_expiries: bool,
 }
 
+/// What a host that holds signing keys does now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HostState {
+    /// A spare that no cell has claimed.
+    Empty,
+    /// A spare that lacks data of its cell, or whose disk does not sync.
+    Copying,
+    /// A spare that its cell can promote.
+    Ready,
+    /// A member of its cell.
+    Voter,
+    /// A replaced member that still has its signing key.
+    Retired,
+}
+
+impl HostState {
+    /// Returns whether no link has admitted the identity that the host uses.
+    pub fn is_spare(self) -> bool {
+        matches!(self, Self::Empty | Self::Copying | Self::Ready)
+    }
+}
+
+impl std::fmt::Display for HostState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
+}
+
+/// The status of a voter's or a spare's host.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostStatus {
+    /// Its state.
+    pub state: HostState,
+    /// The index of its cell, unless it is empty.
+    pub cell: Option<usize>,
+    /// The identities on its disk that no link has admitted.
+    pub identity_count: usize,
+}
+
 /// The status of one node.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct NodeStatus {
@@ -99,6 +139,9 @@ pub struct StatusDetails {
     pub format_version: Option<u8>,
     /// The newest format version that the node's program supports.
     pub supported_format_version: Option<u8>,
+    /// The state of its host, unless it is a learner.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host: Option<HostStatus>,
     /// The comparison of its clock with its peers'.
     pub clock: Option<ClockStatus>,
     /// The members of its cell that it finds slow, itself included.

@@ -22,6 +22,9 @@ pub struct DiskSurvey {
     pub voucher: Voucher,
     /// The peers without a recent answer.
     pub silent_peers: Vec<NodeId>,
+    /// The spares' hosts that did not answer a query for links. They may have replaced members.
+    #[serde(default)]
+    pub silent_hosts: Vec<NodeId>,
 }
 
 impl DiskSurvey {

@@ -86,6 +86,7 @@ fn start_node(node: u8) -> Consensus {
         next_wal_sequence: 2,
         checkpoints: checkpoints.map(Arc::new).collect(),
         mark: None,
+        cell_index: None,
         voucher: None,
         fence_record: Default::default(),
     };

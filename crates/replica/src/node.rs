@@ -1,18 +1,19 @@
-//! One node, a voter or a learner, behind a single set of inputs and outputs.
+//! One node, a voter, a learner or a spare, behind a single set of inputs and outputs.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    AvoidedShares, DiskSurvey, FormatVersion, Greeting, MembershipChange, NodeId, NodeStatus,
-    Roster, ShardId, ShardMask, SignedLearnerList, SignedManifest,
+    AvoidedShares, Cell, DiskSurvey, FormatVersion, Greeting, HostState, HostStatus, Identity,
+    MembershipChange, NodeId, NodeStatus, Roster, ShardId, ShardMask, Signed, SignedLearnerList,
+    SignedManifest,
 };
 
 use crate::certification::{CertificationMetrics, CertificationTuning, LearnerCoordinator};
 use crate::consensus::{
-    ConsensusCounters, FenceRecord, Follower, FrameError, LearnerMetrics, MemberQueueWaits,
-    MembershipError, ServiceDelays, Startup, StartupError,
+    ConsensusCounters, FenceRecord, Follower, FollowerHost, FrameError, HostAction, LearnerMetrics,
+    MemberQueueWaits, MembershipError, ServiceDelays, Startup, StartupError,
 };
 use crate::output::replace_refusals;
 use crate::voter::Voter;
@@ -28,11 +29,14 @@ use crate::{
 /// Results of storage work for a shard that has left the node are ignored.
 pub struct Node {
     role: Role,
+    tuning: CertificationTuning,
+    now: Time,
 }
 
 #[expect(clippy::large_enum_variant, reason = "a process has one node")]
 enum Role {
     Voter(Voter),
+    /// A learner or a spare.
     Learner(Follower, LearnerCoordinator),
 }
 
@@ -64,23 +68,48 @@ pub struct NodeMetrics {
 impl Node {
     /// Restores a voter. Call [`Self::flush`] next.
     pub fn new(startup: Startup, tuning: CertificationTuning) -> Result<Self, StartupError> {
-        Ok(Self { role: Role::Voter(Voter::new(startup, tuning)?) })
+        let now = startup.now;
+        Ok(Self { role: Role::Voter(Voter::new(startup, tuning)?), tuning, now })
     }
 
-    /// Restores a learner, which `list` must include. Call [`Self::flush`] next.
+    /// Restores a learner in `zone`. Call [`Self::flush`] next.
     pub fn new_learner(
         startup: Startup<()>,
-        list: SignedLearnerList,
+        zone: String,
         tuning: CertificationTuning,
     ) -> Result<Self, StartupError> {
-        let (identity, versions) = (startup.build_identity()?, &startup.checkpoints);
+        Self::new_follower(startup, tuning, |startup| Follower::new(startup, zone))
+    }
+
+    /// Restores a host that has `identity`: a voter if its cell has admitted that, and otherwise a
+    /// spare, which becomes one by itself. Call [`Self::flush`] next.
+    pub fn new_spare(
+        startup: Startup,
+        identity: Signed<Identity>,
+        tuning: CertificationTuning,
+    ) -> Result<Self, StartupError> {
+        match startup.is_admitted() {
+            true => Self::new(startup, tuning),
+            false => Self::new_follower(startup, tuning, |it| Follower::new_spare(it, identity)),
+        }
+    }
+
+    fn new_follower<Key: Clone>(
+        startup: Startup<Key>,
+        tuning: CertificationTuning,
+        create_follower: impl FnOnce(Startup<Key>) -> Result<Follower, StartupError>,
+    ) -> Result<Self, StartupError> {
+        let now = startup.now;
+        let identity = startup.clone().with_key(()).build_identity()?;
         let coordinator =
-            LearnerCoordinator::new(identity, tuning, startup.seed, startup.now, versions);
-        Ok(Self { role: Role::Learner(Follower::new(startup, list)?, coordinator) })
+            LearnerCoordinator::new(identity, tuning, startup.seed, now, &startup.checkpoints);
+        let role = Role::Learner(create_follower(startup)?, coordinator);
+        Ok(Self { role, tuning, now })
     }
 
     /// Advances the clock. `now.monotonic` must not decrease.
     pub fn handle_time(&mut self, now: Time) {
+        self.now = now;
         match &mut self.role {
             Role::Voter(Voter { consensus, certification, .. }) => {
                 consensus.handle_time(now);
@@ -143,10 +172,29 @@ impl Node {
         }
     }
 
-    /// Returns the hosts, decisions and hold that a voter has applied.
+    /// Returns the hosts, decisions and hold that a voter, or a follower that has caught up, has applied.
     pub fn find_roster(&self) -> Option<Arc<Roster>> {
-        let Role::Voter(voter) = &self.role else { return None };
-        Some(Arc::clone(voter.consensus.get_roster()))
+        match &self.role {
+            Role::Voter(voter) => Some(Arc::clone(voter.consensus.get_roster())),
+            Role::Learner(follower, _) => follower.find_roster().cloned(),
+        }
+    }
+
+    /// Adopts the chain of any host of the cluster, if that shows a later epoch of the node's cell.
+    pub fn handle_host_manifest(
+        &mut self,
+        manifest: SignedManifest,
+    ) -> Result<(), MembershipError> {
+        let (offered, own_cell) =
+            (manifest.get_unverified(), dispatch!(&self.role, (log, _) => log.cell()));
+        let is_later = |cell: &Cell| cell.epoch > own_cell.epoch && cell.extends(own_cell);
+        if !offered.is_chained || !offered.cells.iter().any(is_later) {
+            return Ok(());
+        }
+        match &mut self.role {
+            Role::Voter(voter) => voter.consensus.adopt_newer_manifest(&manifest),
+            Role::Learner(follower, _) => follower.handle_manifest(manifest),
+        }
     }
 
     /// Adopts `list` if it is newer, and returns the version that the node then holds. The nodes of
@@ -240,9 +288,7 @@ impl Node {
 
     /// Notes that all WAL records up to `sequence` are durable and their mark is stored.
     pub fn handle_wal_synced(&mut self, sequence: u64) {
-        if let Role::Voter(voter) = &mut self.role {
-            voter.consensus.handle_wal_synced(sequence);
-        }
+        dispatch!(&mut self.role, (log, _) => log.handle_wal_synced(sequence));
     }
 
     /// Takes the result of one entry of an [`Output::Apply`].
@@ -271,10 +317,8 @@ impl Node {
 
     /// Notes that a checkpoint of `shard` at `position` is durable.
     pub fn handle_checkpoint_saved(&mut self, shard: ShardId, position: RaftPosition) {
-        if self.is_hosted(shard)
-            && let Role::Voter(voter) = &mut self.role
-        {
-            voter.consensus.handle_checkpoint_saved(shard, position);
+        if self.is_hosted(shard) {
+            dispatch!(&mut self.role, (log, _) => log.handle_checkpoint_saved(shard, position));
         }
     }
 
@@ -328,6 +372,32 @@ impl Node {
         replace_refusals(outputs, first_index, ShardMask(u64::MAX) - shards, || {
             Refusal::ManifestOutdated(Box::new(self.manifest().clone()))
         });
+        self.promote_spare(outputs);
+    }
+
+    /// Replaces an admitted spare by a voter with the same shards, once their checkpoints are durable.
+    fn promote_spare(&mut self, outputs: &mut Vec<Output>) {
+        let Role::Learner(follower, coordinator) = &mut self.role else { return };
+        if !follower.advance_promotion() {
+            return;
+        }
+        let startup = follower.build_voter_startup(coordinator.list_versions(), self.now);
+        tracing::info!(node = %startup.node, epoch = follower.cell().epoch.0, "promoted to a voter");
+        coordinator.retain_shards(ShardMask::EMPTY);
+        coordinator.flush(follower, outputs);
+        let voter = Voter::new(startup, self.tuning);
+        self.role = Role::Voter(voter.expect("the root key signs one key for each id"));
+        self.flush(outputs);
+    }
+
+    /// Returns what the runtime must do for a change of role. Call it after the outputs of each flush.
+    pub fn poll_host_action(&mut self) -> Option<HostAction> {
+        dispatch!(&mut self.role, (log, _) => log.poll_host_action())
+    }
+
+    /// Returns the hosts that may follow the cell, if they have changed. Call it after each flush.
+    pub fn poll_hosts(&mut self) -> Option<Vec<FollowerHost>> {
+        dispatch!(&mut self.role, (log, _) => log.poll_hosts())
     }
 
     /// Returns the present round trip to the fastest peer.
@@ -389,9 +459,19 @@ impl Node {
         Greeting { has_complete_filter: Some(false), ..greeting }
     }
 
-    /// Returns the node's report to operators.
+    /// Returns the node's report to operators. The runtime fills in the host's `identity_count`.
     pub fn status(&self) -> NodeStatus {
-        dispatch!(&self.role, (log, _) => log.status())
+        let (state, cell) = match &self.role {
+            Role::Voter(Voter { consensus, .. }) => {
+                let state =
+                    if consensus.is_retired() { HostState::Retired } else { HostState::Voter };
+                (Some(state), Some(consensus.get_cell_index()))
+            }
+            Role::Learner(follower, _) => (follower.find_host_state(), follower.get_cell_index()),
+        };
+        let mut status = dispatch!(&self.role, (log, _) => log.status());
+        status.details.host = state.map(|state| HostStatus { state, cell, identity_count: 0 });
+        status
     }
 
     /// Returns the active format version. No leaf that the node has applied has a higher one.
@@ -399,11 +479,12 @@ impl Node {
         dispatch!(&self.role, (log, _) => log.format_version())
     }
 
-    /// Returns the shards of a voter whose logs three members contradict. No peer may copy them.
-    pub fn get_diverged_shards(&self) -> ShardMask {
+    /// Returns the shards that no peer may copy: those of a voter whose logs three members contradict,
+    /// and all of a node that is no voter.
+    pub fn get_uncopyable_shards(&self) -> ShardMask {
         match &self.role {
             Role::Voter(voter) => voter.consensus.get_diverged_shards(),
-            Role::Learner(..) => ShardMask::EMPTY,
+            Role::Learner(follower, _) => follower.get_hosted_shards(),
         }
     }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use freshledger_protocol::{NodeId, NodeRole, PublicKey};
+use freshledger_protocol::{NodeId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveSettings, StorageSettings};
@@ -21,13 +21,13 @@ pub struct ConfigError {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
-    /// The node's id in the manifest.
+    /// The host's first id.
     pub id: NodeId,
     /// The cluster's root public key.
     pub root_public_key: PublicKey,
     /// The signed manifest. The node replaces it when it learns a newer one.
     pub manifest_file: PathBuf,
-    /// A voter's private signing key. A learner has none.
+    /// The private key of a founding voter's first identity. A spare or a learner has none.
     pub signing_key_file: Option<PathBuf>,
     /// The learner whose data directory this voter has taken over.
     pub promoted_from: Option<NodeId>,
@@ -71,11 +71,6 @@ pub struct ClientSettings {
 }
 
 impl NodeConfig {
-    /// A node without a signing key is a learner.
-    pub(crate) fn get_role(&self) -> NodeRole {
-        if self.signing_key_file.is_some() { NodeRole::Voter } else { NodeRole::Learner }
-    }
-
     /// Reads the configuration at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let build_error = |reason: String| ConfigError { path: path.to_owned(), reason };

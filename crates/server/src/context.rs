@@ -1,9 +1,10 @@
 //! State that the node's network tasks share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
 
-use freshledger_protocol::{FormatVersion, Greeting, NodeId, NodeRole, ShardId, ShardMask};
+use freshledger_protocol::{FormatVersion, Greeting, NodeId, ShardId, ShardMask};
 use freshledger_service::{Completion, Service};
 use freshledger_transport::NodeTls;
 use parking_lot::Mutex;
@@ -16,10 +17,12 @@ use crate::metrics::Metrics;
 use crate::shards::Shards;
 
 pub(crate) struct NodeContext {
+    /// No cell has the index of an empty spare.
     pub(crate) cell_index: usize,
     /// The shards that the node opened at its start. Some may have moved to another cell since.
     pub(crate) hosted_shards: ShardMask,
-    pub(crate) role: NodeRole,
+    /// The host's identities after the one that the node uses.
+    pub(crate) later_identity_count: AtomicUsize,
     pub(crate) archive_digest: Option<String>,
     pub(crate) manifests: Arc<ManifestStore>,
     pub(crate) learners: Arc<LearnerStore>,
@@ -46,12 +49,13 @@ impl NodeContext {
         expiry.is_some_and(|expiry| Instant::now() < expiry)
     }
 
-    /// Returns whether the cluster no longer lists the host with the identity `node`.
+    /// Returns whether the host with the identity `node` was removed, as far as this cell knows.
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {
-        let manifest = self.manifests.get_newest();
-        let is_host = |id: NodeId| id.to_host() == node.to_host();
-        !manifest.contents.members().any(|member| is_host(member.id))
-            && !self.learners.list_learners().iter().any(|learner| is_host(learner.id))
+        let manifest = &self.manifests.get_newest().contents;
+        let cell = manifest.find_cell(self.cell_index);
+        let version = cell.and_then(|cell| self.shards.find_version(cell.get_ordering_shard()));
+        version.is_some_and(|it| it.roster.removals.contains_key(&node.to_host()))
+            || self.learners.is_removed(node, manifest)
     }
 
     pub(crate) fn deliver_notifications(&self) {

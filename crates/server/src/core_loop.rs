@@ -2,11 +2,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, NodeStatus, ReplicaState};
+use freshledger_replica::consensus::HostAction;
 use freshledger_replica::{Node, Output, Time};
 use freshledger_service::Completion;
 use procfs::FromRead;
@@ -97,11 +99,12 @@ impl CoreLoop {
         }
     }
 
-    /// Runs until the node has drained after [`Event::Stop`], or until [`Event::Failed`].
+    /// Runs until the node has drained after [`Event::Stop`], until [`Event::Failed`], or until the
+    /// host must carry out an action that ends the node.
     pub(crate) async fn run(
         mut self,
         mut queue: mpsc::UnboundedReceiver<Event>,
-    ) -> Result<(), NodeError> {
+    ) -> Result<Option<HostAction>, NodeError> {
         let (mut events, mut outputs) = (Vec::new(), Vec::new());
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         while !self.has_drained() {
@@ -115,9 +118,17 @@ impl CoreLoop {
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             self.node.flush(&mut outputs);
             self.publish_format_version();
+            if let Some(hosts) = self.node.poll_hosts() {
+                self.context.learners.replace_hosts(hosts);
+            }
             self.execute_outputs(&mut outputs);
+            match self.node.poll_host_action() {
+                Some(HostAction::SaveCheckpoints) => self.context.shards.request_checkpoints(),
+                Some(action) => return Ok(Some(action)),
+                None => {}
+            }
             self.evidence.send_replies(&mut self.node, &self.context);
-            self.context.shards.set_diverged_shards(self.node.get_diverged_shards());
+            self.context.shards.set_uncopyable_shards(self.node.get_uncopyable_shards());
             *self.context.greeting.lock() = self.node.build_greeting();
             self.publish_leases();
             self.context.service.handle_peer_round_trip(self.node.get_peer_round_trip());
@@ -135,7 +146,7 @@ impl CoreLoop {
                 tokio::task::yield_now().await;
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn publish_format_version(&self) {
@@ -240,6 +251,11 @@ impl CoreLoop {
                     reply,
                 );
             }
+            Event::HostManifest(manifest) => {
+                if let Err(error) = self.node.handle_host_manifest(*manifest) {
+                    tracing::warn!(%error, "ignored the chain of another host");
+                }
+            }
             Event::GetRoster(reply) => drop(reply.send(self.node.find_roster())),
             Event::ChangeMembership(change, reply) => {
                 drop(reply.send(self.node.handle_membership_change(*change)))
@@ -276,6 +292,10 @@ impl CoreLoop {
         status.missing_segment_count = shards.count_missing_segments();
         status.details.lacks_runtime_mark = self.context.metrics.runtime_mark_missing.get() == 1;
         status.details.archive_digest = self.context.archive_digest.clone();
+        if let Some(host) = &mut status.details.host {
+            host.identity_count = self.context.later_identity_count.load(Relaxed)
+                + usize::from(host.state.is_spare());
+        }
         status.details.is_isolated =
             self.isolated_at.is_some_and(|start| start.elapsed() >= ISOLATION_TIMEOUT);
         for replica in

@@ -69,7 +69,7 @@ pub(crate) fn lock_data_directory(config: &NodeConfig) -> Result<File, NodeError
     }
 }
 
-/// A learner has no `start_file`.
+/// Only a founding member has a `start_file`.
 pub(crate) fn recover_wal(
     config: &NodeConfig,
     start_file: Option<&StartFile>,
@@ -83,8 +83,10 @@ pub(crate) fn recover_wal(
             .push(record.sequence, &record.payload)
             .map_err(|error| build_directory_error(config, error))?;
     }
-    if let Some(learner) = crate::promotion::find_unverified_origin(config)
-        && replay.check_owner(cluster_id, config.id) == Err(StartupError::WrongNode(learner))
+    // A host uses a later identity only after it has deleted the earlier one's key.
+    if let Err(StartupError::WrongNode(owner)) = replay.check_owner(cluster_id, config.id)
+        && (crate::promotion::find_unverified_origin(config) == Some(owner)
+            || (owner.to_host() == config.id.to_host() && owner < config.id))
     {
         drop(wal);
         wal::discard_segments(&get_wal_directory(config), None)?;

@@ -46,6 +46,8 @@ pub(crate) enum Event {
     GetRoster(oneshot::Sender<Option<Arc<Roster>>>),
     /// The reply is whether the applied state has the change.
     ChangeMembership(Box<MembershipChange>, oneshot::Sender<Result<bool, Refusal>>),
+    /// The unverified chain of another host.
+    HostManifest(Box<SignedManifest>),
     Evidence(Box<EvidenceEvent>),
     Stop,
     Failed(NodeError),

@@ -1,9 +1,10 @@
 //! A node's share of a host that runs several nodes, as a loopback cluster's does.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
 use freshledger_protocol::limits::CELL_SIZE;
-use freshledger_protocol::{Manifest, NodeId, NodeLocation};
+use freshledger_protocol::{Manifest, NodeId};
 
 /// With one thread in a pool, a single slow task would delay all others.
 const POOL_THREAD_COUNT_MIN: usize = 2;
@@ -16,10 +17,12 @@ pub(crate) struct HostShare {
 }
 
 impl HostShare {
-    pub(crate) fn new(node: NodeId, manifest: &Manifest, learners: &[NodeLocation]) -> Self {
+    /// `followers` are the learners and spares that are known before the shards are open.
+    pub(crate) fn new(node: NodeId, manifest: &Manifest, followers: &[(NodeId, String)]) -> Self {
         let members = manifest.members().map(|it| (it.id, it.peer_address.as_str()));
-        let learners = learners.iter().map(|it| (it.id, it.peer_address.as_str()));
-        Self::from_addresses(node, &Vec::from_iter(members.chain(learners)))
+        let followers = followers.iter().map(|(id, address)| (*id, address.as_str()));
+        let addresses = BTreeMap::from_iter(members.chain(followers));
+        Self::from_addresses(node, &Vec::from_iter(addresses))
     }
 
     pub(crate) fn from_addresses(node: NodeId, peer_addresses: &[(NodeId, &str)]) -> Self {

@@ -1,5 +1,6 @@
-//! The node's newest list of learners, in memory and in its file.
+//! The hosts that may follow the node's cell, and the file with the list of learners.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,11 +8,14 @@ use std::sync::Arc;
 use freshledger_protocol::{
     LearnerList, Manifest, NodeId, NodeLocation, PublicKey, SignedLearnerList,
 };
+use freshledger_replica::consensus::FollowerHost;
 use freshledger_transport::{FileError, LEARNERS_FILE, TextFile};
 use parking_lot::{Mutex, RwLock};
 
 #[derive(Debug)]
 pub(crate) struct LearnerStore {
+    /// As of the core's last flush.
+    hosts: RwLock<Vec<FollowerHost>>,
     /// With its verified contents.
     newest: RwLock<Option<(SignedLearnerList, LearnerList)>>,
     path: PathBuf,
@@ -46,7 +50,12 @@ impl LearnerStore {
         }
         let result = result.map_err(|reason| FileError::new(&path, reason));
         let newest = if is_required { Some(result?) } else { result.ok() };
-        Ok(Self { newest: RwLock::new(newest), path, saved_version: Mutex::default() })
+        Ok(Self {
+            hosts: RwLock::default(),
+            newest: RwLock::new(newest),
+            path,
+            saved_version: Mutex::default(),
+        })
     }
 
     /// Makes a list that the core has adopted the newest, and saves it in the background.
@@ -88,6 +97,21 @@ impl LearnerStore {
 
     pub(crate) fn list_learners(&self) -> Vec<NodeLocation> {
         self.newest.read().as_ref().map(|(_, list)| list.learners.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn replace_hosts(&self, hosts: Vec<FollowerHost>) {
+        *self.hosts.write() = hosts;
+    }
+
+    pub(crate) fn find_host(&self, node: NodeId) -> Option<FollowerHost> {
+        self.hosts.read().iter().find(|host| host.has_id(node)).cloned()
+    }
+
+    /// Returns the peer address of each host that has identities.
+    pub(crate) fn list_spare_hosts(&self) -> BTreeMap<NodeId, String> {
+        let hosts = self.hosts.read();
+        let locations = hosts.iter().filter(|host| host.is_spare).map(|host| &host.location);
+        locations.map(|it| (it.id, it.peer_address.clone())).collect()
     }
 
     pub(crate) fn is_removed(&self, node: NodeId, manifest: &Manifest) -> bool {

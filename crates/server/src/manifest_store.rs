@@ -30,22 +30,17 @@ pub(crate) struct ManifestStore {
     newest: RwLock<Arc<VerifiedManifest>>,
     root_key: PublicKey,
     path: PathBuf,
-    /// The version that this process has synced. Locked during a write, so that an older manifest
+    /// The chain that this process has synced. Locked during a write, so that an older manifest
     /// never replaces a newer one.
-    saved_version: Mutex<Option<u64>>,
+    saved: Mutex<Option<Arc<VerifiedManifest>>>,
 }
 
 impl ManifestStore {
     pub(crate) fn load(path: PathBuf, root_key: &PublicKey) -> Result<Self, FileError> {
-        let manifest = VerifiedManifest::load(&path, root_key)?;
+        let manifest = Arc::new(VerifiedManifest::load(&path, root_key)?);
         // The previous process may have been killed between a rename and its sync.
-        let saved_version = Mutex::new(sync_file(&path).ok().map(|()| manifest.contents.version));
-        Ok(Self {
-            newest: RwLock::new(Arc::new(manifest)),
-            root_key: *root_key,
-            path,
-            saved_version,
-        })
+        let saved = Mutex::new(sync_file(&path).ok().map(|()| Arc::clone(&manifest)));
+        Ok(Self { newest: RwLock::new(manifest), root_key: *root_key, path, saved })
     }
 
     /// Makes a manifest that the core has adopted the newest, and saves it in the background.
@@ -55,7 +50,7 @@ impl ManifestStore {
         signed: SignedManifest,
         handle_saved: impl FnOnce(&Manifest) + Send + 'static,
     ) {
-        let contents = signed.open(&self.root_key).expect("the core verified the manifest").clone();
+        let contents = signed.get_unverified().clone();
         *self.newest.write() = Arc::new(VerifiedManifest { signed, contents });
         let store = Arc::clone(self);
         tokio::task::spawn_blocking(move || match store.save_newest() {
@@ -68,18 +63,18 @@ impl ManifestStore {
 
     /// Blocks until the newest manifest is durable in the file, and returns it.
     pub(crate) fn save_newest(&self) -> Result<Arc<VerifiedManifest>, FileError> {
-        let mut saved_version = self.saved_version.lock();
+        let mut saved = self.saved.lock();
         let newest = self.get_newest();
-        if *saved_version != Some(newest.contents.version) {
+        if !saved.as_ref().is_some_and(|saved| Arc::ptr_eq(saved, &newest)) {
             newest.signed.save(&self.path)?;
-            *saved_version = Some(newest.contents.version);
+            *saved = Some(Arc::clone(&newest));
         }
         Ok(newest)
     }
 
     /// Rewrites the file unless it holds a validly signed manifest, and returns whether it did.
     pub(crate) fn scrub_file(&self) -> Result<bool, FileError> {
-        let _lock = self.saved_version.lock();
+        let _lock = self.saved.lock();
         if VerifiedManifest::load(&self.path, &self.root_key).is_ok() {
             return Ok(false);
         }

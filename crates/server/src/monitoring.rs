@@ -12,8 +12,8 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use freshledger_protocol::{
-    ClockStatus, Manifest, MovePhase, NodeRole, NodeStatus, ReplicaState, ReplicaStatus, ShardMove,
-    SlowCause,
+    ClockStatus, DiskSurvey, HostStatus, Manifest, MovePhase, NodeStatus, ReplicaState,
+    ReplicaStatus, ShardMove, SlowCause,
 };
 use freshledger_replica::NodeMetrics;
 use freshledger_service::Load;
@@ -33,6 +33,7 @@ use tokio::task::AbortHandle;
 use crate::context::NodeContext;
 use crate::events::{CoreStatus, Event};
 use crate::listener::accept_connection;
+use crate::peers::search_links;
 
 /// The port has no authentication, and must not take the file descriptors that storage needs.
 const CONNECTIONS_MAX: usize = 64;
@@ -112,9 +113,11 @@ async fn check_readiness(State(context): NodeState) -> Result<&'static str, Erro
 
 /// Serves `freshledger vouch`.
 async fn survey_disks(State(context): NodeState) -> Result<String, ErrorResponse> {
-    let (sender, receiver) = oneshot::channel();
+    // The core handles the hosts' links before the survey.
+    let (silent_hosts, (sender, receiver)) = (search_links(&context).await, oneshot::channel());
     context.core.send(Event::SurveyDisks(sender));
     let survey = receiver.await.map_err(|_| build_unavailable("the node is stopping"))?;
+    let survey = DiskSurvey { silent_hosts, ..survey };
     Ok(serde_json::to_string(&survey).expect("a survey is representable in JSON"))
 }
 
@@ -124,7 +127,8 @@ async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, 
     register_process_metrics(&mut root);
     let registry = root.sub_registry_with_prefix("freshledger");
     context.metrics.clone().register_in(registry);
-    register_status(registry, &status, context.role);
+    register_status(registry, &status);
+    status.details.host.into_iter().for_each(|host| register_host(registry, host));
     status.details.clock.into_iter().for_each(|clock| register_clock(registry, clock));
     register_slowness(registry, &status);
     register_move(registry, &context.manifests.get_newest().contents, context.cell_index);
@@ -159,7 +163,19 @@ fn register_load(registry: &mut Registry, load: Load) {
     register_gauges(registry, gauges.map(|(name, help, value)| (name, help, value as u64)));
 }
 
-fn register_status(registry: &mut Registry, status: &NodeStatus, role: NodeRole) {
+fn register_host(registry: &mut Registry, host: HostStatus) {
+    let state = Family::<[(&str, String); 1], Gauge>::default();
+    state.get_or_create(&[("state", host.state.to_string())]).set(1);
+    registry.register("host_state", "1 for the state of a voter's or a spare's host", state);
+    let identity_count = host.identity_count as u64;
+    register_gauges(
+        registry,
+        [("unused_identities", "Identities left on the host", identity_count)],
+    );
+}
+
+fn register_status(registry: &mut Registry, status: &NodeStatus) {
+    let is_member = status.details.host.is_some_and(|host| !host.state.is_spare());
     let mut register_by_shard = |name, help, get_value: &dyn Fn(&ReplicaStatus) -> u64| {
         let values =
             status.replicas.iter().map(|replica| (replica.shard.0.into(), get_value(replica)));
@@ -167,7 +183,7 @@ fn register_status(registry: &mut Registry, status: &NodeStatus, role: NodeRole)
     };
     register_by_shard(
         // Alerts add these up to a quorum, to which a learner does not count.
-        if role == NodeRole::Voter { "replica_active" } else { "learner_replica_active" },
+        if is_member { "replica_active" } else { "learner_replica_active" },
         "1 if recovered, caught up and not backfilling",
         &|replica| (replica.state == ReplicaState::Active).into(),
     );
@@ -272,6 +288,8 @@ fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
             ("live_requests", "Requests being certified", rounds.live_request_count),
             ("learners_listed", "Learners of the cell", learners.listed_count),
             ("learners_serving", "Those that serve clients", learners.serving_count),
+            ("spares", "Spares that follow the cell", learners.spare_count),
+            ("spares_ready", "Those that it can promote", learners.ready_spare_count),
             ("format_version", "The active format version", format_version.0.into()),
         ],
     );

@@ -3,19 +3,25 @@
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshledger_protocol::schedule::ITEM_COST;
-use freshledger_protocol::{FormatVersion, NodeId, NodeRole, Voucher};
+use freshledger_protocol::{FormatVersion, Voucher};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, StartupError, Tuning};
 use freshledger_replica::{Node, ShardVersion};
 use freshledger_service::{Service, ServiceConfig, WINDOW_MAX_DEFAULT};
-use freshledger_transport::{FileError, NodeTls, PrivateKey, TextFile, TlsIdentity};
+use freshledger_transport::{
+    ENROLLMENT_FILE, FileError, NodeTls, PrivateKey, TextFile, TlsIdentity,
+};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::task::spawn_blocking;
+use tokio_util::sync::CancellationToken;
 
 use crate::clients::{BulkProvers, DiskReaders, accept_clients, tick_service};
 use crate::context::NodeContext;
@@ -23,6 +29,7 @@ use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
 use crate::events::{CoreHandle, Event};
 use crate::fence_file::FenceFile;
+use crate::host::{Host, StartRole, change_role, list_identity_ids};
 use crate::host_share::HostShare;
 use crate::learner_store::LearnerStore;
 use crate::listener::bind_listener;
@@ -31,7 +38,7 @@ use crate::manifest_store::ManifestStore;
 use crate::metrics::Metrics;
 use crate::monitoring::serve_monitoring;
 use crate::node_scrub::NodeScrub;
-use crate::peers::{PeerChannels, PeerDialer, accept_peers};
+use crate::peers::{PeerChannels, PeerDialer, accept_peers, watch_for_links};
 use crate::promotion::{find_unverified_origin, record_verification};
 use crate::shard_moves::get_released_shards;
 use crate::shards::{Shards, ShardsConfig};
@@ -54,11 +61,20 @@ const SHARD_FILE_COUNT: u64 = 22;
 const CLIENT_FILE_COUNT_MIN: u64 = 64;
 const TLS_IDENTITY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Runs the node as the only work of this process, until SIGTERM or SIGINT has stopped it.
+/// Why a node has ended without an error.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NodeExit {
+    /// It received SIGTERM or SIGINT.
+    Stopped,
+    /// Its host has changed its cell or its identity. The process must execute itself again.
+    Restart,
+}
+
+/// Runs the node as the only work of this process.
 ///
 /// It logs JSON lines to standard error, and aborts the process if any thread panics. The caller
 /// must exit afterward. `voucher` is the operator's assertion that the disk is current.
-pub fn run_node(config: NodeConfig, voucher: Option<Voucher>) -> Result<(), NodeError> {
+pub fn run_node(config: NodeConfig, voucher: Option<Voucher>) -> Result<NodeExit, NodeError> {
     let metrics = Metrics::new();
     let log = install_logging(metrics.dropped_log_lines.clone())?;
     let result = run_threads(config, voucher, metrics);
@@ -70,21 +86,25 @@ fn run_threads(
     config: NodeConfig,
     voucher: Option<Voucher>,
     metrics: Metrics,
-) -> Result<(), NodeError> {
+) -> Result<NodeExit, NodeError> {
     if let Err(error) = freshledger_transport::raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    let (host, dialer) = open_host(&config)?;
+    let host_share = find_host_share(&host, &dialer);
+    let Host { config, role, cell_index, .. } = host;
     let private_key = config.signing_key_file.as_deref().map(PrivateKey::load).transpose()?;
     let public_key = private_key.as_ref().map(PrivateKey::to_public_key);
-    let dialer = build_dialer(&config)?;
     let connections_max = compute_connections_max(&config, &dialer)?;
     let lock = lock_data_directory(&config)?;
     let fence_file = FenceFile::new(&config);
     let fence_record = fence_file.load_record()?;
-    let start_file = public_key.map(|key| StartFile::new(&config, &key));
+    let start_file =
+        public_key.filter(|_| dialer.is_voter).map(|key| StartFile::new(&config, &key));
     let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config, start_file.as_ref())?;
     let (core, events) = CoreHandle::new();
-    let (context, checkpoints) = open_context(&config, &dialer, &core, metrics, connections_max)?;
+    let (context, checkpoints) =
+        open_context(&config, &dialer, &core, metrics, (connections_max, host_share))?;
     let clock = Clock::start();
     let is_vouched = voucher.is_some();
     let startup = Startup {
@@ -92,6 +112,7 @@ fn run_threads(
         signing_key: (),
         root_key: config.root_public_key,
         manifest: context.manifests.get_newest().signed.clone(),
+        cell_index,
         tuning: Tuning::default(),
         seed: rand::random(),
         now: clock.read_time(),
@@ -102,12 +123,12 @@ fn run_threads(
         voucher,
         fence_record,
     };
-    let node = create_node(startup, private_key, &context.learners)
+    let node = create_node(startup, role, private_key, &context.learners)
         .map_err(|error| FileError::new(&config.manifest_file, error))?;
     let wal =
         WalWriter { wal, mark_file, start_file, core: core.clone(), context: Arc::clone(&context) }
             .spawn()?;
-    spawn_watcher("tls-reload", &config, &context, watch_tls_identity)?;
+    spawn_watcher("tls-reload", &config, &context, watch_identities)?;
     spawn_watcher("disk-space", &config, &context, watch_disk_space)?;
     NodeScrub {
         config: config.clone(),
@@ -120,7 +141,7 @@ fn run_threads(
 
     // The ports open last: until now a client is better served by a refused connection.
     let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
-    let client_runtime = start_client_runtime(&config, &context, connections_max)?;
+    let client_runtime = start_client_runtime(&config, &context, connections_max, host_share)?;
     tracing::info!(node = %config.id, has_mark = mark.is_some(), is_vouched, "node started");
     let channels = PeerChannels::new(dialer.clone(), core);
     let core_loop = CoreLoop::new(node, clock, Arc::clone(&context), channels, wal, fence_file);
@@ -131,55 +152,72 @@ fn run_threads(
             dialer,
             Arc::clone(&context),
         ));
-        forward_stop_signals(&context.core)?;
-        core_loop.run(events).await
+        tokio::spawn(watch_for_links(Arc::clone(&context)));
+        run_core(core_loop, events, config, &context).await
     });
-    tracing::info!(error = result.as_ref().err().map(ToString::to_string), "node stopped");
+    tracing::info!(error = result.as_ref().err().map(NodeError::to_string), "node stopped");
     // Storage recovers from a stop at any point, so the exit waits for no background work.
     std::mem::forget((client_runtime, core_runtime, context, lock));
     result
 }
 
+/// Runs the core until a signal, a failure, or a change of role that needs a restart.
+async fn run_core(
+    core_loop: CoreLoop,
+    events: UnboundedReceiver<Event>,
+    config: NodeConfig,
+    context: &NodeContext,
+) -> Result<NodeExit, NodeError> {
+    let stop_signal = forward_stop_signals(&context.core)?;
+    let Some(action) = core_loop.run(events).await? else { return Ok(NodeExit::Stopped) };
+    let manifests = Arc::clone(&context.manifests);
+    let change = spawn_blocking(move || change_role(&config, &manifests, action));
+    // The disk may hang. The next start repeats what a signal interrupts.
+    match stop_signal.run_until_cancelled(change).await {
+        Some(result) => result.map_err(io::Error::from)??,
+        None => return Ok(NodeExit::Stopped),
+    }
+    Ok(if stop_signal.is_cancelled() { NodeExit::Stopped } else { NodeExit::Restart })
+}
+
 fn create_node(
     startup: Startup<()>,
+    role: StartRole,
     private_key: Option<PrivateKey>,
     learners: &LearnerStore,
 ) -> Result<Node, StartupError> {
-    let (tuning, list) = (CertificationTuning::default(), learners.get_signed());
-    let Some(key) = private_key else {
-        return Node::new_learner(
-            startup,
-            list.expect("a learner's store requires a list"),
-            tuning,
-        );
-    };
-    let mut node = Node::new(startup.with_key(key.to_signing_key()), tuning)?;
-    if let Some(list) = list {
+    let tuning = CertificationTuning::default();
+    let get_key = || private_key.expect("every identity has a key").to_signing_key();
+    let mut node = match role {
+        StartRole::Founder => Node::new(startup.with_key(get_key()), tuning),
+        StartRole::Learner(zone) => Node::new_learner(startup, zone, tuning),
+        StartRole::Spare(identity) => {
+            Node::new_spare(startup.with_key(get_key()), identity, tuning)
+        }
+    }?;
+    if let Some(list) = learners.get_signed() {
         node.handle_learner_list(list).expect("the store verified the list");
     }
     Ok(node)
 }
 
-fn build_dialer(config: &NodeConfig) -> Result<PeerDialer, FileError> {
+fn open_host(config: &NodeConfig) -> Result<(Host, PeerDialer), FileError> {
     let NodeConfig { id, root_public_key, manifest_file, .. } = config;
     let manifests = Arc::new(ManifestStore::load(manifest_file.clone(), root_public_key)?);
-    let is_learner = config.get_role() == NodeRole::Learner;
-    let learners = Arc::new(LearnerStore::load(manifest_file, root_public_key, is_learner)?);
-    let learner_cell = learners.find_learner(*id).map(|learner| learner.cell);
-    let cell_index =
-        manifests.get_newest().contents.find_host_cell(*id).or(learner_cell).ok_or_else(|| {
-            FileError::new(manifest_file, format!("node {id} is not a member or a learner"))
-        })?;
-    let tls = load_tls(config)?;
-    Ok(PeerDialer {
-        node: *id,
-        is_voter: !is_learner,
-        cell_index,
+    let needs_list = config.signing_key_file.is_none()
+        && !manifest_file.with_file_name(ENROLLMENT_FILE).exists();
+    let learners = Arc::new(LearnerStore::load(manifest_file, root_public_key, needs_list)?);
+    let host = Host::open(config, &manifests.get_newest().contents, learners.find_learner(*id))?;
+    let dialer = PeerDialer {
+        node: host.config.id,
+        is_voter: matches!(host.role, StartRole::Founder),
+        cell_index: host.cell_index.unwrap_or(usize::MAX),
         manifests,
         learners,
-        tls,
+        tls: load_tls(&host.config)?,
         connect_times: Arc::default(),
-    })
+    };
+    Ok((host, dialer))
 }
 
 fn load_tls(config: &NodeConfig) -> Result<NodeTls, FileError> {
@@ -202,19 +240,18 @@ fn open_context(
     dialer: &PeerDialer,
     core: &CoreHandle,
     metrics: Metrics,
-    connections_max: usize,
+    (connections_max, host_share): (usize, HostShare),
 ) -> Result<(Arc<NodeContext>, Vec<Arc<ShardVersion>>), NodeError> {
     let manifest = &dialer.manifests.get_newest().contents;
     let hosted_shards = manifest.get_hosted_shards(dialer.cell_index);
     let released_shards = get_released_shards(manifest, dialer.cell_index);
     let is_unverified = find_unverified_origin(config).is_some();
     let shards_config = ShardsConfig {
-        node: config.id,
         data_directory: &config.data_directory,
         root_key: config.root_public_key,
         manifest,
         shards: hosted_shards,
-        learners: &dialer.learners.list_learners(),
+        host_share,
         is_unverified,
         settings: &config.storage,
     };
@@ -239,12 +276,11 @@ fn open_context(
         spare_count_max: connections_max / 2,
         waiting_call_count_max: connections_max / 3,
     });
-    let host_share = find_host_share(config.id, &dialer.manifests, &dialer.learners);
     let context = NodeContext {
         service: Arc::new(service),
         cell_index: dialer.cell_index,
         hosted_shards,
-        role: config.get_role(),
+        later_identity_count: Default::default(),
         archive_digest: config.archive_digest.clone(),
         manifests: Arc::clone(&dialer.manifests),
         learners: Arc::clone(&dialer.learners),
@@ -275,20 +311,22 @@ fn compute_connections_max(config: &NodeConfig, dialer: &PeerDialer) -> Result<u
     Ok(config.clients.connections_max.map_or(usize::MAX, NonZeroUsize::get).min(free_file_count))
 }
 
-fn find_host_share(node: NodeId, manifests: &ManifestStore, learners: &LearnerStore) -> HostShare {
-    HostShare::new(node, &manifests.get_newest().contents, &learners.list_learners())
+fn find_host_share(host: &Host, dialer: &PeerDialer) -> HostShare {
+    let learners = dialer.learners.list_learners().into_iter().map(|it| (it.id, it.peer_address));
+    let own = host.peer_address.clone().map(|address| (dialer.node, address));
+    let followers = Vec::from_iter(learners.chain(own));
+    HostShare::new(dialer.node, &dialer.manifests.get_newest().contents, &followers)
 }
 
 fn start_client_runtime(
     config: &NodeConfig,
     context: &Arc<NodeContext>,
     connections_max: usize,
+    host_share: HostShare,
 ) -> Result<Runtime, NodeError> {
     let client_listener = bind_listener("listen_address", config.listen_address)?;
     let metrics_listener = bind_listener("metrics_listen_address", config.metrics_listen_address)?;
-    let default_thread_count = find_host_share(config.id, &context.manifests, &context.learners)
-        .get_core_count()
-        .min(CLIENT_THREAD_COUNT_DEFAULT_MAX);
+    let default_thread_count = host_share.get_core_count().min(CLIENT_THREAD_COUNT_DEFAULT_MAX);
     let thread_count = config.clients.thread_count.map_or(default_thread_count, NonZeroUsize::get);
     let niceness = rustix::process::getpriority_process(None).map_err(io::Error::from)?
         + CLIENT_THREAD_NICENESS;
@@ -324,22 +362,29 @@ fn spawn_watcher(
     std::thread::Builder::new().name(name.into()).spawn(move || watch(&config, &context)).map(drop)
 }
 
-fn forward_stop_signals(core: &CoreHandle) -> io::Result<()> {
+/// Returns a token that either signal cancels.
+fn forward_stop_signals(core: &CoreHandle) -> io::Result<CancellationToken> {
+    let stop_signal = CancellationToken::new();
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        let (mut signals, core) = (signal(kind)?, core.clone());
+        let (mut signals, core, stop_signal) = (signal(kind)?, core.clone(), stop_signal.clone());
         tokio::spawn(async move {
             signals.recv().await;
+            stop_signal.cancel();
             core.send(Event::Stop);
         });
     }
-    Ok(())
+    Ok(stop_signal)
 }
 
-/// Reloads the certificate whenever the contents of its file change.
-fn watch_tls_identity(config: &NodeConfig, NodeContext { tls, metrics, .. }: &NodeContext) {
+/// Reloads the certificate whenever the contents of its file change, and counts the later identities.
+fn watch_identities(config: &NodeConfig, context: &NodeContext) {
+    let NodeContext { tls, metrics, later_identity_count, .. } = context;
     let path = &config.tls_identity_file;
     let (mut attempted_contents, mut is_loaded) = (None, false);
     loop {
+        if let Ok(ids) = list_identity_ids(config) {
+            later_identity_count.store(ids.iter().filter(|id| **id > config.id).count(), Relaxed);
+        }
         let contents = std::fs::read(path).ok();
         let is_new = contents != attempted_contents;
         // The error of an attempt may be transient, such as a lack of file descriptors.

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    PublicKey, SignedCredential, SignedLearnerList, SignedManifest, SigningKey, decode, encode,
+    Enrollment, Identity, PublicKey, Signed, SignedCredential, SignedLearnerList, SignedManifest,
+    SigningKey, decode, encode,
 };
 
 const FORMAT_VERSION: &str = "v1";
@@ -148,6 +149,27 @@ pub const LEARNERS_FILE: &str = "learners";
 
 impl TextFile for SignedLearnerList {
     const LABEL: &str = "freshledger-learners";
+    const ACCESS: FileAccess = FileAccess::Public;
+}
+
+/// The name of a host's enrollment, in the directory of its manifest file.
+pub const ENROLLMENT_FILE: &str = "enrollment";
+/// The name of the directory beside that, which has a subdirectory for each id of an identity.
+pub const IDENTITIES_DIRECTORY: &str = "identities";
+/// The name of the signed identity in such a subdirectory.
+pub const IDENTITY_FILE: &str = "identity";
+/// The name of an identity's signing key.
+pub const SIGNING_KEY_FILE: &str = "signing.key";
+/// The name of an identity's TLS key and certificate.
+pub const TLS_IDENTITY_FILE: &str = "tls.pem";
+
+impl TextFile for Signed<Enrollment> {
+    const LABEL: &str = "freshledger-enrollment";
+    const ACCESS: FileAccess = FileAccess::Public;
+}
+
+impl TextFile for Signed<Identity> {
+    const LABEL: &str = "freshledger-identity";
     const ACCESS: FileAccess = FileAccess::Public;
 }
 

@@ -16,7 +16,8 @@ mod tls;
 pub use connect::ConnectStep;
 pub use file_limit::raise_file_limit;
 pub use files::{
-    FileAccess, FileError, LEARNERS_FILE, PrivateKey, TextFile, read_text_file,
+    ENROLLMENT_FILE, FileAccess, FileError, IDENTITIES_DIRECTORY, IDENTITY_FILE, LEARNERS_FILE,
+    PrivateKey, SIGNING_KEY_FILE, TLS_IDENTITY_FILE, TextFile, read_text_file,
     resolve_regular_file, write_file_atomically,
 };
 pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};

@@ -306,10 +306,11 @@ impl NodeTls {
         Ok((get_remote_node(&stream)?, stream))
     }
 
-    /// Connects to `address` and runs the mutual handshake. The server must be `peer`.
-    pub async fn connect_peer(&self, address: &str, peer: NodeId) -> io::Result<TlsStream> {
+    /// Connects to `address` and runs the mutual handshake. The server must be `peer`, or with `None`
+    /// any node.
+    pub async fn connect_peer(&self, address: &str, peer: Option<NodeId>) -> io::Result<TlsStream> {
         let stream = connect_any_address(resolve_address(address).await?, TcpStream::connect);
-        self.peer_connector.run_handshake(Socket::for_peer(stream.await?)?, Some(peer)).await
+        self.peer_connector.run_handshake(Socket::for_peer(stream.await?)?, peer).await
     }
 }
 

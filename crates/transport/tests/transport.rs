@@ -121,7 +121,8 @@ async fn peer_acceptor_requires_a_node_certificate() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let accept = async { second.accept_peer(listener.accept().await?.0).await };
-    let (_, (peer, _)) = tokio::try_join!(first.connect_peer(&address, NodeId(2)), accept).unwrap();
+    let (_, (peer, _)) =
+        tokio::try_join!(first.connect_peer(&address, Some(NodeId(2))), accept).unwrap();
     assert_eq!(peer, NodeId(1));
 
     let (near, far) = create_socket_pair().await;

@@ -37,7 +37,7 @@ async fn member_closes_the_peer_connections_of_removed_nodes() {
     let member = cluster.load_node_config(NodeId(2)).unwrap();
     for tls in identities {
         let address = member.peer_listen_address.to_string();
-        let mut stream = tls.connect_peer(&address, member.id).await.unwrap();
+        let mut stream = tls.connect_peer(&address, Some(member.id)).await.unwrap();
         // The preamble of a connection that carries frames.
         _ = stream.write_all(&[1, 0]).await.and(stream.flush().await);
         let result = tokio::time::timeout(TIMEOUT, stream.read(&mut [0])).await;

@@ -225,7 +225,7 @@ impl Shared {
         let (source, inbound) = get_identity(target).accept_peer(stream).await?;
         let redirect = self.redirect.read().filter(|(node, _)| *node == target);
         let target_address = redirect.map_or(target_address, |(_, address)| address.to_string());
-        let outbound = get_identity(source).connect_peer(&target_address, target).await?;
+        let outbound = get_identity(source).connect_peer(&target_address, Some(target)).await?;
         tokio::select! {
             biased;
             () = reset => Ok(()),

@@ -62,16 +62,24 @@ impl CoreThread {
             next_wal_sequence: storage.get_synced_sequence() + 1,
             checkpoints: storage.shards.values().map(ShardState::get_version).collect(),
             mark: storage.mark,
+            cell_index: None,
             voucher: None,
             fence_record: Default::default(),
         };
         let list = Signed::new(deployment.learners.clone(), &derive_key(NodeId(0)));
         let node = match deployment.learners.find_learner(id) {
-            Some(_) => Node::new_learner(startup.with_key(()), list, Default::default()),
+            Some(learner) => {
+                let startup = Startup { cell_index: Some(learner.cell), ..startup.with_key(()) };
+                Node::new_learner(startup, learner.zone.clone(), Default::default())
+            }
             None => Node::new(startup, Default::default()),
         };
+        let mut node = node.expect("the storage belongs to this node");
+        if !deployment.learners.learners.is_empty() {
+            node.handle_learner_list(list).expect("the root key signed the list");
+        }
         let mut thread = Self {
-            node: node.expect("the storage belongs to this node"),
+            node,
             inputs: VecDeque::new(),
             links: BTreeMap::new(),
             requests: BTreeMap::new(),

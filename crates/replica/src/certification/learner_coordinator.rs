@@ -83,6 +83,12 @@ impl LearnerCoordinator {
         }
     }
 
+    /// Lists the newest version of each shard.
+    pub(crate) fn list_versions(&self) -> Vec<Arc<ShardVersion>> {
+        let histories = self.context.shards.iter().map(|shard| self.context.history(shard));
+        histories.filter_map(|it| it.find_version(it.newest().head.size).cloned()).collect()
+    }
+
     pub(crate) fn handle_applied(&mut self, entry: AppliedEntry) {
         let shard = entry.version.head.shard;
         let size_min = self.rounds.iter().find_map(|round| round.find_size_min(shard));

@@ -158,7 +158,7 @@ impl Consensus {
     }
 
     /// Adopts a manifest that another node has passed on, if it is newer.
-    pub(super) fn adopt_newer_manifest(
+    pub(crate) fn adopt_newer_manifest(
         &mut self,
         signed: &SignedManifest,
     ) -> Result<(), MembershipError> {

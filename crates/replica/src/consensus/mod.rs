@@ -61,7 +61,7 @@ use self::frame::{Frame, ManifestStamp, PeerMessage};
 pub use self::frame_access::{build_certification_frame, list_certification_messages};
 use self::incarnation::Incarnation;
 pub(crate) use self::learners::Follower;
-pub use self::learners::{LearnerMetrics, is_learner_frame};
+pub use self::learners::{FollowerHost, HostAction, LearnerMetrics, ReadySpare, is_learner_frame};
 use self::lease::Leases;
 use self::quorum_sizes::SizeReports;
 use self::recovery::RecoveryRound;
@@ -142,6 +142,7 @@ impl Consensus {
             self.request_recovery();
             self.refresh_peer_disks();
             self.propose_resets();
+            self.request_retirement();
         }
         if tick.is_multiple_of(ELECTION_TICKS) {
             self.update_peers();

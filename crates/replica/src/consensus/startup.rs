@@ -37,6 +37,9 @@ pub struct Startup<Key = SigningKey> {
     pub root_key: PublicKey,
     /// The newest manifest that the node has stored.
     pub manifest: SignedManifest,
+    /// The index of the node's cell. Without it, a voter takes the first cell that lists it, and a
+    /// spare is empty.
+    pub cell_index: Option<usize>,
     /// Timeouts and memory limits.
     pub tuning: Tuning,
     /// The only source of randomness. It must be new at every start.
@@ -66,9 +69,12 @@ pub enum StartupError {
     /// The manifest does not list the node with its key.
     #[error("the manifest has no member with id {0} and this node's key")]
     NotMember(NodeId),
-    /// A node without a signing key is not a learner.
-    #[error("node {0} has no signing key, and is not in the list of learners")]
-    NotLearner(NodeId),
+    /// The manifest lacks the cell that a learner or a spare follows.
+    #[error("the manifest has no cell with index {0}")]
+    UnknownCell(usize),
+    /// A spare's identity is not the one of its id and key.
+    #[error("the root key did not sign an identity with id {0} and this node's key")]
+    WrongIdentity(NodeId),
     /// Another node wrote the WAL.
     #[error("the data directory belongs to node {0}")]
     WrongNode(NodeId),
@@ -92,12 +98,13 @@ impl<Key: Clone> Startup<Key> {
     /// Replaces the key.
     pub fn with_key<Other>(self, signing_key: Other) -> Startup<Other> {
         let Self { node, root_key, manifest, tuning, seed, now, wal, checkpoints, mark, .. } = self;
-        let Self { next_wal_sequence, voucher, fence_record, .. } = self;
+        let Self { cell_index, next_wal_sequence, voucher, fence_record, .. } = self;
         Startup {
             node,
             signing_key,
             root_key,
             manifest,
+            cell_index,
             tuning,
             seed,
             now,
@@ -122,6 +129,13 @@ impl<Key: Clone> Startup<Key> {
 }
 
 impl Startup {
+    /// Returns whether the node has been a member of its cell, by its manifest or by its WAL's.
+    pub(crate) fn is_admitted(&self) -> bool {
+        let manifests = std::iter::once(&self.manifest).chain(&self.wal.manifest);
+        let mut cells = manifests.filter_map(|it| it.get_unverified().find_cell(self.cell_index?));
+        cells.any(|cell| cell.find_member_of_any_epoch(self.node).is_some())
+    }
+
     fn take_node_state(&mut self) -> Result<NodeState, StartupError> {
         let (cluster_id, node) = (self.root_key.to_cluster_id(), self.node);
         self.wal.check_owner(cluster_id, node)?;
@@ -148,7 +162,9 @@ impl Startup {
             cell.find_member_of_any_epoch(self.node)
                 .is_some_and(|member| member.public_key == public_key)
         };
-        let own_cell = manifest.list_cells().enumerate().find(|(_, cell)| lists_node(cell));
+        let own_cell = manifest.list_cells().enumerate().find(|(index, cell)| {
+            self.cell_index.is_none_or(|own| own == *index) && lists_node(cell)
+        });
         let (cell_index, cell) = own_cell.ok_or(StartupError::NotMember(self.node))?;
         let mut context = Context {
             node: self.node,

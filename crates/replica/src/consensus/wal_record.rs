@@ -84,6 +84,17 @@ pub fn format_record(cluster_id: ClusterId, node: NodeId, version: FormatVersion
     WalRecord { is_base: true, node_state: Some(state), ..WalRecord::default() }.encode(version)
 }
 
+/// Returns a record that only names the WAL's owner and its version. It is no base record, so a
+/// spare that becomes a voter counts as one that has lost its WAL.
+pub(super) fn build_follower_record(
+    cluster_id: ClusterId,
+    node: NodeId,
+    version: FormatVersion,
+) -> Vec<u8> {
+    let node_state = Some(NodeState::new(cluster_id, node));
+    WalRecord { node_state, ..WalRecord::default() }.encode(version)
+}
+
 /// A WAL record that cannot be replayed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum WalError {

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::{Cell, Manifest, NodeId, NodeLocation, NodeRole, ShardId};
+use freshledger_protocol::{Cell, Manifest, NodeId, NodeRole, ShardId};
 use freshledger_transport::{NodeTls, TlsStream, resolve_address};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -47,11 +47,10 @@ impl PeerDialer {
         }
         let is_destination = manifest.find_host_cell(peer) > Some(self.cell_index)
             && manifest.list_move_partners(self.cell_index).any(|partner| partner.id == peer);
-        (is_destination || self.find_learner(peer).is_some()).then_some(NodeRole::Learner)
-    }
-
-    fn find_learner(&self, peer: NodeId) -> Option<NodeLocation> {
-        self.learners.find_learner(peer).filter(|learner| learner.cell == self.cell_index)
+        let is_retired = self.find_cell(manifest)?.find_member_of_any_epoch(peer).is_some();
+        let is_follower =
+            self.learners.find_host(peer).is_some_and(|it| !(it.is_spare && is_retired));
+        (is_destination || is_follower).then_some(NodeRole::Learner)
     }
 
     /// Finds retired members too, which vote until their successor's epoch is activated, and those
@@ -61,7 +60,7 @@ impl PeerDialer {
         self.find_cell(manifest)?;
         match manifest.list_cells().find_map(|cell| cell.find_member_of_any_epoch(peer)) {
             Some(member) => Some(member.peer_address.clone()),
-            None => self.find_learner(peer).map(|learner| learner.peer_address),
+            None => self.learners.find_host(peer).map(|host| host.location.peer_address),
         }
     }
 
@@ -75,7 +74,7 @@ impl PeerDialer {
             .ok_or_else(|| io::Error::other(format!("node {peer} is not in this cell")))?;
         resolve_address(&address).await?;
         let started_at = Instant::now();
-        let mut stream = self.tls.connect_peer(&address, peer).await?;
+        let mut stream = self.tls.connect_peer(&address, Some(peer)).await?;
         self.connect_times.lock().insert(peer, started_at.elapsed());
         stream.write_all(&purpose.to_preamble()).await?;
         stream.flush().await?;

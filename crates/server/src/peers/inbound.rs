@@ -13,6 +13,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
+use super::link_search::serve_manifest;
 use super::{PeerDialer, Purpose};
 use crate::context::NodeContext;
 use crate::events::Event;
@@ -123,6 +124,10 @@ async fn serve_peer(
         };
         return connections.add_connection(peer).run_step(frames).await.unwrap_or(Ok(()));
     }
+    if preamble == Purpose::Manifest.to_preamble() {
+        let answer = serve_manifest(stream, context);
+        return connections.add_connection(peer).run_step(answer).await.unwrap_or(Ok(()));
+    }
     if preamble == Purpose::Transfer.to_preamble()
         && let Some(role) = dialer.find_role(peer)
     {
@@ -133,7 +138,7 @@ async fn serve_peer(
     Ok(())
 }
 
-/// Returns once `peer` is a removed learner, or a retired member that votes in no shard.
+/// Returns once `peer` is no member and may not follow the cell, or is a retired member that votes in no shard.
 async fn wait_for_removal(peer: NodeId, context: &NodeContext) {
     loop {
         tokio::time::sleep(REMOVAL_CHECK_INTERVAL).await;
@@ -141,7 +146,7 @@ async fn wait_for_removal(peer: NodeId, context: &NodeContext) {
         let host_cell =
             manifest.list_cells().find(|it| it.find_member_of_any_epoch(peer).is_some());
         let is_retired = host_cell.is_some_and(|cell| cell.find_member(peer).is_none());
-        if context.learners.is_removed(peer, manifest)
+        if (host_cell.is_none() && context.learners.find_host(peer).is_none())
             || (is_retired && !may_still_vote(peer, manifest, context))
         {
             return;

@@ -5,10 +5,12 @@
 
 mod dialer;
 mod inbound;
+mod link_search;
 mod outbound;
 
 pub(crate) use dialer::PeerDialer;
 pub(crate) use inbound::accept_peers;
+pub(crate) use link_search::{search_links, watch_for_links};
 pub(crate) use outbound::PeerChannels;
 
 /// The version of the peer protocol: the first byte on a connection.
@@ -19,6 +21,8 @@ const PEER_PROTOCOL_VERSION: u8 = 1;
 enum Purpose {
     Frames,
     Transfer,
+    /// The answer is the receiver's chain.
+    Manifest,
 }
 
 impl Purpose {

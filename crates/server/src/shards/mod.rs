@@ -42,9 +42,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
-use freshledger_protocol::{
-    Manifest, NodeId, NodeLocation, NodeRole, PublicKey, ShardId, ShardMask,
-};
+use freshledger_protocol::{Manifest, NodeId, NodeRole, PublicKey, ShardId, ShardMask};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::log::Log;
@@ -90,10 +88,9 @@ const FIRST_ARCHIVE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The inputs of [`Shards::open`].
 pub(crate) struct ShardsConfig<'a> {
     pub(crate) data_directory: &'a Path,
-    pub(crate) node: NodeId,
     pub(crate) root_key: PublicKey,
     pub(crate) manifest: &'a Manifest,
-    pub(crate) learners: &'a [NodeLocation],
+    pub(crate) host_share: HostShare,
     /// Whether a learner wrote the shards, and [`Shards::verify_checkpoints`] has yet to succeed.
     pub(crate) is_unverified: bool,
     /// The shards of this node's cell.
@@ -190,7 +187,7 @@ impl Shards {
         builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("transfer").enable_all();
         let runtime = builder.build().map_err(ShardError::Thread)?;
         let mut archive = NodeArchive::open(&config, runtime.handle().clone())?;
-        let host_share = HostShare::new(config.node, config.manifest, config.learners);
+        let host_share = config.host_share;
         let choose_default = || cache_size::choose_cache_bytes(host_share);
         let cache =
             PageCache::new(settings.cache_mib.map_or_else(choose_default, convert_mib_to_bytes));

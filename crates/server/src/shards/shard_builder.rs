@@ -57,11 +57,9 @@ impl ShardBuilder {
     ) -> Result<Self, ShardBuildError> {
         let config = ShardsConfig {
             data_directory,
-            // The files of a shard name no node.
-            node: NodeId(0),
             root_key,
             manifest,
-            learners: &[],
+            host_share: crate::host_share::HostShare::from_addresses(NodeId(0), &[]),
             is_unverified: false,
             shards: shard.into(),
             settings: &StorageSettings::default(),

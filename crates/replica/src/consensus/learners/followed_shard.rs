@@ -15,6 +15,8 @@ pub(super) struct FollowedShard {
     pub(super) head: Head,
     applied_index: u64,
     dispatched_index: u64,
+    /// The index of the newest durable checkpoint.
+    saved_index: u64,
     fetch: Fetch,
     /// Whether the shard has had a lease and a verified history since the start, since its last
     /// snapshot, and since it was last ahead of its cell.
@@ -42,6 +44,7 @@ impl FollowedShard {
             head: checkpoint.head,
             applied_index: checkpoint.position.index.0,
             dispatched_index: checkpoint.position.index.0,
+            saved_index: checkpoint.position.index.0,
             fetch: Fetch::None,
             has_caught_up: false,
             has_diverged: false,
@@ -59,6 +62,20 @@ impl FollowedShard {
 
     pub(super) fn is_fetching(&self) -> bool {
         self.fetch != Fetch::None
+    }
+
+    /// Returns whether the runtime has applied every entry that it was given.
+    pub(super) fn is_idle(&self) -> bool {
+        self.applied_index == self.dispatched_index
+    }
+
+    /// Returns whether the applied state is a durable checkpoint.
+    pub(super) fn is_saved(&self) -> bool {
+        self.saved_index == self.applied_index
+    }
+
+    pub(super) fn handle_checkpoint_saved(&mut self, index: u64) {
+        self.saved_index = self.saved_index.max(index);
     }
 
     /// Returns whether the log holds another entry at the index of one of `entries`.
@@ -123,14 +140,18 @@ impl FollowedShard {
         self.log.compact(self.applied_index, excess_bytes);
     }
 
-    /// Returns entries to apply, or the request for a snapshot from `voter`.
-    pub(super) fn poll_output(&mut self, voter: NodeId, now_tick: u64) -> Option<Output> {
+    /// Returns entries to apply, or the request for a snapshot from the result of `choose_voter`.
+    pub(super) fn poll_output(
+        &mut self,
+        choose_voter: impl FnOnce() -> NodeId,
+        now_tick: u64,
+    ) -> Option<Output> {
         let (shard, last_index) = (self.head.shard, self.get_cursor().last_index);
         match self.fetch {
             Fetch::Due { index_min, tick } if tick <= now_tick => {
                 self.fetch = Fetch::Outstanding { index_min };
                 let index_min = RaftIndex(index_min.max(self.dispatched_index));
-                Some(Output::FetchSnapshot { shard, from: voter, index_min })
+                Some(Output::FetchSnapshot { shard, from: choose_voter(), index_min })
             }
             Fetch::None if self.dispatched_index < last_index => {
                 let first_index = std::mem::replace(&mut self.dispatched_index, last_index) + 1;

@@ -1,4 +1,4 @@
-//! A learner's counterpart of [`Consensus`](crate::consensus::Consensus): it follows committed logs.
+//! A learner's or a spare's counterpart of [`Consensus`](crate::consensus::Consensus): it follows committed logs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,75 +6,92 @@ use std::time::Duration;
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{
-    AvoidedShares, Cell, FENCE_WITNESS_COUNT, FormatVersion, Greeting, NodeId, NodeStatus,
-    PublicKey, ShardId, ShardMask, SignedLearnerList, SignedManifest, StatusDetails, encode,
+    AvoidedShares, Cell, Epoch, FENCE_WITNESS_COUNT, FormatVersion, Greeting, NodeId, NodeStatus,
+    PublicKey, Roster, ShardId, ShardMask, SignedLearnerList, SignedManifest, StatusDetails,
+    encode,
 };
 
-use super::LearnerMetrics;
 use super::feed::Feed;
 use super::followed_shard::FollowedShard;
 use super::message::{
     GreetingSizes, LearnerMessage, LearnerOutbox, Ping, PingId, Subscription, VoterReport,
-    decode_frame,
+    decode_frame, is_learner_frame,
 };
-use super::roster::Roster;
+use super::roster::FollowerHosts;
 use super::source::Sources;
+use super::spare::Spare;
 use super::voters::Voters;
+use super::{FollowerHost, HostAction, LearnerMetrics};
 use crate::certification::{DelegateAccess, DelegatedRound, DelegationReply, LogAccess};
 use crate::consensus::membership::open_newer_manifest;
 use crate::consensus::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS, LEASE_TICKS};
-use crate::consensus::{FrameError, MembershipError, Startup, StartupError, Tuning, format_record};
-use crate::{BrokenVariant, Mark, Output, ShardVersion, Time};
+use crate::consensus::wal_record::build_follower_record;
+use crate::consensus::{FrameError, MembershipError, Startup, StartupError, Tuning};
+use crate::{BrokenVariant, Mark, Output, RaftPosition, ShardVersion, Time};
 
 /// A learner retains this fraction of `retained_bytes_max`, for those that it may come to relay to.
 const RETENTION_DIVISOR: u64 = 16;
 
 pub(crate) struct Follower {
-    node: NodeId,
-    root_key: PublicKey,
-    manifest: SignedManifest,
-    manifest_version: u64,
-    cell: Cell,
+    pub(super) node: NodeId,
+    pub(super) root_key: PublicKey,
+    pub(super) manifest: SignedManifest,
+    /// `None` for an empty spare, whose `cell` has no member and no shard.
+    pub(super) cell_index: Option<usize>,
+    pub(super) cell: Cell,
+    /// `None` for a learner.
+    pub(super) spare: Option<Box<Spare>>,
+    pub(super) host_action: Option<HostAction>,
     tuning: Tuning,
-    now: Duration,
-    tick: u64,
+    pub(super) now: Duration,
+    pub(super) tick: u64,
     next_tick_time: Duration,
     /// Random, so that no answer to a ping of an earlier process gives a lease.
     process_id: u64,
     /// Changes whenever the source must start again at this node's cursors.
     stream_id: u64,
-    shards: BTreeMap<ShardId, FollowedShard>,
-    roster: Roster,
+    pub(super) shards: BTreeMap<ShardId, FollowedShard>,
+    roster: FollowerHosts,
     voters: Voters,
     /// The shards that each voter has last reported as fenced, and the tick of that report.
     voter_fences: BTreeMap<NodeId, (ShardMask, u64)>,
     sources: Sources,
     feed: Feed,
-    outbox: LearnerOutbox,
+    pub(super) outbox: LearnerOutbox,
     /// From the delegate.
     sizes: GreetingSizes,
     /// Whether the WAL lacks its owner or `format_version`, which keep other nodes and older programs out.
-    is_record_due: bool,
-    next_wal_sequence: u64,
-    format_version: FormatVersion,
-    is_manifest_dirty: bool,
+    pub(super) is_record_due: bool,
+    pub(super) next_wal_sequence: u64,
+    pub(super) format_version: FormatVersion,
+    pub(super) is_manifest_dirty: bool,
     /// Whether every shard had a lease at the last heartbeat.
     is_serving: bool,
     has_new_shares: bool,
-    is_stopping: bool,
+    pub(super) is_stopping: bool,
 }
 
 impl Follower {
-    pub(crate) fn new(startup: Startup<()>, list: SignedLearnerList) -> Result<Self, StartupError> {
-        let Startup { node, root_key, .. } = startup;
+    pub(crate) fn new(startup: Startup<()>, zone: String) -> Result<Self, StartupError> {
+        let Startup { node, root_key, cell_index, .. } = startup;
         let manifest = startup.manifest.open(&root_key)?;
         startup.wal.check_owner(manifest.cluster_id, node)?;
-        let cell_index = list.open(&root_key)?.find_learner(node).map(|learner| learner.cell);
-        let cell_index = cell_index.filter(|index| *index < manifest.cells.len());
-        let cell_index = cell_index.ok_or(StartupError::NotLearner(node))?;
-        let (cell, mut roster) =
-            (manifest.cells[cell_index].clone(), Roster::new(root_key, cell_index));
-        roster.adopt_list(list).map_err(|_| StartupError::NotLearner(node))?;
+        let cell = match cell_index {
+            Some(index) => {
+                manifest.cells.get(index).ok_or(StartupError::UnknownCell(index))?.clone()
+            }
+            None => {
+                let (shards, members, replacements) = Default::default();
+                Cell { epoch: Epoch(0), shards, members, replacements }
+            }
+        };
+        let mut roster = FollowerHosts::new(root_key, cell_index.unwrap_or(usize::MAX));
+        let ordering_shard = cell.shards.iter().next();
+        if let Some(version) =
+            startup.checkpoints.iter().find(|it| Some(it.head.shard) == ordering_shard)
+        {
+            roster.update_roster(&version.roster);
+        }
         let digest = hash_leaf(&encode(&("process id", startup.seed)));
         let process_id = u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"));
         let cell_shards = cell.shards;
@@ -85,7 +102,9 @@ impl Follower {
             node,
             root_key,
             manifest: startup.manifest.clone(),
-            manifest_version: manifest.version,
+            cell_index,
+            spare: None,
+            host_action: None,
             tuning: startup.tuning,
             now: startup.now.monotonic,
             tick: 0,
@@ -96,7 +115,7 @@ impl Follower {
             roster,
             voters: Voters::default(),
             voter_fences: BTreeMap::new(),
-            sources: Sources::new(node, cell.members[0].id),
+            sources: Sources::new(node, zone, cell.members.first().map_or(node, |it| it.id)),
             cell,
             feed: Feed::default(),
             outbox: LearnerOutbox::default(),
@@ -118,10 +137,14 @@ impl Follower {
         }
         self.next_tick_time = now + self.tuning.tick_interval();
         let tick = self.tick;
+        if !self.is_following() {
+            self.tick += 1;
+            return;
+        }
         let bytes_max =
             self.tuning.retained_bytes_max / RETENTION_DIVISOR / self.shards.len() as u64;
         self.shards.values_mut().for_each(|shard| shard.compact_log(bytes_max));
-        self.feed.handle_tick(tick, |node| self.roster.find_learner(node).is_some());
+        self.feed.handle_tick(tick, |node| self.roster.is_learner(node));
         if tick.is_multiple_of(ELECTION_TICKS) {
             // A voter whose list lacks this node cannot answer it.
             for voter in Vec::from_iter(self.list_silent_voters()) {
@@ -138,7 +161,19 @@ impl Follower {
         self.next_tick_time
     }
 
+    /// An empty spare has no voters, and an admitted one waits for its promotion.
+    fn is_following(&self) -> bool {
+        !self.shards.is_empty() && !self.is_admitted()
+    }
+
+    pub(super) fn has_all_leases(&self) -> bool {
+        self.shards.keys().all(|shard| self.now < self.get_lease_expiry(*shard))
+    }
+
     fn handle_heartbeat(&mut self) {
+        if !self.is_following() {
+            return;
+        }
         for (&id, shard) in &mut self.shards {
             shard
                 .history
@@ -149,17 +184,17 @@ impl Follower {
         }
         self.choose_sources();
         let report = self.voters.find_report(self.sources.delegate, self.tick);
-        self.roster
-            .update_serving(|node| report.is_some_and(|it| it.serving_learners.contains(&node)));
+        self.roster.update_serving(report.iter().flat_map(|it| &it.serving_learners).copied());
         let id =
             PingId { process_id: self.process_id, monotonic_micros: self.now.as_micros() as u64 };
-        self.is_serving = !self.is_stopping
-            && self.shards.keys().all(|shard| self.now < self.get_lease_expiry(*shard));
-        let ping =
-            Ping { id, manifest_version: self.manifest_version, is_serving: self.is_serving };
+        self.is_serving = !self.is_stopping && self.has_all_leases();
+        let manifest_version = self.manifest.get_unverified().version;
+        let ping = Ping { id, manifest_version, is_serving: self.is_serving };
+        let spare_report = self.update_readiness();
         let mut nodes = Vec::from_iter(self.cell.members.iter().map(|member| member.id));
         for &voter in &nodes {
             self.outbox.send(voter, LearnerMessage::ListVersion(self.roster.get_version()));
+            spare_report.iter().for_each(|report| self.outbox.send(voter, report.clone()));
             self.outbox.send(voter, LearnerMessage::Ping(ping));
         }
         nodes.extend(Some(self.sources.source).filter(|source| !nodes.contains(source)));
@@ -183,6 +218,9 @@ impl Follower {
     }
 
     fn choose_sources(&mut self) {
+        if !self.is_following() {
+            return;
+        }
         let Self { sources, cell, voters, roster, tick, .. } = self;
         if let Some(previous) = sources.choose_nodes(cell, voters, roster, *tick) {
             self.send_subscriptions(&[previous]);
@@ -197,6 +235,10 @@ impl Follower {
         frame: &[u8],
     ) -> Result<Vec<DelegationReply>, FrameError> {
         let mut replies = Vec::new();
+        // The voters take a spare for a member before it is one.
+        if self.spare.is_some() && !is_learner_frame(frame) {
+            return Ok(replies);
+        }
         let (version, messages) = decode_frame(frame)?;
         if self.cell.find_member(from).is_some() || from == self.sources.source {
             self.activate_version(version);
@@ -209,9 +251,11 @@ impl Follower {
                 }
                 LearnerMessage::List(list) => drop(self.handle_learner_list(*list)?),
                 LearnerMessage::Manifest(manifest) => self.handle_manifest(*manifest)?,
-                LearnerMessage::Subscription(subscription)
-                    if self.roster.find_learner(from).is_some() =>
-                {
+                LearnerMessage::Claim(cell_index, manifest) => {
+                    self.handle_claim(from, cell_index as usize, &manifest)?;
+                }
+                _ if !self.is_following() => {}
+                LearnerMessage::Subscription(subscription) if self.roster.is_learner(from) => {
                     self.feed.handle_subscription(from, &subscription, self.cell.shards, self.tick);
                 }
                 _ if !is_voter && from != self.sources.source => {}
@@ -268,6 +312,9 @@ impl Follower {
     }
 
     fn handle_report(&mut self, from: NodeId, report: VoterReport) {
+        if report.epoch > self.cell.epoch && self.manifest.get_unverified().is_chained {
+            self.outbox.send(from, LearnerMessage::ManifestRequest);
+        }
         if (report.ping_id.process_id, report.epoch) != (self.process_id, self.cell.epoch) {
             return;
         }
@@ -304,8 +351,12 @@ impl Follower {
         &mut self,
         manifest: SignedManifest,
     ) -> Result<(), MembershipError> {
+        if self.shards.is_empty() {
+            return self.merge_manifest(&manifest);
+        }
         // A replacement whose epoch no shard has reached may have been abandoned.
-        let may_be_abandoned = self.shards.values().all(|shard| shard.head.epoch < self.cell.epoch);
+        let may_be_abandoned = !self.manifest.get_unverified().is_chained
+            && self.shards.values().all(|shard| shard.head.epoch < self.cell.epoch);
         let base_cell = self.cell.undo_replacement().filter(|_| may_be_abandoned);
         let own_cell = base_cell.as_ref().unwrap_or(&self.cell);
         if let Some((manifest, cell)) =
@@ -320,7 +371,7 @@ impl Follower {
             }
             self.shards.retain(|shard, _| cell.shards.contains(*shard));
             self.feed.retain_shards(cell.shards);
-            (self.manifest_version, self.cell) = (manifest.get_unverified().version, cell);
+            self.cell = cell;
             self.manifest = manifest;
             self.is_manifest_dirty = true;
             self.handle_heartbeat();
@@ -358,10 +409,39 @@ impl Follower {
 
     pub(crate) fn handle_applied(&mut self, version: &ShardVersion) {
         self.get_shard_mut(version.head.shard).handle_applied(version);
+        self.update_roster(version);
+    }
+
+    fn update_roster(&mut self, version: &ShardVersion) {
+        if version.head.shard == self.cell.get_ordering_shard() {
+            self.roster.update_roster(&version.roster);
+        }
+    }
+
+    pub(crate) fn find_roster(&self) -> Option<&Arc<Roster>> {
+        let ordering_shard = self.cell.shards.iter().next()?;
+        self.is_active(ordering_shard).then(|| self.roster.get_roster())
+    }
+
+    pub(crate) fn poll_hosts(&mut self) -> Option<Vec<FollowerHost>> {
+        self.roster.poll_hosts()
+    }
+
+    pub(crate) fn poll_host_action(&mut self) -> Option<HostAction> {
+        self.host_action.take()
+    }
+
+    pub(crate) fn get_cell_index(&self) -> Option<usize> {
+        self.cell_index
+    }
+
+    pub(crate) fn handle_checkpoint_saved(&mut self, shard: ShardId, position: RaftPosition) {
+        self.get_shard_mut(shard).handle_checkpoint_saved(position.index.0);
     }
 
     pub(crate) fn handle_snapshot_installed(&mut self, version: &ShardVersion) {
         self.get_shard_mut(version.head.shard).handle_snapshot_installed(version);
+        self.update_roster(version);
         self.send_subscriptions(&[self.sources.source]);
     }
 
@@ -381,24 +461,32 @@ impl Follower {
 
     pub(crate) fn flush(&mut self, outputs: &mut Vec<Output>) {
         if std::mem::take(&mut self.is_record_due) {
-            let record =
-                format_record(self.root_key.to_cluster_id(), self.node, self.format_version);
+            let record = build_follower_record(
+                self.root_key.to_cluster_id(),
+                self.node,
+                self.format_version,
+            );
             let sequence = self.next_wal_sequence;
             self.next_wal_sequence += 1;
             outputs.push(Output::Persist { sequence, record, mark: Mark::default() });
         }
+        outputs.extend(self.spare.as_mut().and_then(|spare| spare.poll_truncation()));
         outputs.extend(self.roster.poll_output());
         if std::mem::take(&mut self.is_manifest_dirty) {
             outputs.push(Output::StoreManifest(Box::new(self.manifest.clone())));
         }
-        let Self { feed, outbox, shards, sources, tick, .. } = self;
+        let is_following = self.is_following();
+        let Self { feed, outbox, shards, sources, voters, tick, .. } = self;
         feed.send_entries(outbox, |id| {
             let shard = &shards[&id];
             (!shard.has_diverged).then(|| (&shard.log, shard.get_cursor().last_index))
         });
         outbox.emit_frames(self.format_version, outputs);
-        outputs
-            .extend(shards.values_mut().filter_map(|it| it.poll_output(sources.delegate, *tick)));
+        for (&id, shard) in shards.iter_mut().filter(|_| is_following) {
+            let choose_voter =
+                || voters.choose_snapshot_source(id, *tick).unwrap_or(sources.delegate);
+            outputs.extend(shard.poll_output(choose_voter, *tick));
+        }
     }
 
     pub(crate) fn get_lease_expiry(&self, shard: ShardId) -> Duration {
@@ -423,8 +511,9 @@ impl Follower {
     }
 
     pub(crate) fn poll_avoided_shares(&mut self) -> Option<AvoidedShares> {
+        let own_spare = self.spare.iter().map(|_| self.node);
         std::mem::take(&mut self.has_new_shares)
-            .then(|| self.roster.add_avoided_learners(self.list_voter_shares()))
+            .then(|| self.roster.add_avoided_learners(self.list_voter_shares(), own_spare))
     }
 
     pub(crate) fn is_growth_stopped(&self) -> bool {
@@ -455,7 +544,7 @@ impl Follower {
         NodeStatus {
             node: self.node,
             incarnation: 0,
-            manifest_version: self.manifest_version,
+            manifest_version: self.manifest.get_unverified().version,
             waiting_for: self.list_silent_voters().filter(|_| needs_voters).collect(),
             missing_segment_count: 0,
             replicas: replicas.collect(),
@@ -493,7 +582,8 @@ impl Follower {
 impl LogAccess for Follower {
     fn is_active(&self, shard: ShardId) -> bool {
         self.shards.get(&shard).is_some_and(|shard| shard.has_caught_up && !shard.has_diverged)
-            && self.roster.find_learner(self.node).is_some()
+            && !self.is_admitted()
+            && !self.roster.is_removed(self.node)
     }
 
     fn leader(&self, shard: ShardId) -> Option<NodeId> {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    AvoidedShares, Epoch, FormatVersion, NodeId, RecoveryReset, ShardId, ShardMask, Signature,
-    SignedLearnerList, SignedManifest, SignedSizes, decode, encode,
+    AvoidedShares, Epoch, FormatVersion, Identity, NodeId, RecoveryReset, ShardId, ShardMask,
+    Signature, Signed, SignedLearnerList, SignedManifest, SignedSizes, decode, encode,
 };
 
 use super::history_check::RootPrefix;
@@ -75,6 +75,21 @@ pub(in crate::consensus) enum LearnerMessage {
     AcceptedSeals(BTreeMap<ShardId, RootPrefix>),
     /// Like [`Self::Forward`], with the credential that the write names (R9).
     SignedForward(ShardId, Vec<u8>, freshledger_protocol::SignedCredential),
+    /// From a follower that has seen a report of a later epoch. The answer is [`Self::Manifest`].
+    ManifestRequest,
+    /// From a spare to each voter, before each ping. `ready_ms` is for how long it has been ready.
+    Spare {
+        identity: Box<Signed<Identity>>,
+        ready_ms: Option<u64>,
+    },
+    /// From a member of the cell with this index to an empty spare.
+    Claim(u32, Box<SignedManifest>),
+    /// The receiver of a claim belongs to another cell.
+    ClaimRefusal,
+    /// From a retired member, with the newest epoch that it knows.
+    RetirementRequest(Epoch),
+    /// The sender signs for all shards, in an epoch after the receiver's retirement.
+    RetirementConfirmation,
 }
 
 /// What the new cell needs because its copy may come from a lost or diverged log.

@@ -1,4 +1,4 @@
-//! Replication to learners, outside Raft.
+//! Replication to learners and spares, outside Raft, and a host's changes of role.
 //!
 //! A learner receives only committed entries, so any replica can be its source, and no leader,
 //! election or flow control depends on it. It keeps no WAL: after a restart it continues from its
@@ -9,8 +9,11 @@ mod followed_shard;
 mod follower;
 mod history_check;
 mod message;
+mod retirement;
 mod roster;
 mod source;
+mod spare;
+mod spare_pool;
 mod voter_side;
 mod voters;
 
@@ -20,7 +23,23 @@ pub use self::message::is_learner_frame;
 pub(super) use self::message::{
     Cursor, LearnerMessage, RecoveredSeal, SourceReport, Subscription, decode_frame,
 };
+pub use self::roster::FollowerHost;
+pub use self::spare_pool::ReadySpare;
 pub(super) use self::voter_side::LearnerPeers;
+
+/// What the runtime must do so that its host can change its role.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum HostAction {
+    /// Checkpoint every shard now, since a promotion waits for that.
+    SaveCheckpoints,
+    /// Make the manifest durable, and start the node again.
+    Restart,
+    /// Make the manifest and the claim of the cell with this index durable, and start the node again.
+    StoreClaim(usize),
+    /// Make the manifest durable, delete the keys of the node's identity, and then its WAL. Start the
+    /// host again as a spare with its next identity.
+    DeleteIdentity,
+}
 
 /// Totals and gauges of a node's work for learners, or as one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -29,6 +48,10 @@ pub struct LearnerMetrics {
     pub listed_count: u64,
     /// Those that serve clients, as far as the node knows.
     pub serving_count: u64,
+    /// The spares that report to this voter.
+    pub spare_count: u64,
+    /// Those of them that the cell can promote.
+    pub ready_spare_count: u64,
     /// Bytes of entries that the node has sent to learners.
     pub sent_entry_bytes: u64,
     /// Times that this learner has changed the source of its entries.
@@ -38,9 +61,9 @@ pub struct LearnerMetrics {
 }
 
 impl LearnerMetrics {
-    fn collect(roster: &roster::Roster, feed: &feed::Feed) -> Self {
+    fn collect(roster: &roster::FollowerHosts, feed: &feed::Feed) -> Self {
         Self {
-            listed_count: roster.list_learners().len() as u64,
+            listed_count: roster.list_learners().count() as u64,
             serving_count: roster.list_serving().len() as u64,
             sent_entry_bytes: feed.sent_bytes,
             ..Self::default()

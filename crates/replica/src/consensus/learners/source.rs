@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use freshledger_protocol::{Cell, NodeId};
 
-use super::roster::Roster;
+use super::roster::FollowerHosts;
 use super::voters::Voters;
 use crate::consensus::tuning::ELECTION_TICKS;
 
@@ -16,7 +16,8 @@ const PENALTY_TICKS: u64 = 10 * ELECTION_TICKS;
 
 pub(super) struct Sources {
     node: NodeId,
-    /// The voter that certifies this learner's rounds and provides its snapshots.
+    zone: String,
+    /// The voter that certifies this learner's rounds.
     pub(super) delegate: NodeId,
     /// The delegate or the zone's relay.
     pub(super) source: NodeId,
@@ -28,9 +29,9 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub(super) fn new(node: NodeId, voter: NodeId) -> Self {
-        let penalties = BTreeMap::new();
-        Self { node, delegate: voter, source: voter, source_tick: 0, penalties, change_count: 0 }
+    pub(super) fn new(node: NodeId, zone: String, voter: NodeId) -> Self {
+        let (source_tick, penalties, change_count) = Default::default();
+        Self { node, zone, delegate: voter, source: voter, source_tick, penalties, change_count }
     }
 
     pub(super) fn penalize_node(&mut self, node: NodeId, tick: u64) {
@@ -49,14 +50,17 @@ impl Sources {
         &mut self,
         cell: &Cell,
         voters: &Voters,
-        roster: &Roster,
+        roster: &FollowerHosts,
         tick: u64,
     ) -> Option<NodeId> {
         self.penalties.retain(|_, end_tick| tick < *end_tick);
-        let zone = roster.find_learner(self.node).map_or("", |own| &own.zone);
+        let zone = self.zone.as_str();
         let get_penalty = |node| self.penalties.get(&node).copied().unwrap_or(0);
         self.delegate = voters.choose_voter(cell, (self.node, zone), tick, get_penalty);
-        let relay = roster.list_serving().iter().find(|learner| learner.zone == zone);
+        let mut serving = roster.list_serving().iter();
+        let relay = serving.find(|it| it.zone == zone && roster.is_learner(it.id));
+        // A relay can lie, and a spare's state may become a voter's.
+        let relay = relay.filter(|_| roster.is_learner(self.node));
         let relay = relay.map(|it| it.id).filter(|&id| id < self.node && get_penalty(id) == 0);
         let source = relay.unwrap_or(self.delegate);
         (source != self.source).then(|| {

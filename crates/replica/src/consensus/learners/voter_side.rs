@@ -1,21 +1,23 @@
-//! What a voter does for its cell's learners: reports, entries, forwarded writes and their list.
+//! What a voter does for its cell's learners and spares: reports, entries and forwarded writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::{
-    AvoidedShares, Command, Endpoint, FormatVersion, Greeting, NodeId, PublicKey, RecoveryReset,
-    ShardId, SignedCredential, SignedLearnerList, SignedManifest, Write, decode,
+    AvoidedShares, Cell, Command, Endpoint, FormatVersion, Greeting, NodeId, PublicKey,
+    RecoveryReset, ShardId, SignedCredential, SignedLearnerList, SignedManifest, Write, decode,
 };
 
-use super::LearnerMetrics;
 use super::feed::Feed;
 use super::message::{
     ActiveReplica, GreetingSizes, LearnerMessage, LearnerOutbox, Ping, VoterReport, decode_frame,
 };
-use super::roster::Roster;
+use super::roster::FollowerHosts;
+use super::spare_pool::SparePool;
+use super::{FollowerHost, LearnerMetrics};
 use crate::certification::{DelegatedRound, DelegationReply};
+use crate::consensus::context::Context;
 use crate::consensus::tuning::HEARTBEAT_TICKS;
 use crate::consensus::{Consensus, FrameError, MembershipError};
 use crate::{CredentialVerifier, Output};
@@ -26,7 +28,10 @@ const SERVING_TICKS: u64 = 4 * HEARTBEAT_TICKS;
 const SIZES_INTERVAL: Duration = Duration::from_millis(4);
 
 pub(in crate::consensus) struct LearnerPeers {
-    roster: Roster,
+    pub(super) roster: FollowerHosts,
+    pub(super) spares: SparePool,
+    /// The members that have confirmed this node's retirement.
+    pub(super) retirement_witnesses: BTreeSet<NodeId>,
     pub(in crate::consensus) feed: Feed,
     pub(in crate::consensus) outbox: LearnerOutbox,
     learners: BTreeMap<NodeId, LearnerState>,
@@ -47,10 +52,20 @@ impl LearnerPeers {
         cell_index: usize,
         shard_count: u8,
     ) -> Self {
-        let (feed, outbox, learners) = Default::default();
-        let roster = Roster::new(root_key, cell_index);
+        let (spares, retirement_witnesses, feed, outbox, learners) = Default::default();
+        let roster = FollowerHosts::new(root_key, cell_index);
         let credentials = CredentialVerifier::new(root_key);
-        Self { roster, feed, outbox, learners, is_growth_stopped: false, shard_count, credentials }
+        Self {
+            roster,
+            spares,
+            retirement_witnesses,
+            feed,
+            outbox,
+            learners,
+            is_growth_stopped: false,
+            shard_count,
+            credentials,
+        }
     }
 
     /// A learner may forward only what the client with `signed` could have written, and no command of
@@ -93,7 +108,7 @@ impl LearnerPeers {
 
     /// A learner that has missed five replacements knows no member, so it sends no ping.
     pub(in crate::consensus) fn offer_manifest(&mut self, manifest: &SignedManifest) {
-        let learners = self.roster.list_learners().iter().map(|learner| learner.id);
+        let learners = self.roster.list_learners().map(|learner| learner.id);
         for learner in Vec::from_iter(learners.filter(|id| !self.learners.contains_key(id))) {
             self.send_manifest(learner, manifest);
         }
@@ -115,17 +130,27 @@ impl Consensus {
         Ok(version)
     }
 
+    pub(crate) fn poll_hosts(&mut self) -> Option<Vec<FollowerHost>> {
+        self.context.learners.roster.poll_hosts()
+    }
+
+    pub(crate) fn get_cell_index(&self) -> usize {
+        self.context.cell_index
+    }
+
+    pub(super) fn may_follow(&self, node: NodeId) -> bool {
+        may_follow(&self.context.learners.roster, &self.context.cell, node)
+    }
+
     pub(in crate::consensus) fn update_learners(&mut self) {
-        let (LearnerPeers { roster, feed, learners, .. }, tick) =
-            (&mut self.context.learners, self.context.tick);
-        learners.retain(|node, _| roster.find_learner(*node).is_some());
-        let moves = &self.context.moves;
-        feed.handle_tick(tick, |node| {
-            roster.find_learner(node).is_some() || moves.is_partner(node)
-        });
-        roster.update_serving(|node| {
-            learners.get(&node).is_some_and(|it| tick < it.serving_until_tick)
-        });
+        let Context { learners, cell, moves, tick, roster: applied_roster, .. } = &mut self.context;
+        let (LearnerPeers { roster, spares, feed, learners, .. }, tick) = (learners, *tick);
+        roster.update_roster(applied_roster);
+        learners.retain(|node, _| may_follow(roster, cell, *node));
+        spares.retain_spares(tick, |node| may_follow(roster, cell, node));
+        feed.handle_tick(tick, |node| may_follow(roster, cell, node) || moves.is_partner(node));
+        let serving = learners.iter().filter(|(_, it)| tick < it.serving_until_tick);
+        roster.update_serving(serving.map(|(node, _)| *node));
     }
 
     /// A cell that has never had a learner sends nothing.
@@ -153,8 +178,7 @@ impl Consensus {
                 self.handle_move_message(from, message, &mut sender_version)?;
                 continue;
             }
-            let (shards, tick) = (self.replicas.shards(), self.context.tick);
-            let LearnerPeers { roster, feed, outbox, .. } = &mut self.context.learners;
+            let LearnerPeers { roster, spares, outbox, .. } = &mut self.context.learners;
             match message {
                 LearnerMessage::ListVersion(version) => {
                     roster.handle_version(outbox, from, version)
@@ -173,28 +197,61 @@ impl Consensus {
                 LearnerMessage::SealStatement(shard, signature) => {
                     self.handle_repeated_statement(from, shard, signature);
                 }
-                _ if roster.find_learner(from).is_none() => {}
-                LearnerMessage::Ping(ping) => self.answer_ping(from, ping),
-                LearnerMessage::Subscription(subscription) => {
-                    feed.handle_subscription(from, &subscription, shards, tick);
+                // A host that is a member anywhere is no empty spare.
+                LearnerMessage::Claim(..) => outbox.send(from, LearnerMessage::ClaimRefusal),
+                LearnerMessage::ClaimRefusal => spares.finish_claim(from),
+                LearnerMessage::RetirementRequest(epoch) => {
+                    self.answer_retirement_request(from, epoch);
                 }
-                // The learner proposes it again once it has learned the version.
-                LearnerMessage::Forward(..) if self.context.format_version >= FormatVersion::V4 => {
+                LearnerMessage::RetirementConfirmation => self.handle_retirement_confirmation(from),
+                // The sender has missed the link that admitted it.
+                LearnerMessage::Ping(_)
+                    if self.context.cell.find_member_of_any_epoch(from).is_some() =>
+                {
+                    self.context.learners.send_manifest(from, &self.context.manifest);
                 }
-                LearnerMessage::Forward(shard, command) => {
-                    self.propose_forwarded(from, shard, command, None)?
+                message if self.may_follow(from) => {
+                    self.handle_follower_message(from, message, &mut rounds)?;
                 }
-                LearnerMessage::SignedForward(shard, command, credential) => {
-                    self.propose_forwarded(from, shard, command, Some(credential))?
-                }
-                LearnerMessage::Round(round) if round.is_well_formed(shards) => rounds.push(round),
-                // The learner still has a manifest from before a move.
-                LearnerMessage::Round(round)
-                    if round.is_well_formed(shards | self.context.moves.former_shards) => {}
-                _ => return Err(FrameError::UnexpectedMessage(from)),
+                _ => {}
             }
         }
         Ok(rounds)
+    }
+
+    fn handle_follower_message(
+        &mut self,
+        from: NodeId,
+        message: LearnerMessage,
+        rounds: &mut Vec<DelegatedRound>,
+    ) -> Result<(), FrameError> {
+        let (shards, tick) = (self.replicas.shards(), self.context.tick);
+        match message {
+            LearnerMessage::ManifestRequest => {
+                self.context.learners.send_manifest(from, &self.context.manifest);
+            }
+            LearnerMessage::Spare { identity, ready_ms } => {
+                self.handle_spare_report(from, *identity, ready_ms)?;
+            }
+            LearnerMessage::Ping(ping) => self.answer_ping(from, ping),
+            LearnerMessage::Subscription(subscription) => {
+                self.context.learners.feed.handle_subscription(from, &subscription, shards, tick);
+            }
+            // The learner proposes it again once it has learned the version.
+            LearnerMessage::Forward(..) if self.context.format_version >= FormatVersion::V4 => {}
+            LearnerMessage::Forward(shard, command) => {
+                self.propose_forwarded(from, shard, command, None)?
+            }
+            LearnerMessage::SignedForward(shard, command, credential) => {
+                self.propose_forwarded(from, shard, command, Some(credential))?
+            }
+            LearnerMessage::Round(round) if round.is_well_formed(shards) => rounds.push(round),
+            // The learner still has a manifest from before a move.
+            LearnerMessage::Round(round)
+                if round.is_well_formed(shards | self.context.moves.former_shards) => {}
+            _ => return Err(FrameError::UnexpectedMessage(from)),
+        }
+        Ok(())
     }
 
     fn propose_forwarded(
@@ -275,7 +332,8 @@ impl Consensus {
     }
 
     pub(crate) fn add_avoided_learners(&self, shares: AvoidedShares) -> AvoidedShares {
-        self.context.learners.roster.add_avoided_learners(shares)
+        let LearnerPeers { roster, spares, .. } = &self.context.learners;
+        roster.add_avoided_learners(shares, spares.list_spares())
     }
 
     pub(crate) fn set_growth_stopped(&mut self, is_stopped: bool) {
@@ -284,8 +342,18 @@ impl Consensus {
 
     pub(crate) fn get_learner_metrics(&self) -> LearnerMetrics {
         let LearnerPeers { roster, feed, .. } = &self.context.learners;
-        LearnerMetrics::collect(roster, feed)
+        LearnerMetrics {
+            spare_count: self.context.learners.spares.list_spares().count() as u64,
+            ready_spare_count: self.list_ready_spares().len() as u64,
+            ..LearnerMetrics::collect(roster, feed)
+        }
     }
+}
+
+/// A retired member's key may be stolen, so its host follows only under its next identity.
+fn may_follow(roster: &FollowerHosts, cell: &Cell, node: NodeId) -> bool {
+    let host = roster.find_host(node);
+    host.is_some_and(|host| !host.is_spare || cell.find_member_of_any_epoch(node).is_none())
 }
 
 #[cfg(test)]

@@ -93,6 +93,13 @@ impl Voters {
             .filter_map(move |(id, it)| Some((id, it.report.replicas.get(&shard)?)))
     }
 
+    /// Spreads the snapshots of a cell's shards evenly over their active replicas.
+    pub(super) fn choose_snapshot_source(&self, shard: ShardId, tick: u64) -> Option<NodeId> {
+        let voter_count = self.list_replicas(shard, tick).count();
+        let index = shard.index().checked_rem(voter_count)?;
+        self.list_replicas(shard, tick).nth(index).map(|(id, _)| id)
+    }
+
     pub(super) fn find_leader(&self, shard: ShardId, tick: u64) -> Option<NodeId> {
         let leaders = self.list_replicas(shard, tick).filter(|(_, replica)| replica.is_leader);
         leaders.max_by_key(|(_, replica)| replica.commit_index).map(|(id, _)| id)

@@ -160,6 +160,7 @@ impl Cluster {
                 .map(|(state, shard)| state.to_version(ShardId(shard)))
                 .collect(),
             mark: *mark,
+            cell_index: None,
             voucher: voucher.clone(),
             fence_record: Default::default(),
         }

@@ -1,9 +1,9 @@
 //! What a learner accepts from one voter.
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{LearnerList, NodeId, NodeLocation, ShardMask, Signed, decode, encode};
+use freshledger_protocol::{NodeId, ShardMask, decode, encode};
 
-use super::cluster::{Cluster, build_manifest, build_member, derive_key};
+use super::cluster::{Cluster, build_member};
 use crate::Output;
 use crate::consensus::Startup;
 use crate::consensus::learners::Follower;
@@ -11,15 +11,13 @@ use crate::consensus::learners::Follower;
 const LEARNER: NodeId = NodeId(6);
 
 fn start_learner(cluster: &Cluster) -> Follower {
-    let manifest = build_manifest(1);
-    let location = NodeLocation::from_member(&build_member(LEARNER.0), 0);
-    let list = LearnerList::new(manifest.cluster_id).add_learner(location, &manifest).unwrap();
     let voter = cluster.build_startup(1);
     let startup = Startup {
         node: LEARNER,
         signing_key: (),
         root_key: voter.root_key,
         manifest: voter.manifest,
+        cell_index: Some(0),
         tuning: voter.tuning,
         seed: voter.seed,
         now: voter.now,
@@ -30,7 +28,7 @@ fn start_learner(cluster: &Cluster) -> Follower {
         voucher: None,
         fence_record: Default::default(),
     };
-    Follower::new(startup, Signed::new(list, &derive_key(0))).unwrap()
+    Follower::new(startup, build_member(LEARNER.0).zone).unwrap()
 }
 
 #[test]

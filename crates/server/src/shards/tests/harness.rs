@@ -10,6 +10,7 @@ use freshledger_replica::{CommittedEntry, EntryData, RaftIndex, RaftPosition, Sh
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::host_share::HostShare;
 use crate::shards::*;
 
 pub(super) const SHARD: ShardId = ShardId(0);
@@ -102,9 +103,8 @@ impl Disk {
 
     pub(super) fn open_node(&self) -> Result<TestNode, ShardError> {
         let config = ShardsConfig {
-            learners: &[],
+            host_share: HostShare::from_addresses(NodeId(1), &[]),
             is_unverified: false,
-            node: NodeId(1),
             data_directory: self.directory.path(),
             root_key: PublicKey([0; 32]),
             manifest: &self.manifest,

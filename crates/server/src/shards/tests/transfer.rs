@@ -44,7 +44,7 @@ fn diverged_replica_serves_no_snapshot() {
     let disks = [Disk::new(), Disk::new()];
     let (source, mut node) = (disks[0].start_node(30), disks[1].start_node(0));
     node.add_peer(&source, Link::Intact);
-    source.shards.set_diverged_shards(SHARD.into());
+    source.shards.set_uncopyable_shards(SHARD.into());
     assert!(!node.fetch_snapshot(RaftIndex(30)));
 }
 

@@ -39,13 +39,13 @@ struct Pin {
 pub(in crate::shards) struct PinnedVersions {
     pins: Mutex<HashMap<(ShardId, RaftIndex), Pin>>,
     /// The [`ShardMask`] of the shards whose versions no peer may copy.
-    diverged_shards: AtomicU64,
+    uncopyable_shards: AtomicU64,
 }
 
 impl Shards {
-    /// Refuses every later snapshot request for `shards`, whose logs three members contradict.
-    pub(crate) fn set_diverged_shards(&self, shards: ShardMask) {
-        self.context.pinned_versions.diverged_shards.store(shards.0, Relaxed);
+    /// Refuses every later snapshot request for `shards`.
+    pub(crate) fn set_uncopyable_shards(&self, shards: ShardMask) {
+        self.context.pinned_versions.uncopyable_shards.store(shards.0, Relaxed);
     }
 }
 
@@ -103,8 +103,9 @@ fn answer_request(
     let reader = shard.log.blocking_reader();
     match request.operation {
         Operation::PinVersion { index_min, known_size } => {
-            if ShardMask(context.pinned_versions.diverged_shards.load(Relaxed)).contains(shard.id) {
-                return Err("the replica has diverged from its cell".into());
+            if ShardMask(context.pinned_versions.uncopyable_shards.load(Relaxed)).contains(shard.id)
+            {
+                return Err("the replica has diverged from its cell, or is not a voter's".into());
             }
             let version = shard.get_version();
             let (position, head, record_count) =
