@@ -22,7 +22,7 @@ use crate::relay::{Relay, RelayedRequest};
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, report_recorded_forks, resolve_names};
 use crate::{
-    CallTrace, ClientConfig, ClientOptions, DeletionPolicy, Error, Statistics, Unavailable,
+    CallTrace, ClientConfig, ClientOptions, DeletionPolicy, Error, HostList, Statistics, Unavailable,
 };
 
 /// Longer timeouts are equivalent to none, and could overflow an `Instant`.
@@ -66,10 +66,9 @@ impl Client {
         let head_store = Arc::new(head_store);
         let parts = ClientParts { credential, heads, seeds: config.seeds.clone() };
         let mut client = Self::on_tokio(parts, options);
-        if let Some(list) = config.load_learner_list() {
-            client.add_learners(&list.learners);
-            client.state.update_learner_list(list);
-        }
+        client.add_learners(&config.load_learners());
+        client.add_hosts(&config.load_hosts());
+        config.load_learner_list().into_iter().for_each(|it| client.state.update_learner_list(it));
         client.add_frontiers(load_frontiers(&config.head_file));
         if client.validate_coordinator().is_err() {
             // The coordinator may have joined after the stored manifest was written.
@@ -138,6 +137,11 @@ impl Client {
         if !learners.is_empty() {
             self.state.learners.get_or_init(|| learners.to_vec());
         }
+    }
+
+    /// Lets an operator's requests reach `hosts`, and keeps the credential from the removed ones.
+    pub fn add_hosts(&self, hosts: &HostList) {
+        self.state.hosts.lock().merge_hosts(hosts);
     }
 
     fn on_tokio(parts: ClientParts, options: ClientOptions) -> Self {
@@ -353,7 +357,10 @@ impl Client {
             shards.iter().filter_map(|shard| self.state.trust.lock().tracker.find_fork(shard));
         let store_failure =
             self.head_store.as_ref().and_then(|(head_store, _)| head_store.get_failure());
-        forks.map(Error::Fork).chain(store_failure).collect()
+        let chain_fork =
+            shards.iter().find_map(|shard| self.state.trust.lock().tracker.find_chain_fork(shard));
+        let forks = forks.map(Error::Fork).chain(chain_fork.map(Error::InvalidProof));
+        forks.chain(store_failure).collect()
     }
 
     pub(crate) fn has_first_attempt_expiry(&self) -> bool {

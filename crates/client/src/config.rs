@@ -8,6 +8,7 @@ use freshledger_transport::{FileError, LEARNERS_FILE, TextFile, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_copy::require_original_config;
+use crate::{HOSTS_FILE, HostList};
 
 /// The contents of `client.toml`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,10 +28,17 @@ pub struct ClientConfig {
 }
 
 impl ClientConfig {
-    /// Reads the optional list of learners beside `manifest_file`. Without a usable one, the client
+    /// Reads the optional lists of hosts beside `manifest_file`. Without a usable one, the client
     /// hears of the learners from the voters.
     pub fn load_learners(&self) -> Vec<NodeLocation> {
-        self.load_learner_list().map(|list| list.learners).unwrap_or_default()
+        self.load_hosts().list_learners(self.load_learner_list().as_ref())
+    }
+
+    /// Checks no signature, because the client authenticates each host by TLS.
+    pub(crate) fn load_hosts(&self) -> HostList {
+        let mut hosts = HostList::load(&self.manifest_file.with_file_name(HOSTS_FILE)).unwrap_or_default();
+        hosts.retain_cluster(self.root_key.to_cluster_id());
+        hosts
     }
 
     pub(crate) fn load_learner_list(&self) -> Option<LearnerList> {

@@ -1,4 +1,4 @@
-//! Makes the client's credential and its list of learners follow their files.
+//! Makes the client's credential and its lists of hosts follow their files.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -23,6 +23,7 @@ pub(crate) async fn reload_periodically(state: Arc<ClientState>, config: ClientC
         let reload_files = move || {
             // First, so that a learner whose removal caused a rotation does not get the new credential.
             config.load_learner_list().into_iter().for_each(|it| state.update_learner_list(it));
+            state.hosts.lock().merge_hosts(&config.load_hosts());
             reload_credential(&state, config.credential_file)
         };
         let Ok(result) = spawn_blocking(reload_files).await else { return };

@@ -51,8 +51,8 @@ struct Flushed {
     linked: SavedHeads,
     /// Whether a head that the file held then still lacks its proof.
     has_unlinked_head: bool,
-    /// The newest version that this client has read from the manifest file, or tried to write to it.
-    manifest_file_version: u64,
+    /// The newest manifest that this client has read from the manifest file, or tried to write to it.
+    file_manifest: TrustedManifest,
 }
 
 /// The attempts to write the files since the last success.
@@ -74,7 +74,7 @@ impl HeadStore {
     pub(crate) fn open(config: &ClientConfig) -> Result<(Self, SavedHeads), FileError> {
         let ClientConfig { root_key, head_file, manifest_file, .. } = config.clone();
         let manifest = read_manifest(&manifest_file, &root_key)?;
-        let manifest_file_version = manifest.version;
+        let file_manifest = manifest.clone();
         let heads = match read_heads(&head_file, &root_key)? {
             Some(stored) if stored.manifest().conflicts_with(&manifest) => {
                 return Err(describe_manifest_conflict(&head_file));
@@ -84,7 +84,7 @@ impl HeadStore {
         };
         let (linked, has_unlinked_head) = (heads.clone(), false);
         let flushed =
-            Flushed { heads: heads.clone(), linked, has_unlinked_head, manifest_file_version }
+            Flushed { heads: heads.clone(), linked, has_unlinked_head, file_manifest }
                 .into();
         let (pending_flush, stored_size_sum) = (None.into(), sum_sizes(&heads).into());
         Ok((
@@ -148,7 +148,7 @@ impl HeadStore {
         let flushed = timeout_at(context.deadline.into(), self.flushed.lock()).await;
         let mut flushed = flushed.map_err(|_| self.describe_lock_timeout())?;
         let current = context.state.trust.lock().tracker.to_saved();
-        let is_new_manifest = current.manifest().version != flushed.manifest_file_version;
+        let is_new_manifest = !flushed.file_manifest.includes(current.manifest());
         let is_flushed = !is_new_manifest
             && !flushed.has_unlinked_head
             && list_sizes(&current).eq(list_sizes(&flushed.heads))
@@ -166,10 +166,10 @@ impl HeadStore {
         let mut pending = self.pending_flush.lock();
         let error = match result {
             Ok((linked, link_error)) => {
-                let (manifest_file_version, has_unlinked_head) =
-                    (current.manifest().version, link_error.is_some());
+                let (file_manifest, has_unlinked_head) =
+                    (current.manifest().clone(), link_error.is_some());
                 *flushed =
-                    Flushed { heads: current, linked, has_unlinked_head, manifest_file_version };
+                    Flushed { heads: current, linked, has_unlinked_head, file_manifest };
                 match link_error {
                     // An outage of some shards is no failure of the file.
                     None | Some(Error::Unavailable(_)) => {
@@ -205,14 +205,14 @@ impl HeadStore {
             let mut merged = current.clone();
             if let Some(stored) = stored {
                 self.stored_size_sum.store(sum_sizes(&stored), Ordering::Relaxed);
+                if !current.manifest().includes(stored.manifest()) {
+                    // Another process has learned of a retired node, which must get no credential.
+                    drop(context.state.update_manifest(stored.manifest().signed().clone()));
+                }
                 if stored.manifest().conflicts_with(current.manifest())
                     && !context.state.trust.lock().abandoned_manifests.contains(stored.manifest())
                 {
                     return Err(describe_manifest_conflict(&self.head_file).into());
-                }
-                if stored.manifest().version > current.manifest().version {
-                    // Another process has learned of a retired node, which must get no credential.
-                    drop(context.state.update_manifest(stored.manifest().signed().clone()));
                 }
                 // Other processes may keep replacing the file between a proof and the lock.
                 if lock.take_if(|_| merge.needs_proof_to_replace(&stored)).is_some()
@@ -222,7 +222,7 @@ impl HeadStore {
                 }
                 merged = merge.replace_smaller_heads(&stored).await;
                 if !must_write
-                    && stored.manifest().version == merged.manifest().version
+                    && stored.manifest().includes(merged.manifest())
                     && list_sizes(&stored).eq(list_sizes(&merged))
                 {
                     drop(lock);
@@ -233,7 +233,7 @@ impl HeadStore {
                 }
             }
             if let Some(lock) = lock {
-                let is_new_manifest = current.manifest().version > flushed.manifest_file_version;
+                let is_new_manifest = !flushed.file_manifest.includes(current.manifest());
                 // The lock moves into the task, which outlives this future if the caller cancels it.
                 let write_files = move |store: &Self| {
                     store.write_files(&merged, &frontiers, is_new_manifest, lock).map(|()| merged)
@@ -292,9 +292,10 @@ impl HeadStore {
             tracing::debug!(%error, "cannot replace the frontier file");
         }
         if is_new_manifest
-            && read_manifest(&self.manifest_file, &self.root_key)
-                .is_ok_and(|stored| stored.version < heads.manifest().version)
-            && let Err(error) = heads.manifest().signed().save(&self.manifest_file)
+            && let Ok(stored) = read_manifest(&self.manifest_file, &self.root_key)
+            && let merged = SavedHeads::new(stored.clone(), []).with_newer_manifest(heads.manifest())
+            && *merged.manifest() != stored
+            && let Err(error) = merged.manifest().signed().save(&self.manifest_file)
         {
             // The head file holds the manifest too, so a read-only configuration loses nothing.
             tracing::warn!(%error, "cannot replace the manifest file");

@@ -19,6 +19,7 @@ mod fork_report_state;
 mod frontier_file;
 mod head_merge;
 mod head_store;
+mod host_list;
 mod job;
 mod relay;
 mod runtime;
@@ -35,6 +36,7 @@ pub use api::{
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
+pub use host_list::{HOSTS_FILE, HostList};
 pub use error::{ConnectionFailure, Error, Unavailable};
 pub use fork_report_state::ForkReport;
 pub use freshledger_proof::log::Frontier;

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use freshledger_planner::ParentHints;
 use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
-    CredentialRole, LearnerList, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential,
+    ChainLink, CredentialRole, LearnerList, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential,
     SignedManifest,
 };
 use freshledger_verifier::{
@@ -20,7 +20,7 @@ use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::fork_report_state::{ForkReports, ReportedHeads};
 use crate::shard_growth::LogGrowth;
-use crate::{ConnectionFailure, Error, Statistics, Unavailable};
+use crate::{ConnectionFailure, Error, HostList, Statistics, Unavailable};
 
 /// The inputs of a client that uses no files.
 #[derive(Debug, Clone)]
@@ -45,6 +45,8 @@ pub(crate) struct ClientState {
     pub(crate) learners: OnceLock<Vec<NodeLocation>>,
     /// The newest list that the client's file has held. It shows which learners were removed.
     learner_list: Mutex<Option<LearnerList>>,
+    /// The enrolled and the removed hosts that the client was given.
+    pub(crate) hosts: Mutex<HostList>,
     /// One for each cell that the cluster can grow to.
     pub(crate) cells: Vec<CellState>,
     /// The index in `cells` of each shard, in the manifest by which the engine routes.
@@ -52,8 +54,8 @@ pub(crate) struct ClientState {
     pub(crate) trust: Mutex<Trust>,
     /// The last manifest from a node that may have abandoned a replacement in the tracker's.
     pub(crate) disputed_manifest: watch::Sender<Option<TrustedManifest>>,
-    /// The version of the tracker's manifest, readable without the lock.
-    pub(crate) manifest_version: AtomicU64,
+    /// Rises with each change of the tracker's manifest, and is readable without the lock.
+    pub(crate) manifest_revision: AtomicU64,
     pub(crate) parent_hints: ParentHints,
     /// The nodes whose connections the engine must close at its next step without jobs.
     pub(crate) avoided_nodes: Mutex<Vec<NodeId>>,
@@ -101,11 +103,12 @@ impl ClientState {
             fixed_coordinator,
             learners: OnceLock::new(),
             learner_list: Mutex::default(),
+            hosts: Mutex::default(),
             cells: (0..manifest.shard_count).map(|_| CellState::default()).collect(),
             cell_indexes: list_cell_indexes(manifest).map(AtomicU8::new).collect(),
             trust: Mutex::new(trust),
             disputed_manifest: watch::Sender::default(),
-            manifest_version: AtomicU64::new(manifest.version),
+            manifest_revision: AtomicU64::new(0),
             parent_hints: ParentHints::default(),
             avoided_nodes: Mutex::default(),
             dictionary: Dictionary::default(),
@@ -152,11 +155,12 @@ impl ClientState {
         }
     }
 
-    /// Returns whether `node` is a retired member or a removed learner.
+    /// Returns whether `node` is a retired member, or belongs to a removed host.
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {
         let manifest = self.get_manifest();
         let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
         replacements.any(|replacement| replacement.retired.id == node)
+            || (manifest.find_node_cell(node).is_none() && self.hosts.lock().is_removed(node))
             || self.learner_list.lock().as_ref().is_some_and(|list| {
                 list.is_removed(node, &manifest) && !list.may_be_newer_member(node, &manifest)
             })
@@ -175,7 +179,7 @@ impl ClientState {
         let manifest = TrustedManifest::open(current.root_key(), signed)
             .map_err(|error| Error::InvalidProof(error.into()))?;
         if self.trust.lock().tracker.update_manifest(manifest.clone()) {
-            self.manifest_version.fetch_max(manifest.version, Ordering::Relaxed);
+            self.manifest_revision.fetch_add(1, Ordering::Relaxed);
         } else if self.trust.lock().tracker.list_abandonment_witnesses(&manifest).is_some() {
             self.disputed_manifest.send_replace(Some(manifest.clone()));
         } else if manifest.conflicts_with(&current) {
@@ -183,6 +187,13 @@ impl ClientState {
             tracing::warn!(version, "ignoring a manifest with another history of members");
         }
         Ok(manifest)
+    }
+
+    /// See [`HeadTracker::append_links`]. An answer that needs a refused link fails its own check.
+    pub(crate) fn append_links(&self, links: &[ChainLink]) {
+        if self.trust.lock().tracker.append_links(links) {
+            self.manifest_revision.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     /// See [`HeadTracker::abandon_replacement`].
@@ -196,7 +207,7 @@ impl ClientState {
         let is_adopted = trust.tracker.abandon_replacement(manifest.clone(), holders);
         if is_adopted {
             trust.abandoned_manifests.push(previous);
-            self.manifest_version.fetch_max(manifest.version, Ordering::Relaxed);
+            self.manifest_revision.fetch_add(1, Ordering::Relaxed);
         }
         is_adopted
     }

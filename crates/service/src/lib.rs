@@ -9,6 +9,7 @@ mod answer_queue;
 mod budget;
 mod bulk_window;
 mod call_admission;
+mod chain_follower;
 mod call_queue;
 mod claims;
 mod delay_probe;
@@ -23,6 +24,7 @@ mod stages;
 mod tuning;
 mod window;
 
+pub use chain_follower::ChainFollower;
 pub use admission::{Decision, Load};
 pub use answer_queue::{Answer, AnswerJob, BatchId};
 pub use call_admission::{AdmittedCall, CallDecision, QueuedCall};

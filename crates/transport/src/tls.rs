@@ -84,13 +84,15 @@ impl ClientTls {
         Self(Arc::new(config))
     }
 
-    /// Runs the handshake on `stream`. The server must be `node`, or with `None` any node.
+    /// Runs the handshake on `stream`. The server must be `node` or a later identity of its host, or
+    /// with `None` any node.
     ///
     /// The handshake's last message leaves with the caller's first write.
     pub async fn connect(&self, stream: TcpStream, node: Option<NodeId>) -> io::Result<TlsStream> {
         let mut socket = Socket::for_client(stream)?;
         socket.is_reply_corked = true;
-        let mut stream = self.run_handshake(socket, node).await?;
+        let mut stream = self.run_handshake(socket, None).await?;
+        node.map_or(Ok(()), |node| require_host(&stream, node))?;
         stream.get_mut().0.is_reply_corked = false;
         Ok(stream)
     }
@@ -108,7 +110,7 @@ impl ClientTls {
         protocols.push(encode_header(header));
         let (connector, mut hello) = (TlsConnector::from(self.0.clone()), Vec::new());
         let mut handshake = connector.with_alpn(protocols).connect_with(
-            build_server_name(Some(node)),
+            build_server_name(None),
             Socket::for_client(stream)?,
             |connection| _ = connection.write_tls(&mut hello).expect("a Vec takes every write"),
         );
@@ -122,7 +124,8 @@ impl ClientTls {
         let mut stream =
             ConnectStep::Handshake.run(handshake.map_err(explain_handshake_error)).await?;
         stream.get_mut().0.is_reply_corked = false;
-        Ok(stream.into())
+        let stream = stream.into();
+        require_host(&stream, node).map(|()| stream)
     }
 
     async fn run_handshake(&self, socket: Socket, node: Option<NodeId>) -> io::Result<TlsStream> {
@@ -147,6 +150,15 @@ pub fn get_remote_node(stream: &TlsStream) -> io::Result<NodeId> {
     (stream.get_ref().1.peer_certificates())
         .and_then(|chain| parse_node_id(chain.first()?))
         .ok_or_else(|| io::Error::other("the peer's certificate names no node"))
+}
+
+/// A client's manifest may be older than the identity under which the host of `expected` serves.
+fn require_host(stream: &TlsStream, expected: NodeId) -> io::Result<()> {
+    let actual = get_remote_node(stream)?;
+    if actual.to_host() == expected.to_host() && actual >= expected {
+        return Ok(());
+    }
+    Err(io::Error::new(io::ErrorKind::InvalidData, TlsError::WrongNode { expected, actual }))
 }
 
 fn explain_handshake_error(error: io::Error) -> io::Error {

@@ -64,7 +64,7 @@ impl ForkEvidence {
     pub fn has_disjoint_members(&self) -> bool {
         let HeadPair { smaller, larger } = &self.heads;
         let mut manifests = [smaller.manifest(), larger.manifest()];
-        manifests.sort_by_key(|manifest| manifest.version);
+        manifests.sort_by_key(|it| (it.get_rank(), it.signed().get_links().len()));
         let [older, newer] = manifests;
         let cells = older.cells.iter().filter(|cell| cell.shards.contains(smaller.shard));
         cells.flat_map(|cell| &cell.members).all(|member| newer.find_node_cell(member.id).is_none())

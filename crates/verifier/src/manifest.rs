@@ -1,13 +1,13 @@
-//! A manifest whose signature has been checked.
+//! A manifest and its links, whose signatures have been checked.
 
 use std::ops::Deref;
 use std::sync::Arc;
 
 use freshledger_protocol::{
-    Epoch, Manifest, ManifestError, ObjectKey, ObjectKind, PublicKey, ShardId, SignedManifest,
+    ChainLink, Epoch, InputError, Manifest, ManifestError, ObjectKey, ObjectKind, PublicKey, ShardId, SignedManifest,
 };
 
-/// A valid manifest that the root key signed. Clones share it.
+/// A valid manifest that the root key signed, after the links of its cells. Clones share it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TrustedManifest(Arc<Contents>);
 
@@ -15,14 +15,53 @@ pub struct TrustedManifest(Arc<Contents>);
 struct Contents {
     root_key: PublicKey,
     signed: SignedManifest,
-    manifest: Manifest,
 }
 
 impl TrustedManifest {
     /// Checks that `root_key` signed `signed` and that it is valid.
     pub fn open(root_key: &PublicKey, signed: SignedManifest) -> Result<Self, ManifestError> {
-        let manifest = signed.open(root_key)?.clone();
-        Ok(Self(Arc::new(Contents { root_key: *root_key, signed, manifest })))
+        signed.open(root_key)?;
+        Ok(Self(Arc::new(Contents { root_key: *root_key, signed })))
+    }
+
+    /// Like [`Self::open`], but checks no signature if this chain has every link of `signed`.
+    pub(crate) fn open_earlier(&self, signed: SignedManifest) -> Result<Self, ManifestError> {
+        let has_link = |link: &ChainLink| {
+            let transition = link.get_transition();
+            self.signed().find_link(transition.cell, transition.epoch) == Some(link)
+        };
+        if signed.without_links() == self.signed().without_links()
+            && signed.get_links().iter().all(has_link)
+        {
+            return Ok(self.wrap_verified(signed));
+        }
+        Self::open(self.root_key(), signed)
+    }
+
+    fn wrap_verified(&self, signed: SignedManifest) -> Self {
+        Self(Arc::new(Contents { root_key: self.0.root_key, signed }))
+    }
+
+    /// Verifies those of `links` that this chain lacks, and returns it with them.
+    pub fn append_links(&self, links: &[ChainLink]) -> Result<Self, ManifestError> {
+        let mut signed = self.signed().clone();
+        let has_grown = signed.append_links(self.root_key(), links)?;
+        Ok(if has_grown { self.wrap_verified(signed) } else { self.clone() })
+    }
+
+    /// Returns the later of the two manifests with the links of both. Fails unless that continues
+    /// both histories, because a retired member could then count again.
+    pub fn merge(&self, other: &Self) -> Result<Self, ManifestError> {
+        if self.includes(other) {
+            return Ok(self.clone());
+        } else if other.includes(self) {
+            return Ok(other.clone());
+        }
+        let merged = self.signed().merge(self.root_key(), other.signed())?;
+        let merged = merged.map(|signed| self.wrap_verified(signed));
+        merged.filter(|merged| merged.includes(self) && merged.includes(other)).ok_or_else(|| {
+            InputError::new("manifest", "it has another history of members").into()
+        })
     }
 
     /// Returns the cluster's root public key.
@@ -30,7 +69,7 @@ impl TrustedManifest {
         &self.0.root_key
     }
 
-    /// Returns the manifest with its signature.
+    /// Returns the manifest with its signature and its links.
     pub fn signed(&self) -> &SignedManifest {
         &self.0.signed
     }
@@ -39,19 +78,16 @@ impl TrustedManifest {
         get_epoch(self, shard)
     }
 
-    /// Returns whether this is a higher version of `older` that has all its cells with their
-    /// histories of members, and in which no shard's epoch is lower.
-    pub(crate) fn is_successor_of(&self, older: &Self) -> bool {
-        self.version > older.version && self.has_history_of(older)
+    /// Returns whether this is `other` or a later manifest, and has all its cells with their histories
+    /// of members, and no shard in a lower epoch.
+    pub fn includes(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+            || (self.get_rank() >= other.get_rank() && self.has_history_of(other))
     }
 
-    /// Returns whether neither manifest continues the other's history. Trusting the higher version
-    /// could then make a retired member count again.
+    /// Returns whether [`Self::merge`] fails.
     pub fn conflicts_with(&self, other: &Self) -> bool {
-        match self.version < other.version {
-            true => !other.has_history_of(self),
-            false => !self.has_history_of(other),
-        }
+        self.merge(other).is_err()
     }
 
     /// Returns the index of a cell if this is a higher version of `older` that continues its history
@@ -61,7 +97,8 @@ impl TrustedManifest {
         let cell_index = cells.position(|(cell, older)| !cell.extends(older))?;
         let mut base = Manifest::clone(older);
         base.cells[cell_index] = base.cells[cell_index].undo_replacement()?;
-        (self.version > older.version && self.has_history_of(&base)).then_some(cell_index)
+        (self.get_rank() > older.get_rank() && !older.is_chained && self.has_history_of(&base))
+.then_some(cell_index)
     }
 
     fn has_history_of(&self, older: &Manifest) -> bool {
@@ -88,6 +125,6 @@ impl Deref for TrustedManifest {
     type Target = Manifest;
 
     fn deref(&self) -> &Manifest {
-        &self.0.manifest
+        self.0.signed.get_unverified()
     }
 }

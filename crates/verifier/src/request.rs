@@ -36,6 +36,24 @@ impl PendingRequest {
         &self.request
     }
 
+    /// Returns the manifest that its responses are checked against.
+    pub fn manifest(&self) -> &TrustedManifest {
+        &self.manifest
+    }
+
+    /// Returns this request under `newest`, if `response` is from a later epoch than its own manifest
+    /// has. A certificate covers the nonce, so it is fresh under whichever epoch signed it.
+    pub fn follow_chain(
+        &self,
+        response: &CertifiedResponse,
+        newest: impl FnOnce() -> TrustedManifest,
+    ) -> Option<Self> {
+        let head = &response.answers.first()?.head;
+        let manifest = (Some(head.epoch) > self.manifest.get_epoch(head.shard)).then(newest)?;
+        (manifest.get_rank() == self.manifest.get_rank() && manifest.includes(&self.manifest))
+            .then(|| Self { manifest, ..self.clone() })
+    }
+
     /// Checks all signatures and proofs of `response`, which may answer any of the request's
     /// shards. This is the expensive step, and needs no access to the tracker.
     pub fn verify_response(

@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use freshledger_proof::Hash;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::{CertifiedRequest, Request, ShardRequest};
-use freshledger_protocol::{Greeting, Head, InputError, Member, NodeId, Nonce, ShardId, ShardMask};
+use freshledger_protocol::{ChainLink, Greeting, Head, InputError, ManifestError, Member, NodeId, Nonce, ShardId, ShardMask};
 
 use crate::answer::Link;
 use crate::attested_sizes::AttestedSizes;
 use crate::fork::check_conflict;
 use crate::request_start::{KnownSizes, RequestStart};
 use crate::{
-    CertifiedAnswer, ForkEvidence, HeadPair, PendingRequest, PinnedHead, SavedHeads, TrustedHead,
+    CertifiedAnswer, ForkEvidence, HeadPair, InvalidProof, PendingRequest, PinnedHead, SavedHeads, TrustedHead,
     TrustedManifest, VerifiedAnswer, VerifyError,
 };
 
@@ -71,6 +71,8 @@ pub struct HeadTracker {
     answered_shards: ShardMask,
     /// At most one for each shard.
     forks: Vec<Arc<ForkEvidence>>,
+    /// The shards of each cell that has signed two transitions to one epoch.
+    chain_forks: Vec<(ShardMask, ManifestError)>,
 }
 
 impl HeadTracker {
@@ -83,6 +85,7 @@ impl HeadTracker {
             greeting_signature_count: Arc::default(),
             answered_shards: ShardMask::EMPTY,
             forks: Vec::new(),
+            chain_forks: Vec::new(),
             manifest,
         }
     }
@@ -123,13 +126,45 @@ impl HeadTracker {
         self.heads.get(shard.index())?.as_ref()
     }
 
-    /// Adopts `manifest` if it succeeds the current one, and returns whether it did.
+    /// Adopts what `manifest` adds to the current one, and returns whether there was anything.
     pub fn update_manifest(&mut self, manifest: TrustedManifest) -> bool {
-        let is_successor = manifest.is_successor_of(&self.manifest);
-        if is_successor {
-            self.set_manifest(manifest);
+        self.adopt_merged(self.manifest.merge(&manifest), manifest.signed().get_links())
+    }
+
+    /// Verifies and adopts those of `links` that the manifest lacks, and returns whether there were any.
+    pub fn append_links(&mut self, links: &[ChainLink]) -> bool {
+        self.adopt_merged(self.manifest.append_links(links), links)
+    }
+
+    fn adopt_merged(
+        &mut self,
+        merged: Result<TrustedManifest, ManifestError>,
+        links: &[ChainLink],
+    ) -> bool {
+        match merged {
+            Ok(merged) if !self.manifest.includes(&merged) => {
+                self.set_manifest(merged);
+                return true;
+            }
+            // Only two links prove a fork. The root key may overrule a link, as a restore does.
+            Err(error @ ManifestError::Fork { cell, epoch })
+                if self.manifest.signed().find_link(cell, epoch).is_some()
+                    && (links.iter().map(ChainLink::get_transition))
+                        .any(|it| (it.cell, it.epoch) == (cell, epoch)) =>
+            {
+                let shards = self.manifest.cells[cell as usize].shards;
+                self.chain_forks.retain(|(other, _)| *other != shards);
+                self.chain_forks.push((shards, error));
+            }
+            _ => {}
         }
-        is_successor
+        false
+    }
+
+    /// Returns why every answer for `shard` fails, if the chain of its cell has forked.
+    pub fn find_chain_fork(&self, shard: ShardId) -> Option<InvalidProof> {
+        let (_, error) = self.chain_forks.iter().find(|(shards, _)| shards.contains(shard))?;
+        Some(error.clone().into())
     }
 
     /// Returns the members that can confirm that `manifest` has abandoned the last replacement of a
@@ -234,6 +269,9 @@ impl HeadTracker {
     pub fn accept_answer(&mut self, answer: VerifiedAnswer) -> Result<Acceptance, VerifyError> {
         if let Some(evidence) = self.find_fork(answer.shard()) {
             return Err(VerifyError::Fork(evidence));
+        }
+        if let Some(error) = self.find_chain_fork(answer.shard()) {
+            return Err(error.into());
         }
         let acceptance = self.compare_answer(answer);
         self.record_fork(acceptance)

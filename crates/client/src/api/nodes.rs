@@ -5,7 +5,7 @@
 use freshledger_proof::log::{Frontier, extract_old_frontier};
 use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{
-    Endpoint, InputError, NodeId, NodeStatus, SignedLearnerList, SignedManifest, StatusDetails,
+    Endpoint, InputError, MembershipChange, NodeId, NodeStatus, Roster, SignedLearnerList, SignedManifest, StatusDetails,
 };
 use freshledger_verifier::{CertifiedHead, TrustedManifest};
 
@@ -69,12 +69,38 @@ impl Client {
         }
     }
 
+    /// Returns the hosts, decisions and hold that `node` has applied. Nothing in it is verified.
+    pub async fn fetch_roster(&self, node: NodeId) -> Result<Roster, Error> {
+        match self.send_to_node(node, Request::GetRoster).await? {
+            Response::Roster(roster) => Ok(*roster),
+            _ => Err(self.describe_wrong_response(node, "a roster")),
+        }
+    }
+
+    /// Submits `change` to the voter `node`, and returns whether that has applied it. Otherwise,
+    /// call it again. Needs an admin.
+    pub async fn change_membership(
+        &self,
+        node: NodeId,
+        change: MembershipChange,
+    ) -> Result<bool, Error> {
+        match self.send_to_node(node, Request::ChangeMembership(Box::new(change))).await? {
+            Response::MembershipChange { is_applied } => Ok(is_applied),
+            _ => Err(self.describe_wrong_response(node, "the state of the change")),
+        }
+    }
+
+    /// Returns where the host of `node` runs.
     pub(crate) fn find_member(&self, node: NodeId) -> Result<Endpoint, InputError> {
         let manifest = self.manifest();
         let learners =
             self.begin_call().state.learners.get().into_iter().flatten().map(Endpoint::from);
         let members = manifest.list_cells().flat_map(|cell| &cell.members);
-        let member = members.map(Endpoint::from).chain(learners).find(|it| it.id == node);
+        let member = members.map(Endpoint::from).chain(learners).find(|it| it.id.to_host() == node.to_host());
+        let member = member.or_else(|| {
+            let enrollment = self.begin_call().state.hosts.lock().find_host(node)?.clone();
+            Some(Endpoint { id: node, zone: enrollment.zone, address: enrollment.address })
+        });
         member.ok_or_else(|| {
             let version = manifest.version;
             InputError::new("node", format!("{node} is not a member in manifest {version}"))
@@ -101,6 +127,6 @@ impl Client {
     async fn send_to_node(&self, node: NodeId, request: Request) -> Result<Response, Error> {
         let (context, member) = (self.begin_call(), self.find_member(node)?);
         let timeout = context.deadline - context.runtime.get_time();
-        send_request(context.state, &member.address, Some(node), request, timeout).await
+        send_request(context.state, &member.address, Some(member.id), request, timeout).await
     }
 }

@@ -100,13 +100,12 @@ impl Client {
     ) -> Result<R::Saved, E> {
         loop {
             let manifest = self.manifest();
-            let version = manifest.version;
-            let mut recorder = create_recorder(manifest);
+            let mut recorder = create_recorder(manifest.clone());
             loop {
                 let seed = get_context().runtime.generate_seed();
                 let (requests, nonce) = (recorder.build_requests(), recorder.derive_nonce(seed));
                 let responses = get_context().record_step(requests, nonce).await;
-                if self.manifest().version != version {
+                if !manifest.includes(&self.manifest()) {
                     // A proof holds one manifest, so the recording starts again under the new one.
                     break;
                 }

@@ -380,7 +380,7 @@ impl CellClient {
             }
             // Only its caller can build a recorded request again under a newer manifest.
             let is_outdated = matches!(&job.work, Work::Record(pending, _)
-                if pending.request().manifest_version < context.state.get_manifest().version);
+                if !pending.manifest().includes(&context.state.get_manifest()));
             if is_outdated
                 || matches!(job.work, Work::FollowUp(..))
                 || (is_final && job.failure_count > 0)

@@ -46,6 +46,8 @@ impl UnverifiedResponse {
         let recorded =
             matches!(first_job.work, Work::Record(..)).then(|| Box::new(response.clone()));
         let signatures = &state.cells[state.get_cell_index(first_job.shard)].signatures;
+        let followed = pending.follow_chain(&response, || state.get_manifest());
+        let pending = followed.as_ref().unwrap_or(&pending);
         let answers = pending.verify_response(response, signatures).and_then(|answers| {
             // The verifier does not know which shards an earlier response has already answered.
             let is_expected =

@@ -64,7 +64,9 @@ use crate::{ConnectionFailure, Error, Statistics, Unavailable};
 /// carries out every [`Action`]. It does so again on the next input, or at [`Self::next_deadline`].
 pub struct Engine {
     context: Context,
-    manifest_version: Option<u64>,
+    manifest_revision: Option<u64>,
+    /// The nodes that have sent links since the last flush. Their answers follow.
+    link_senders: Vec<Endpoint>,
     /// No open connection has presented an older credential than this.
     credential: Arc<CurrentCredential>,
     cells: Vec<CellClient>,
@@ -82,7 +84,8 @@ impl Engine {
     ) -> Self {
         let seed = generate_seed();
         Self {
-            manifest_version: None,
+            manifest_revision: None,
+            link_senders: Vec::new(),
             credential: state.get_credential(),
             cells: state.get_manifest().cells.iter().map(|_| CellClient::new(now)).collect(),
             steps: Vec::new(),
@@ -214,6 +217,11 @@ impl Engine {
             request.traces.record_frame(node, payload.len(), context.now);
         }
         cell.pool.record_frame(context);
+        if let Response::ChainLinks(links) = &frame.response {
+            context.state.append_links(links);
+            self.link_senders.extend(cell.pool.find_member(node).cloned());
+            return None;
+        }
         let is_notice = matches!(frame.response, Response::Pending);
         // Hints need no quorum and end no wait, so an earlier notice stays in force.
         let is_hint =
@@ -287,11 +295,12 @@ impl Engine {
 
     fn adopt_manifest(&mut self) {
         let context = &mut self.context;
-        if Some(context.state.manifest_version.load(Ordering::Relaxed)) <= self.manifest_version {
+        let revision = context.state.manifest_revision.load(Ordering::Relaxed);
+        let link_senders = std::mem::take(&mut self.link_senders);
+        if self.manifest_revision.replace(revision) == Some(revision) {
             return;
         }
         let manifest = context.state.get_manifest();
-        self.manifest_version = Some(manifest.version);
         self.cells.resize_with(manifest.cells.len(), || CellClient::new(context.now));
         context.state.assign_shards(&manifest);
         for (index, (client, cell)) in self.cells.iter_mut().zip(&manifest.cells).enumerate() {
@@ -300,6 +309,11 @@ impl Engine {
                 context.state.learners.get().into_iter().flatten().filter(|it| it.cell == index);
             let learners = Vec::from_iter(learners.map(Endpoint::from));
             for node in client.pool.replace_members(context, &manifest, &cell.members, &learners) {
+                // Its host serves under a later identity, so closing would cost the answer a trip.
+                if let Some(sender) = link_senders.iter().find(|sender| sender.id == node) {
+                    client.pool.keep_node(sender.clone());
+                    continue;
+                }
                 client.close_connection(context, node, Unavailable::ReplacedNode(node).into());
             }
         }

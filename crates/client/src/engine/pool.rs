@@ -78,6 +78,12 @@ impl Pool {
         members: &[Member],
         learners: &[Endpoint],
     ) -> Vec<NodeId> {
+        // Another cell's change must not interrupt a connection attempt.
+        if members.iter().all(|member| self.find_member(member.id) == Some(&member.into()))
+            && self.roster.has_voters(members)
+        {
+            return Vec::new();
+        }
         self.roster.replace_voters(
             manifest,
             members,
@@ -87,6 +93,11 @@ impl Pool {
         );
         self.stop_connector(context);
         self.list_connected_nodes().filter(|node| self.find_member(*node).is_none()).collect()
+    }
+
+    /// Lets the connected `node`, which is no longer a member, stay like a learner.
+    pub(super) fn keep_node(&mut self, node: Endpoint) {
+        self.roster.nodes.push(node);
     }
 
     pub(super) fn find_member(&self, node: NodeId) -> Option<&Endpoint> {

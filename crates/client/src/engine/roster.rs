@@ -38,9 +38,14 @@ impl Roster {
         });
         self.nodes.extend(voters.iter().map(Endpoint::from));
         self.voters = voters.iter().map(|voter| voter.id).collect();
-        self.is_fixed = self.nodes.iter().any(|node| Some(node.id) == fixed_node);
+        let fixed_node = self.nodes.iter().map(|node| node.id).rfind(|id| Some(id.to_host()) == fixed_node.map(NodeId::to_host));
+        self.is_fixed = fixed_node.is_some();
         self.nodes.retain(|node| !self.is_fixed || Some(node.id) == fixed_node);
         self.nodes.shuffle(rng);
+    }
+
+    pub(super) fn has_voters(&self, members: &[Member]) -> bool {
+        self.voters.iter().eq(members.iter().map(|member| &member.id))
     }
 
     /// Replaces the learners by those that a greeting has `advertised`, and returns the new ones.

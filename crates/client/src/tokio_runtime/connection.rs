@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::wire::Hello;
+use freshledger_protocol::wire::{Hello, Request, RequestFrame, WIRE_VERSION};
 use freshledger_transport::{
     FrameError, FrameReader, FrameWriter, TlsStream, connect_client_socket, get_remote_node,
     get_send_queue_size,
@@ -54,7 +54,7 @@ pub(crate) struct Connection {
 impl Connection {
     /// Queues the [`Hello`], which leaves together with the first request.
     ///
-    /// It fails for a retired member or a removed learner. The `Hello` holds a bearer credential, and
+    /// It fails for a retired member or a removed host. The `Hello` holds a bearer credential, and
     /// their certificates stay valid. A node that the client does not know may be a newer one.
     pub(crate) fn new(
         stream: TlsStream,
@@ -72,6 +72,12 @@ impl Connection {
             wire_version,
             credential: state.get_credential().signed.clone(),
         });
+        let manifest = state.get_manifest();
+        // Without this, a node sends all its links.
+        if wire_version == WIRE_VERSION && !manifest.signed().get_links().is_empty() {
+            let request = Request::FollowChain(manifest.signed().get_position());
+            writer.queue_message(&RequestFrame::new(u64::MAX, request));
+        }
         let reader = FrameReader::new(read_half, RESPONSE_BYTES_MAX);
         let hello_timer = Some(Box::pin(sleep(HELLO_DELAY_MAX)));
         Ok(Self { reader, writer, descriptor, needs_flush: false, hello_timer })

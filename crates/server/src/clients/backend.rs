@@ -7,13 +7,13 @@ use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::{Key, PageAccess, PageError};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
-use freshledger_protocol::{
+use freshledger_protocol::{ChainLink, 
     Credential, CredentialRole, FormatVersion, NodeId, NodeStatus, ObjectKey, ShardId, ShardMask,
     SignedCredential, Write, WriteBody,
 };
 use freshledger_replica::prover::ProveError;
 use freshledger_replica::{ShardVersion, VerifiedCredential};
-use freshledger_service::{Answer, AnswerJob, Backend, BatchId, Completion, Query, StageTimes};
+use freshledger_service::{ChainFollower, Answer, AnswerJob, Backend, BatchId, Completion, Query, StageTimes};
 use tokio::sync::oneshot;
 use tokio::task::{block_in_place, spawn_blocking};
 
@@ -56,6 +56,10 @@ impl Backend for NodeBackend {
             return Err(self.context.manifests.build_redirect());
         }
         Ok(())
+    }
+
+    fn take_missing_links(&self, follower: &mut ChainFollower) -> Vec<ChainLink> {
+        follower.take_missing_links(&self.context.manifests.get_newest().signed)
     }
 
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal> {

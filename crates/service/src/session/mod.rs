@@ -20,7 +20,7 @@ use freshledger_protocol::wire::{
     CertifiedRequest, FollowUpRequest, Refusal, Request, RequestFrame, Response, ResponseFrame,
     ShardRequest, WIRE_VERSION,
 };
-use freshledger_protocol::{
+use freshledger_protocol::{ChainLink, 
     Credential, CredentialRole, Read, ShardId, ShardMask, SignedCredential, Write,
 };
 use freshledger_replica::{
@@ -40,6 +40,7 @@ use crate::member_watch::MemberHealth;
 use crate::request::{Query, UncertifiedShard, Work, build_client_request};
 use crate::service::{Notification, Service};
 use crate::stages::StageTimes;
+use crate::ChainFollower;
 use crate::tuning::{
     BULK_WAIT_TIMEOUT, CREDIT_MAX, MEMORY_BYTES_MAX, QUEUE_DELAY_MAX, SESSION_TICK_INTERVAL,
     STALL_TIMEOUT, UNSTATED_WAIT_TIMEOUT, WAIT_TIMEOUT, WRITE_TIMEOUT,
@@ -58,6 +59,10 @@ pub trait Backend {
 
     /// Refuses a request under the manifest of `version` if the node holds a newer one.
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal>;
+    /// Calls [`ChainFollower::take_missing_links`] with the node's newest chain.
+    fn take_missing_links(&self, _follower: &mut ChainFollower) -> Vec<ChainLink> {
+        Vec::new()
+    }
     /// Refuses the connection's credential if it is below `role`, or known to be revoked. A gateway
     /// that has not been removed counts as a checker.
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal>;
@@ -185,6 +190,7 @@ pub struct Session<Address: Clone> {
     /// The admitted follow-ups that may have shards without a certificate.
     follow_ups: Vec<RequestHandle>,
     role: Option<Role>,
+    chain_follower: ChainFollower,
     watch: Option<Watch>,
     /// Whether no request has been queued since `watch` began.
     has_new_watch: bool,
@@ -225,6 +231,7 @@ impl<Address: Clone> Session<Address> {
             unhinted_handles: VecDeque::new(),
             follow_ups: Vec::new(),
             role: None,
+            chain_follower: ChainFollower::default(),
             watch: None,
             has_new_watch: false,
             responses: VecDeque::new(),
@@ -252,6 +259,10 @@ impl<Address: Clone> Session<Address> {
         let mut credentials = None;
         let work = match request {
             Request::BeginCall(header) => return self.calls.next_header = Some(header),
+            Request::FollowChain(position) => {
+                self.calls.next_header = header;
+                return self.chain_follower = ChainFollower::new(position);
+            }
             Request::WatchMember(member) => {
                 return self.start_watch(id, member, MemberHealth::Down);
             }
@@ -273,9 +284,6 @@ impl<Address: Clone> Session<Address> {
             Request::Call(_) => Err(Refusal::Invalid("this node is no gateway".into())),
             Request::GetRoster => Ok(Work::Query(Query::Roster)),
             Request::ChangeMembership(change) => Ok(Work::Query(Query::ChangeMembership(change))),
-            Request::FollowChain(_) => {
-                Err(Refusal::Invalid("the node does not support this request".to_owned()))
-            }
             Request::Forwarded(forwarded) => {
                 shards = match &forwarded.request {
                     ForwardedRequest::Certified(request) => collect_request_shards(request),
@@ -533,8 +541,15 @@ impl<Address: Clone> Session<Address> {
         // A follow-up's reads leave its request once their shards are certified.
         let hints = self.poll_hints(now, backend);
         self.advance_follow_ups(now, backend);
-        let frame = (hints.or_else(|| self.responses.pop_front()))
+        let mut frame = (hints.or_else(|| self.responses.pop_front()))
             .or_else(|| self.build_response(now, backend))?;
+        if matches!(frame.response, Response::Certified(_))
+            && let links = backend.take_missing_links(&mut self.chain_follower)
+            && !links.is_empty()
+        {
+            let links = ResponseFrame::new(ResponseFrame::CONNECTION_ID, Response::ChainLinks(links));
+            self.responses.push_front(std::mem::replace(&mut frame, links));
+        }
         self.silent_since = now;
         self.has_sent_frame |=
             !matches!(frame.response, Response::GroupHints(_) | Response::AncestorHints(_));

@@ -6,9 +6,9 @@ use std::time::Instant;
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer};
-use freshledger_protocol::{CredentialRole, Greeting, ShardId, ShardMask, SignedCredential};
+use freshledger_protocol::{ChainLink, CredentialRole, Greeting, ShardId, ShardMask, SignedCredential};
 use freshledger_replica::{Node, ShardVersion, VerifiedCredential};
-use freshledger_service::{Answer, AnswerJob, Backend, Query};
+use freshledger_service::{ChainFollower, Answer, AnswerJob, Backend, Query};
 use rand::RngExt;
 
 use super::forgery::Forger;
@@ -38,6 +38,10 @@ impl Backend for NodeBackend<'_> {
             return Err(Refusal::ManifestOutdated(Box::new(self.node.manifest().clone())));
         }
         Ok(())
+    }
+
+    fn take_missing_links(&self, follower: &mut ChainFollower) -> Vec<ChainLink> {
+        follower.take_missing_links(self.node.manifest())
     }
 
     fn authorize(&self, _: CredentialRole) -> Result<(), Refusal> {

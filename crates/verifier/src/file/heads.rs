@@ -44,9 +44,7 @@ impl SavedHeads {
         heads.dedup_by_key(|head| head.shard);
         for head in &heads {
             assert_eq!(head.manifest().cluster_id, manifest.cluster_id, "head of another cluster");
-            if head.manifest().is_successor_of(&manifest) {
-                manifest = head.manifest().clone();
-            }
+            manifest = manifest.merge(head.manifest()).unwrap_or(manifest);
         }
         Self { manifest, heads, previous: None }
     }
@@ -73,11 +71,13 @@ impl SavedHeads {
         self.previous.as_ref().map_or(size, |previous| size.min(previous.get_size(shard)))
     }
 
-    /// Replaces the manifest if `manifest` has a higher version.
+    /// Merges `manifest` into the own one. If they conflict, the later version stays.
     #[must_use]
     pub fn with_newer_manifest(mut self, manifest: &TrustedManifest) -> Self {
-        if manifest.version > self.manifest.version {
-            self.manifest = manifest.clone();
+        match self.manifest.merge(manifest) {
+            Ok(merged) => self.manifest = merged,
+            Err(_) if manifest.get_rank() > self.manifest.get_rank() => self.manifest = manifest.clone(),
+            Err(_) => {}
         }
         self
     }
@@ -230,9 +230,13 @@ impl HeadTable {
         if self.checksum.0 != self.compute_checksum() {
             return Err(FileError::Malformed("the checksum does not match the contents".into()));
         }
-        let mut manifests = Vec::new();
+        let mut manifests: Vec<TrustedManifest> = Vec::new();
         for Encoded(signed) in self.manifests {
-            manifests.push(TrustedManifest::open(root_key, signed).map_err(InvalidProof::from)?);
+            let manifest = match manifests.first() {
+                None => TrustedManifest::open(root_key, signed),
+                Some(newest) => newest.open_earlier(signed),
+            };
+            manifests.push(manifest.map_err(InvalidProof::from)?);
         }
         let get_manifest =
             |index: usize| manifests.get(index).ok_or(InvalidProof::FieldMismatch("manifests"));
