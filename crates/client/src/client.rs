@@ -22,7 +22,8 @@ use crate::relay::{Relay, RelayedRequest};
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, report_recorded_forks, resolve_names};
 use crate::{
-    CallTrace, ClientConfig, ClientOptions, DeletionPolicy, Error, HostList, Statistics, Unavailable,
+    CallTrace, ClientConfig, ClientOptions, DeletionPolicy, Error, HostList, Statistics,
+    Unavailable,
 };
 
 /// Longer timeouts are equivalent to none, and could overflow an `Instant`.

@@ -36,7 +36,8 @@ impl ClientConfig {
 
     /// Checks no signature, because the client authenticates each host by TLS.
     pub(crate) fn load_hosts(&self) -> HostList {
-        let mut hosts = HostList::load(&self.manifest_file.with_file_name(HOSTS_FILE)).unwrap_or_default();
+        let mut hosts =
+            HostList::load(&self.manifest_file.with_file_name(HOSTS_FILE)).unwrap_or_default();
         hosts.retain_cluster(self.root_key.to_cluster_id());
         hosts
     }

@@ -84,8 +84,7 @@ impl HeadStore {
         };
         let (linked, has_unlinked_head) = (heads.clone(), false);
         let flushed =
-            Flushed { heads: heads.clone(), linked, has_unlinked_head, file_manifest }
-                .into();
+            Flushed { heads: heads.clone(), linked, has_unlinked_head, file_manifest }.into();
         let (pending_flush, stored_size_sum) = (None.into(), sum_sizes(&heads).into());
         Ok((
             Self { root_key, head_file, manifest_file, flushed, pending_flush, stored_size_sum },
@@ -168,8 +167,7 @@ impl HeadStore {
             Ok((linked, link_error)) => {
                 let (file_manifest, has_unlinked_head) =
                     (current.manifest().clone(), link_error.is_some());
-                *flushed =
-                    Flushed { heads: current, linked, has_unlinked_head, file_manifest };
+                *flushed = Flushed { heads: current, linked, has_unlinked_head, file_manifest };
                 match link_error {
                     // An outage of some shards is no failure of the file.
                     None | Some(Error::Unavailable(_)) => {
@@ -293,7 +291,8 @@ impl HeadStore {
         }
         if is_new_manifest
             && let Ok(stored) = read_manifest(&self.manifest_file, &self.root_key)
-            && let merged = SavedHeads::new(stored.clone(), []).with_newer_manifest(heads.manifest())
+            && let merged =
+                SavedHeads::new(stored.clone(), []).with_newer_manifest(heads.manifest())
             && *merged.manifest() != stored
             && let Err(error) = merged.manifest().signed().save(&self.manifest_file)
         {

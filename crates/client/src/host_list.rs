@@ -46,7 +46,8 @@ impl HostList {
     /// Lists the learners, with those that only the `old_list` from before format 5 has.
     pub fn list_learners(&self, old_list: Option<&LearnerList>) -> Vec<NodeLocation> {
         let old = old_list.into_iter().flat_map(|list| &list.learners);
-        let old = old.filter(|it| !self.is_removed(it.id) && !self.enrollments.contains_key(&it.id));
+        let old =
+            old.filter(|it| !self.is_removed(it.id) && !self.enrollments.contains_key(&it.id));
         let enrolled = self.list_hosts().cloned().filter_map(|enrollment| {
             let Enrollment { host: id, zone, address, peer_address, role, .. } = enrollment;
             let HostRole::Learner(cell) = role else { return None };

@@ -36,7 +36,6 @@ pub use api::{
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
-pub use host_list::{HOSTS_FILE, HostList};
 pub use error::{ConnectionFailure, Error, Unavailable};
 pub use fork_report_state::ForkReport;
 pub use freshledger_proof::log::Frontier;
@@ -47,6 +46,7 @@ pub use freshledger_verifier::{
     SavedCheck, SavedHeads, SavedHistory, TrustedHead, TrustedManifest, WriteRequest,
 };
 pub use frontier_file::save_frontiers;
+pub use host_list::{HOSTS_FILE, HostList};
 pub use relay::{RelayEvent, RelayedRequest};
 pub use state::ClientParts;
 pub use statistics::Statistics;

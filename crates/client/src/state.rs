@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use freshledger_planner::ParentHints;
 use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
-    ChainLink, CredentialRole, LearnerList, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential,
-    SignedManifest,
+    ChainLink, CredentialRole, LearnerList, NodeId, NodeLocation, PublicKey, ShardId,
+    SignedCredential, SignedManifest,
 };
 use freshledger_verifier::{
     ForkEvidence, HeadTracker, SavedHeads, SignatureCache, TrustedManifest,

@@ -3,11 +3,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use freshledger_client::ClientConfig;
+use freshledger_client::{ClientConfig, HOSTS_FILE, TrustedManifest};
 use freshledger_protocol::{
     Credential, CredentialId, CredentialRole, InputError, SignedCredential,
 };
-use freshledger_transport::{FileAccess, PrivateKey, TextFile, write_file_atomically};
+use freshledger_transport::{
+    FileAccess, LEARNERS_FILE, PrivateKey, TextFile, read_text_file, write_file_atomically,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{CLIENT_CONFIG_FILE, CLIENTS_DIRECTORY, MANIFEST_FILE};
@@ -137,8 +139,35 @@ impl ClusterDirectory {
         SignedCredential::new(Credential { id: *id, role: *role }, &root.to_signing_key())
             .save(&directory.join(CREDENTIAL_FILE))?;
         self.load_manifest()?.signed().save(&directory.join(MANIFEST_FILE))?;
-        self.copy_learners(&directory)?;
+        self.copy_host_lists(&directory)?;
         write_toml(&self.credential_config_path(name), &self.build_client_config(Path::new("")))
+    }
+
+    /// Gives the clients whose directories are here `manifest` and the lists of hosts.
+    pub(crate) fn update_clients(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
+        for directory in self.list_client_directories()? {
+            manifest.signed().save(&directory.join(MANIFEST_FILE))?;
+            self.copy_host_lists(&directory)?;
+        }
+        Ok(())
+    }
+
+    /// Copies the lists of hosts that this directory has into `directory`.
+    pub(crate) fn copy_host_lists(&self, directory: &Path) -> Result<(), ClusterError> {
+        for name in [HOSTS_FILE, LEARNERS_FILE] {
+            if is_present(&self.path.join(name))? {
+                let text = read_text_file(&self.path.join(name))?;
+                write_file_atomically(&directory.join(name), text.as_bytes(), FileAccess::Public)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the directories of the clients whose manifest is still here.
+    pub(crate) fn list_client_directories(&self) -> Result<Vec<PathBuf>, ClusterError> {
+        let records = self.list_credentials()?.into_iter();
+        let directories = records.map(|record| self.credential_directory(&record.name));
+        Ok(directories.filter(|directory| directory.join(MANIFEST_FILE).exists()).collect())
     }
 
     fn build_client_config(&self, relative_directory: &Path) -> ClientConfig {

@@ -6,16 +6,14 @@ use std::path::{Path, PathBuf};
 use freshledger_client::TrustedManifest;
 use freshledger_client::cluster_copy::NODE_CONFIG_FILE;
 pub(crate) use freshledger_client::cluster_copy::{NODES_DIRECTORY, RECORD_FILE};
-use freshledger_protocol::{
-    InputError, Manifest, Member, NodeId, NodeLocation, PublicKey, SignedManifest,
-};
+use freshledger_protocol::{InputError, Manifest, Member, NodeId, PublicKey, SignedManifest};
 use freshledger_server::NodeConfig;
 use freshledger_transport::{FileError, PrivateKey, TextFile};
 use serde::{Deserialize, Serialize};
 
 use crate::error::WithPath;
 use crate::files::{is_present, read_toml, rename_durably, write_toml};
-use crate::{ClusterError, CredentialRecord};
+use crate::{ClusterError, CredentialRecord, Host};
 
 pub(crate) const ROOT_KEY_FILE: &str = "root.key";
 pub(crate) const NEXT_MANIFEST_FILE: &str = "manifest.next";
@@ -100,9 +98,9 @@ impl ClusterDirectory {
         self.path.join(ADMIN_CONFIG_FILE)
     }
 
-    /// Returns the directory that holds all files of `node`.
+    /// Returns the directory that holds all files of the host of `node`.
     pub fn node_directory(&self, node: NodeId) -> PathBuf {
-        self.path.join(NODES_DIRECTORY).join(node.to_string())
+        self.path.join(NODES_DIRECTORY).join(node.to_host().to_string())
     }
 
     /// Returns the path of the configuration of `node`.
@@ -120,7 +118,7 @@ impl ClusterDirectory {
         Ok(NodeConfig::load(&self.node_config_path(node))?)
     }
 
-    /// Reads the newest manifest that was signed in this directory.
+    /// Reads the directory's copy of the manifest and its links.
     pub fn load_manifest(&self) -> Result<TrustedManifest, ClusterError> {
         self.load_manifest_file(&self.path.join(MANIFEST_FILE))
     }
@@ -140,6 +138,7 @@ impl ClusterDirectory {
     pub(crate) fn rename_next_manifest(&self) -> Result<(), ClusterError> {
         let [next_path, path] =
             [NEXT_MANIFEST_FILE, MANIFEST_FILE].map(|name| self.path.join(name));
+        let _lock = self.lock_copies()?;
         self.replace_manifest_file(|| rename_durably(&next_path, &path))
     }
 
@@ -147,20 +146,11 @@ impl ClusterDirectory {
         TrustedManifest::open(&self.root_key, SignedManifest::load(path)?).with_path(path)
     }
 
-    /// Lists the members of `manifest` and the learners, in ascending order of id.
-    pub fn list_nodes(&self, manifest: &Manifest) -> Result<Vec<NodeLocation>, ClusterError> {
-        let mut nodes = self.load_learners()?.learners;
-        for (index, cell) in manifest.list_cells().enumerate() {
-            nodes
-                .extend(cell.members.iter().map(|member| NodeLocation::from_member(member, index)));
-        }
-        nodes.sort_unstable_by_key(|node| node.id);
-        Ok(nodes)
-    }
-
-    /// Lists the ids of the current members and learners, in ascending order.
-    pub fn list_node_ids(&self) -> Result<Vec<NodeId>, ClusterError> {
-        Ok(self.list_nodes(&*self.load_manifest()?)?.iter().map(|node| node.id).collect())
+    /// Fails while a command has signed a manifest that the cells may lack.
+    pub(crate) fn require_no_next_manifest(&self) -> Result<(), ClusterError> {
+        let Some(next) = self.load_next_manifest()? else { return Ok(()) };
+        let reason = crate::replace::describe_unfinished(&*self.load_manifest()?, &next);
+        Err(InputError::new("cluster state", reason).into())
     }
 
     pub(crate) fn load_root_private_key(&self) -> Result<PrivateKey, ClusterError> {
@@ -195,7 +185,7 @@ impl ClusterDirectory {
 }
 
 /// An exclusive lock on a directory.
-pub(crate) struct DirectoryLock(File);
+pub(crate) struct DirectoryLock(pub(crate) File);
 
 impl Drop for DirectoryLock {
     fn drop(&mut self) {
@@ -222,8 +212,11 @@ pub(crate) fn get_member(manifest: &Manifest, node: NodeId) -> Result<&Member, I
         .ok_or_else(|| build_unknown_node_error(node))
 }
 
-pub(crate) fn get_node(nodes: &[NodeLocation], node: NodeId) -> Result<&NodeLocation, InputError> {
-    nodes.iter().find(|location| location.id == node).ok_or_else(|| build_unknown_node_error(node))
+pub(crate) fn get_node(nodes: &[Host], node: NodeId) -> Result<&Host, InputError> {
+    nodes
+        .iter()
+        .find(|host| host.id == node.to_host())
+        .ok_or_else(|| build_unknown_node_error(node))
 }
 
 fn build_unknown_node_error(node: NodeId) -> InputError {

@@ -55,6 +55,8 @@ pub enum ClusterError {
     Signal { node: NodeId, cause: io::Error },
     #[error("no {port_count} consecutive loopback ports are free")]
     NoFreePorts { port_count: usize },
+    #[error("cell {cell} refuses the change: {reason}")]
+    ChangeRefused { cell: usize, reason: String },
     #[error("{reason}")]
     Unavailable { reason: String },
     #[error("timed out after {timeout:?}: {reason}")]
@@ -71,6 +73,7 @@ impl ClusterError {
             | Self::NodeExited { .. }
             | Self::VoucherDiscarded { .. }
             | Self::NoFreePorts { .. }
+            | Self::ChangeRefused { .. }
             | Self::Unavailable { .. }
             | Self::Timeout { .. } => true,
             _ => false,

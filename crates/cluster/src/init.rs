@@ -4,6 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use freshledger_client::HOSTS_FILE;
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH, SHARD_COUNT_MAX, WINDOW_DEFAULT};
 use freshledger_protocol::{
     Cell, CredentialId, CredentialRole, FormatVersion, InputError, Manifest, NodeId, PublicKey,
@@ -23,7 +24,8 @@ use crate::ports::probe_address;
 use crate::{ClusterDirectory, ClusterError, CredentialRecord, Topology};
 
 /// Every entry that `init` creates in the directory.
-const ENTRIES: [&str; 9] = [
+const ENTRIES: [&str; 10] = [
+    HOSTS_FILE,
     RECORD_FILE,
     ROOT_KEY_FILE,
     MANIFEST_FILE,
@@ -137,6 +139,8 @@ impl ClusterDirectory {
             }
             freshledger_server::format_node(&config, FormatVersion::NEWEST)?;
         }
+        // The cells get these with the first change, so the logs of a new cluster are empty.
+        self.record_enrollments(nodes.iter().map(|node| node.sign_enrollment(root)))?;
         let mut credentials = Vec::new();
         let roles = [CredentialRole::Admin, CredentialRole::Writer, CredentialRole::Reader];
         for (id, role) in (1..).zip(roles) {
@@ -176,6 +180,7 @@ fn build_manifest(
     };
     let cells = (0..cell_count).map(build_cell).collect();
     let manifest = Manifest::new(root_key.to_cluster_id(), shard_count, window, cells);
+    let manifest = Manifest { is_chained: true, ..manifest };
     manifest.validate()?;
     validate_hosts(&manifest.cells, |_| true)?;
     Ok(manifest)

@@ -2,23 +2,19 @@
 //!
 //! The directory saves each list before any node sees it, so no two lists have one version.
 
-use std::path::Path;
 use std::slice;
 use std::time::Duration;
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::{FIRST_EPOCH, QUORUM};
-use freshledger_protocol::{
-    Cell, InputError, LearnerList, Member, NodeId, NodeLocation, SignedLearnerList,
-};
+use freshledger_protocol::{Cell, InputError, Member, NodeId, NodeLocation, SignedLearnerList};
 use freshledger_transport::{LEARNERS_FILE, TextFile};
 
 use crate::directory::{NODES_DIRECTORY, get_member};
-use crate::error::WithPath;
 use crate::files::{is_present, rename_durably};
 use crate::node_files::{DATA_DIRECTORY, NewNode};
 use crate::replace::{describe_unfinished, get_cell};
-use crate::{Address, ClusterDirectory, ClusterError, Launcher, NodeReport, SuccessorOptions};
+use crate::{Address, ClusterDirectory, ClusterError, NodeReport, SuccessorOptions};
 
 /// Where a learner runs.
 #[derive(Debug, Clone, Default)]
@@ -44,15 +40,6 @@ impl LearnerOptions {
 }
 
 impl ClusterDirectory {
-    /// Reads the newest list of learners that was signed in this directory.
-    pub fn load_learners(&self) -> Result<LearnerList, ClusterError> {
-        let path = self.path.join(LEARNERS_FILE);
-        if !is_present(&path)? {
-            return Ok(LearnerList::new(self.root_key.to_cluster_id()));
-        }
-        SignedLearnerList::load(&path)?.open(&self.root_key).cloned().with_path(&path)
-    }
-
     /// Writes the files of a new learner, and adds it to the list. It does not start it.
     /// Repeating the call with an address resumes it.
     pub fn add_learner(
@@ -85,7 +72,11 @@ impl ClusterDirectory {
         }
         let options = SuccessorOptions { address, peer_address, zone, learner: None };
         let placement = self.compute_successor_placement(&manifest, voter.id, &options)?;
-        let node = NewNode::for_learner(list.compute_unused_node_id(&manifest), placement);
+        let node = NewNode::for_role(
+            self.compute_unused_host_id(&manifest)?,
+            placement,
+            freshledger_protocol::HostRole::Learner(cell as u32),
+        );
         let next = list.add_learner(node.to_location(), &manifest)?;
         self.require_answering_quorum(&manifest, members)?;
         self.confirm_directory(&manifest, cells, timeout)?;
@@ -102,21 +93,6 @@ impl ClusterDirectory {
         signed.save(&self.path.join(LEARNERS_FILE))?;
         self.distribute_learners(&manifest, cells, timeout)?;
         Ok(node.to_location())
-    }
-
-    /// Starts `learners`, which are on loopback, unless they run, and waits until they serve.
-    pub fn start_learners(
-        &self,
-        learners: &[NodeId],
-        launcher: &Launcher,
-        timeout: Duration,
-    ) -> Result<(), ClusterError> {
-        let mut stopped = Vec::new();
-        for learner in learners {
-            stopped.extend(self.find_pid(*learner)?.is_none().then_some(*learner));
-        }
-        self.start_nodes(&stopped, launcher, |_| {})?;
-        self.wait_until_nodes_active(learners, timeout)
     }
 
     /// Removes `node` from the list, stops it if it runs from this directory, and deletes its TLS
@@ -243,15 +219,6 @@ impl ClusterDirectory {
         timeout: Duration,
     ) -> Result<(), ClusterError> {
         self.install_learners(manifest, cells, timeout)?;
-        self.list_client_directories()?.iter().try_for_each(|it| self.copy_learners(it))
-    }
-
-    /// Copies the list, if there is one, into a client's `directory`.
-    pub(crate) fn copy_learners(&self, directory: &Path) -> Result<(), ClusterError> {
-        let path = self.path.join(LEARNERS_FILE);
-        if is_present(&path)? {
-            SignedLearnerList::load(&path)?.save(&directory.join(LEARNERS_FILE))?;
-        }
-        Ok(())
+        self.list_client_directories()?.iter().try_for_each(|it| self.copy_host_lists(it))
     }
 }

@@ -26,7 +26,7 @@ const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 const LOG_TAIL_BYTES: u64 = 4096;
 
 impl ClusterDirectory {
-    /// Starts every member and local learner that is not running, and waits until every replica is active.
+    /// Starts every member and other local host that is not running, and waits until every replica is active.
     /// Returns the number of started nodes.
     pub fn start_all_nodes(
         &self,
@@ -36,23 +36,22 @@ impl ClusterDirectory {
         let manifest = self.load_manifest()?;
         manifest.members().try_for_each(require_loopback)?;
         self.finish_interrupted_commit()?;
-        let mut nodes = self.list_nodes(&manifest)?;
-        nodes.retain(|node| require_loopback(node).is_ok());
-        let nodes = Vec::from_iter(nodes.iter().map(|node| node.id));
-        for node in &nodes {
-            self.get_process(*node).send_signal(Signal::CONT)?;
-        }
         let mut started = HashSet::new();
+        for node in self.list_node_ids()? {
+            self.get_process(node).send_signal(Signal::CONT)?;
+        }
         wait_until_resolved(timeout, || {
             loop {
-                // Repeated, because a node that was just killed holds its lock for a moment.
-                let reports = self.collect_reports(&manifest, &nodes)?;
-                let stopped = reports.iter().filter(|node| node.state == NodeState::Stopped);
+                // Repeated, because a node that was just killed holds its lock for a moment, and the
+                // started ones may know of further changes.
+                let survey = self.survey_hosts(|host| require_loopback(host).is_ok())?;
+                let stopped = survey.reports.iter().filter(|node| node.state == NodeState::Stopped);
                 let unstarted: Vec<_> =
                     stopped.map(|node| node.id).filter(|node| started.insert(*node)).collect();
                 if unstarted.is_empty() {
-                    require_accepted_credential(&reports)?;
-                    return self.describe_inactive(&reports);
+                    require_accepted_credential(&survey.reports)?;
+                    self.store_survey(&survey)?;
+                    return self.describe_inactive(&survey.reports);
                 }
                 self.start_nodes(&unstarted, launcher, |_| {})?;
             }
@@ -174,7 +173,7 @@ impl ClusterDirectory {
     }
 
     fn get_process(&self, node: NodeId) -> NodeProcess {
-        NodeProcess::in_directory(node, &self.node_directory(node))
+        NodeProcess::in_directory(node.to_host(), &self.node_directory(node))
     }
 }
 

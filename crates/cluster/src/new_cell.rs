@@ -27,7 +27,7 @@ impl ClusterDirectory {
             Some(topology) => select_new_nodes(topology, &manifest.cells)?,
             None => self.build_loopback_cell(manifest)?,
         };
-        let first_id = self.load_learners()?.compute_unused_node_id(manifest);
+        let first_id = self.compute_unused_host_id(manifest)?;
         let mut nodes = Vec::new();
         for (id, placement) in (first_id.0..).map(NodeId).zip(topology.compute_placements()?) {
             self.require_unused(manifest, id, &placement)?;

@@ -2,47 +2,62 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use freshledger_protocol::{InputError, Member, NodeId, NodeLocation, SignedManifest};
+use freshledger_protocol::{
+    Enrollment, HostRole, IDENTITY_ID_STEP, InputError, Member, NodeId, NodeLocation, Signed,
+    SignedManifest,
+};
 use freshledger_server::NodeConfig;
 use freshledger_transport::{
-    CERTIFICATE_VALIDITY_DEFAULT, LEARNERS_FILE, PrivateKey, TextFile, TlsIdentity,
+    CERTIFICATE_VALIDITY_DEFAULT, ENROLLMENT_FILE, LEARNERS_FILE, PrivateKey, SIGNING_KEY_FILE,
+    TLS_IDENTITY_FILE, TextFile,
 };
 
-use crate::directory::{MANIFEST_FILE, get_node};
+use crate::directory::MANIFEST_FILE;
 use crate::files::{
     create_private_directory, remove_file_durably, require_empty_directory, sync_parent_directory,
     write_toml,
 };
+use crate::identities::{IDENTITY_COUNT, write_tls_identity};
 use crate::topology::Placement;
 use crate::{ClusterDirectory, ClusterError};
 
 pub(crate) const DATA_DIRECTORY: &str = "data";
-pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
-pub(crate) const TLS_IDENTITY_FILE: &str = "tls.pem";
 /// Memory-backed, and writable without privileges.
 pub(crate) const LOCAL_RUNTIME_ROOT: &str = "/dev/shm";
 /// The `RuntimeDirectory` of the systemd unit.
 const REMOTE_RUNTIME_ROOT: &str = "/run/freshledger";
-const CERTIFICATE_VALIDITY_MIN: Duration = Duration::from_hours(1);
-const CERTIFICATE_VALIDITY_MAX: Duration = Duration::from_hours(100 * 366 * 24);
 
 /// A node that has no files yet.
 pub(crate) struct NewNode {
     pub(crate) id: NodeId,
     pub(crate) placement: Placement,
-    /// `None` for a learner.
+    role: HostRole,
+    /// The key of a voter's first identity.
     key: Option<PrivateKey>,
 }
 
 impl NewNode {
     pub(crate) fn generate(id: NodeId, placement: Placement) -> Self {
-        Self { id, placement, key: Some(PrivateKey::generate()) }
+        Self::for_role(id, placement, HostRole::Voter)
     }
 
-    pub(crate) fn for_learner(id: NodeId, placement: Placement) -> Self {
-        Self { id, placement, key: None }
+    pub(crate) fn for_role(id: NodeId, placement: Placement, role: HostRole) -> Self {
+        Self { id, placement, role, key: (role == HostRole::Voter).then(PrivateKey::generate) }
+    }
+
+    pub(crate) fn sign_enrollment(&self, root: &PrivateKey) -> Signed<Enrollment> {
+        let NodeLocation { id: host, zone, address, peer_address, .. } = self.to_location();
+        let last_id = match self.role {
+            HostRole::Voter | HostRole::Spare(_) => {
+                NodeId(host.0 + (IDENTITY_COUNT - 1) * IDENTITY_ID_STEP)
+            }
+            HostRole::Learner(_) | HostRole::Gateway => host,
+        };
+        let (cluster_id, role) = (root.to_public_key().to_cluster_id(), self.role);
+        let enrollment =
+            Enrollment { cluster_id, host, last_id, zone, address, peer_address, role };
+        Signed::new(enrollment, &root.to_signing_key())
     }
 
     pub(crate) fn to_location(&self) -> NodeLocation {
@@ -59,42 +74,6 @@ impl NewNode {
 }
 
 impl ClusterDirectory {
-    /// Gives `nodes` new TLS keys and certificates, and returns the files. A running node reloads
-    /// its file when it changes.
-    pub fn renew_certificates(
-        &self,
-        nodes: &[NodeId],
-        validity: Duration,
-    ) -> Result<Vec<PathBuf>, ClusterError> {
-        if !(CERTIFICATE_VALIDITY_MIN..=CERTIFICATE_VALIDITY_MAX).contains(&validity) {
-            let reason = format!("{validity:?} is not between 1 hour and 100 years");
-            return Err(InputError::new("validity", reason).into());
-        }
-        let manifest = self.load_manifest()?;
-        // No majority is required, because a node whose certificate has expired cannot answer.
-        self.require_not_outdated(&manifest)?;
-        let locations = self.list_nodes(&manifest)?;
-        for node in nodes {
-            get_node(&locations, *node)?;
-        }
-        let root = self.load_root_private_key()?;
-        nodes.iter().map(|node| self.write_tls_identity(*node, &root, validity)).collect()
-    }
-
-    fn write_tls_identity(
-        &self,
-        node: NodeId,
-        root: &PrivateKey,
-        validity: Duration,
-    ) -> Result<PathBuf, ClusterError> {
-        let directory = self.node_directory(node);
-        create_private_directory(&directory)?;
-        sync_parent_directory(&directory)?;
-        let path = directory.join(TLS_IDENTITY_FILE);
-        TlsIdentity::issue(root, node, validity).save(&path)?;
-        Ok(path)
-    }
-
     /// Writes everything that `node` needs, except its data directory.
     pub(crate) fn write_node_files(
         &self,
@@ -104,12 +83,24 @@ impl ClusterDirectory {
         settings: &toml::Table,
     ) -> Result<NodeConfig, ClusterError> {
         let config = self.build_node_config(node, settings)?;
-        self.write_tls_identity(node.id, root, CERTIFICATE_VALIDITY_DEFAULT)?;
-        let directory = self.node_directory(node.id);
+        let (directory, validity) = (self.node_directory(node.id), CERTIFICATE_VALIDITY_DEFAULT);
+        create_private_directory(&directory)?;
+        sync_parent_directory(&directory)?;
         // A killed command may have left these for a node that it never added.
-        for name in [LEARNERS_FILE, SIGNING_KEY_FILE] {
+        self.delete_identities(node.id)?;
+        for name in [LEARNERS_FILE, SIGNING_KEY_FILE, TLS_IDENTITY_FILE] {
             remove_file_durably(&directory.join(name))?;
         }
+        let signed = node.sign_enrollment(root);
+        let enrollment = signed.get_unverified();
+        for id in (node.id.0..=enrollment.last_id.0).step_by(IDENTITY_ID_STEP as usize).map(NodeId)
+        {
+            match id == node.id && !matches!(node.role, HostRole::Spare(_)) {
+                true => write_tls_identity(&directory, id, root, validity)?,
+                false => self.write_identity(enrollment, id, root, validity)?,
+            };
+        }
+        signed.save(&directory.join(ENROLLMENT_FILE))?;
         node.key.iter().try_for_each(|key| key.save(&directory.join(SIGNING_KEY_FILE)))?;
         manifest.save(&directory.join(MANIFEST_FILE))?;
         write_toml(&self.node_config_path(node.id), &config)?;
@@ -124,7 +115,7 @@ impl ClusterDirectory {
     /// Builds a table and not a [`NodeConfig`], so that the file does not pin today's defaults.
     fn build_node_config(
         &self,
-        NewNode { id, placement, key }: &NewNode,
+        NewNode { id, placement, key, .. }: &NewNode,
         settings: &toml::Table,
     ) -> Result<toml::Table, InputError> {
         let format_path = |path: &Path| path.to_string_lossy().into_owned();

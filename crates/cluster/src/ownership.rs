@@ -121,7 +121,9 @@ impl ClusterDirectory {
         let manifest = self.load_manifest()?;
         let members = manifest.members().filter(|member| require_loopback(*member).is_ok());
         Ok(members
-            .filter_map(|member| Some((member.id, self.load_node_config(member.id).ok()?)))
+            .filter_map(|member| {
+                Some((member.id.to_host(), self.load_node_config(member.id).ok()?))
+            })
             .collect())
     }
 }

@@ -38,6 +38,15 @@ impl ClusterDirectory {
         })
     }
 
+    /// Fails if a voter has a newer list of learners than the directory.
+    pub(crate) fn require_newest_learners(
+        &self,
+        manifest: &TrustedManifest,
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        self.confirm_directory(manifest, &manifest.cells, timeout)
+    }
+
     /// Like [`Self::confirm_directory`], but needs no answer. For steps that must work in an outage.
     pub(crate) fn require_not_outdated(
         &self,
@@ -213,5 +222,5 @@ async fn fetch_list_version(
 }
 
 pub(crate) fn list_member_ids(cell: &Cell) -> Vec<NodeId> {
-    cell.members.iter().map(|member| member.id).collect()
+    cell.members.iter().map(|member| member.id.to_host()).collect()
 }

@@ -7,22 +7,19 @@
 //! 3. Start the successor on an empty data directory or a learner's, and wait until it holds the whole log.
 //! 4. Stop the retired node and delete its keys.
 
-use std::path::PathBuf;
 use std::slice;
 use std::time::Duration;
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{Cell, InputError, Manifest, Member, NodeId, SignedManifest};
-use freshledger_transport::TextFile;
+use freshledger_transport::{SIGNING_KEY_FILE, TLS_IDENTITY_FILE, TextFile};
 
-use crate::directory::{
-    CLIENTS_DIRECTORY, MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY, get_member,
-};
+use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY, get_member};
 use crate::files::remove_file_durably;
 use crate::hosts::validate_hosts;
 use crate::lifecycle::require_loopback;
-use crate::node_files::{NewNode, SIGNING_KEY_FILE, TLS_IDENTITY_FILE};
+use crate::node_files::NewNode;
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, SuccessorOptions};
 
@@ -66,6 +63,7 @@ impl ClusterDirectory {
         };
         let successor = require_match(successor)?;
         self.install_on_cell(&current, get_cell(&current, retired), &next, timeout)?;
+        self.record_removals([retired])?;
         self.rename_next_manifest()?;
         Ok(successor)
     }
@@ -130,6 +128,7 @@ impl ClusterDirectory {
     /// Stops `node` and deletes its keys.
     pub(crate) fn decommission_node(&self, node: NodeId) -> Result<(), ClusterError> {
         self.stop_node(node)?;
+        self.delete_identities(node)?;
         let paths =
             [SIGNING_KEY_FILE, TLS_IDENTITY_FILE].map(|it| self.node_directory(node).join(it));
         paths.iter().try_for_each(|path| remove_file_durably(path))
@@ -187,9 +186,9 @@ impl ClusterDirectory {
     ) -> Result<SignedManifest, ClusterError> {
         let root = self.load_root_private_key()?;
         let placement = self.compute_successor_placement(manifest, retired, options)?;
-        let node =
-            NewNode::generate(self.load_learners()?.compute_unused_node_id(manifest), placement);
+        let node = NewNode::generate(self.compute_unused_host_id(manifest)?, placement);
         let next = manifest.replace_member(retired, node.to_member())?;
+        validate_spread(get_cell(&next, node.id), node.id)?;
         validate_hosts(&next.cells, |member| member == node.id)?;
         self.wait_until_replaceable(manifest, retired)?;
         self.confirm_directory(manifest, slice::from_ref(get_cell(manifest, retired)), timeout)?;
@@ -207,25 +206,21 @@ impl ClusterDirectory {
     fn distribute_manifest(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
         // A node of another cell that misses this still answers correctly for its own shards.
         self.offer_manifest(manifest)?;
-        self.copy_manifest_to_clients(manifest.signed())
+        self.update_clients(manifest)
     }
+}
 
-    pub(crate) fn copy_manifest_to_clients(
-        &self,
-        manifest: &SignedManifest,
-    ) -> Result<(), ClusterError> {
-        for directory in self.list_client_directories()? {
-            manifest.save(&directory.join(MANIFEST_FILE))?;
-        }
-        Ok(())
+/// Fails if the zone of `successor` would hold a majority of `cell`. Only a healing may cause that.
+fn validate_spread(cell: &Cell, successor: NodeId) -> Result<(), InputError> {
+    let zone = &cell.find_member(successor).expect("the successor is a member").zone;
+    let node_count = cell.members.iter().filter(|member| member.zone == *zone).count();
+    if node_count < QUORUM {
+        return Ok(());
     }
-
-    /// Lists the directories of the clients whose manifest is still here.
-    pub(crate) fn list_client_directories(&self) -> Result<Vec<PathBuf>, ClusterError> {
-        let records = self.list_credentials()?.into_iter();
-        let directories = records.map(|record| self.path.join(CLIENTS_DIRECTORY).join(record.name));
-        Ok(directories.filter(|directory| directory.join(MANIFEST_FILE).exists()).collect())
-    }
+    let reason = format!(
+        "zone {zone:?} would hold {node_count} nodes of the cell, a majority; pass another --zone"
+    );
+    Err(InputError::new("zone", reason))
 }
 
 /// Returns the member of `current` that `next` replaces, if any.

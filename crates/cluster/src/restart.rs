@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use freshledger_client::TrustedManifest;
-use freshledger_protocol::{Cell, Endpoint};
+use freshledger_protocol::{Endpoint, NodeId};
 
 use crate::lifecycle::require_loopback;
-use crate::quorum::list_member_ids;
+use crate::status::require_accepted_credential;
 use crate::wait::wait_until_resolved;
-use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport};
+use crate::{ClusterDirectory, ClusterError, CurrentRole, Launcher, NodeReport};
 
 impl ClusterDirectory {
     /// Restarts the nodes one at a time, each only while all members of its cell can serve.
@@ -21,32 +20,31 @@ impl ClusterDirectory {
         mut restart_node: impl FnMut(&Endpoint) -> Result<(), ClusterError>,
     ) -> Result<(), ClusterError> {
         let _lock = self.lock_subdirectory(crate::directory::NODES_DIRECTORY)?;
-        let manifest = self.load_manifest()?;
-        for learner in &self.load_learners()?.learners {
-            self.wait_until_serving(&manifest, manifest.get_cell(learner.cell)?, timeout)?;
-            restart_node(&learner.into())?;
-            self.wait_until_nodes_active(&[learner.id], timeout)?;
-        }
-        for cell in manifest.list_cells() {
-            self.wait_until_serving(&manifest, cell, timeout)?;
-            for member in &cell.members {
-                restart_node(&member.into())?;
-                self.wait_until_serving(&manifest, cell, timeout)?;
-            }
+        let mut hosts = self.list_nodes(&*self.fetch_manifest()?)?;
+        hosts.sort_by_key(|host| (host.role == CurrentRole::Voter, host.cell));
+        for host in &hosts {
+            self.wait_until_serving(host.id, timeout)?;
+            restart_node(&host.into())?;
+            self.wait_until_nodes_active(&[host.id], timeout)?;
+            self.wait_until_serving(host.id, timeout)?;
         }
         Ok(())
     }
 
-    fn wait_until_serving(
-        &self,
-        manifest: &TrustedManifest,
-        cell: &Cell,
-        timeout: Duration,
-    ) -> Result<(), ClusterError> {
-        let next = self.load_next_manifest()?;
+    /// Waits for the present members of the cell of `host`, if it has one.
+    fn wait_until_serving(&self, host: NodeId, timeout: Duration) -> Result<(), ClusterError> {
         wait_until_resolved(timeout, || {
-            let reports = self.query_nodes(manifest, &list_member_ids(cell))?;
-            self.require_newest_manifest(next.as_ref().unwrap_or(manifest), &reports)?;
+            let hosts = self.list_nodes(&*self.load_manifest()?)?;
+            let cell = hosts.iter().find(|it| it.id == host).and_then(|it| it.cell);
+            let survey =
+                self.survey_hosts(|it| it.id == host || (cell.is_some() && it.cell == cell))?;
+            require_accepted_credential(&survey.reports)?;
+            self.store_survey(&survey)?;
+            let Some(cell) = survey.reports.iter().find(|it| it.id == host).and_then(|it| it.cell)
+            else {
+                return Ok(None);
+            };
+            let reports = Vec::from_iter(survey.list_voters(cell).cloned());
             Ok(self.describe_inactive(&reports)?.or(reports.iter().find_map(describe_impairment)))
         })
     }

@@ -221,7 +221,7 @@ impl ClusterDirectory {
             let reports = self.query_members(manifest)?;
             require_unfenced(&reports)?;
             let count_answers = |cell: usize| {
-                reports.iter().filter(|it| it.cell == cell && !it.replicas.is_empty()).count()
+                reports.iter().filter(|it| it.cell == Some(cell) && !it.replicas.is_empty()).count()
             };
             let silent_cell = (0..manifest.cells.len()).find(|cell| count_answers(*cell) < QUORUM);
             Ok(silent_cell.map(|cell| format!("fewer than {QUORUM} members of cell {cell} answer")))
@@ -233,8 +233,9 @@ impl ClusterDirectory {
         self.require_newest_manifest(manifest, &reports)?;
         require_unfenced(&reports)?;
         for cell_index in 0..manifest.cells.len() {
-            let is_ready =
-                |node: &&NodeReport| (node.cell, node.state) == (cell_index, NodeState::Active);
+            let is_ready = |node: &&NodeReport| {
+                (node.cell, node.state) == (Some(cell_index), NodeState::Active)
+            };
             let ready_count = reports.iter().filter(is_ready).count();
             if ready_count < QUORUM {
                 let reason = format!(
@@ -273,13 +274,13 @@ impl ClusterDirectory {
         cells.try_for_each(|cell| self.install_on_cell(manifest, cell, manifest, timeout))
     }
 
-    fn commit_next_manifest(
+    pub(crate) fn commit_next_manifest(
         &self,
         next: &TrustedManifest,
         timeout: Duration,
     ) -> Result<(), ClusterError> {
         self.install_on_all_cells(next, timeout)?;
-        self.copy_manifest_to_clients(next.signed())?;
+        self.update_clients(next)?;
         self.update_node_manifests(next)?;
         self.rename_next_manifest()
     }

@@ -4,27 +4,31 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use freshledger_client::{Error as ClientError, TrustedManifest};
+use freshledger_client::{Error as ClientError, HostList, TrustedManifest};
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    Cell, Epoch, Manifest, MovePhase, NodeId, NodeLocation, NodeRole, NodeStatus, ReplicaState,
-    ReplicaStatus, ShardId, SlowMember, StatusDetails,
+    Cell, Epoch, Manifest, MovePhase, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
+    SlowMember, StatusDetails,
 };
 use serde::Serialize;
 
 use crate::directory::get_node;
+use crate::inventory::{find_seat, list_unused_ids};
 use crate::process::is_paused;
 use crate::wait::wait_until_resolved;
-use crate::{Address, ClusterDirectory, ClusterError};
+use crate::{Address, ClusterDirectory, ClusterError, CurrentRole, Host};
+
+/// A node's answer to a request for its status, or `None` if it was not asked.
+pub(crate) type StatusAnswer = Option<Result<NodeStatus, ClientError>>;
 
 /// The status of all nodes, cells and shards.
 #[derive(Debug, Clone, Serialize)]
 pub struct ClusterStatus {
-    /// The version of the directory's manifest.
+    /// The version of the newest root-signed manifest.
     pub manifest_version: u64,
     /// The lowest format version that an active node has activated; `None` if no node is active.
     pub format_version: Option<u8>,
-    /// The voters and learners, in ascending order of id.
+    /// The voters, learners, spares and gateways, in ascending order of id.
     pub nodes: Vec<NodeReport>,
     /// The cells.
     pub cells: Vec<CellReport>,
@@ -78,12 +82,16 @@ impl fmt::Display for NodeState {
 /// The status of one node.
 #[derive(Debug, Clone, Serialize)]
 pub struct NodeReport {
-    /// The node's id.
+    /// The id of the node's host, which never changes.
     pub id: NodeId,
+    /// The id under which a voter signs.
+    pub member_id: Option<NodeId>,
     /// Its role.
-    pub role: NodeRole,
-    /// The index of its cell.
-    pub cell: usize,
+    pub role: CurrentRole,
+    /// The index of its cell. A gateway has none, and neither has an unclaimed spare.
+    pub cell: Option<usize>,
+    /// Its identities that no cell has admitted yet.
+    pub unused_identity_count: usize,
     /// Its zone.
     pub zone: String,
     /// Its process, if that runs from this directory.
@@ -131,7 +139,7 @@ pub struct NodeReport {
 pub struct CellReport {
     /// The cell's index.
     pub cell: usize,
-    /// Its epoch in the directory's manifest.
+    /// Its epoch.
     pub epoch: Epoch,
     /// The lowest number of active replicas, neither fenced nor isolated, that any of its shards has.
     pub active_replica_count: usize,
@@ -165,7 +173,15 @@ impl NodeReport {
 
     /// Returns whether the node answered, even if with a refusal of the credential.
     pub(crate) fn has_answered(&self) -> bool {
-        !self.replicas.is_empty() || self.credential_refusal.is_some()
+        self.manifest_version.is_some() || self.credential_refusal.is_some()
+    }
+
+    pub(crate) fn is_voter_of(&self, cell_index: usize) -> bool {
+        self.role == CurrentRole::Voter && self.cell == Some(cell_index)
+    }
+
+    pub(crate) fn is_signing(&self) -> bool {
+        matches!(self.state, NodeState::Active | NodeState::Backfilling)
     }
 
     /// Returns whether the node is active, or has copied all that it can before a handover.
@@ -181,7 +197,13 @@ impl NodeReport {
         if status.manifest_version <= manifest.version && status.waiting_for.iter().any(is_member) {
             status.waiting_for.retain(is_member);
         }
+        status.waiting_for.iter_mut().for_each(|node| *node = node.to_host());
+        for replica in &mut status.replicas {
+            replica.leader = replica.leader.map(NodeId::to_host);
+        }
+        status.details.slow_members.iter_mut().for_each(|it| it.node = it.node.to_host());
         self.state = match status.replicas.iter().map(|replica| replica.state).min() {
+            None if self.cell.is_none() => NodeState::Active,
             None | Some(ReplicaState::Waiting) => NodeState::Waiting,
             Some(ReplicaState::Recovering) => NodeState::Recovering,
             Some(ReplicaState::CatchingUp) => NodeState::CatchingUp,
@@ -203,7 +225,7 @@ impl NodeReport {
                 "its disk is not proven current; it waits for nodes {}",
                 peers.join(", ")
             )),
-            _ if self.role == NodeRole::Learner && status.manifest_version < manifest.version => {
+            _ if self.role != CurrentRole::Voter && status.manifest_version < manifest.version => {
                 Some(format!(
                     "it holds manifest version {} of {}; if that persists, copy this directory's \
                      manifest to it and restart it",
@@ -235,15 +257,18 @@ impl ClusterDirectory {
     pub fn get_status(&self) -> Result<ClusterStatus, ClusterError> {
         // Read first, because a concurrent command renames it.
         let next = self.load_next_manifest().ok().flatten();
-        let mut manifest = self.load_manifest()?;
-        let ids = Vec::from_iter(self.list_nodes(&manifest)?.iter().map(|node| node.id));
-        let mut nodes = self.query_nodes(&manifest, &ids)?;
+        let survey = self.survey_hosts(|_| true)?;
+        require_accepted_credential(&survey.reports)?;
+        // The directory may be read-only.
+        _ = self.store_survey(&survey);
+        let (mut manifest, mut nodes) = (survey.manifest.clone(), survey.reports.clone());
         for index in 0..nodes.len() {
             let observers = std::iter::once(&nodes[index]).chain(&nodes);
             let mut slow_members = observers.flat_map(|observer| &observer.details.slow_members);
             nodes[index].slow = slow_members.find(|slow| slow.node == nodes[index].id).copied();
         }
-        let voters = Vec::from_iter(nodes.iter().filter(|it| it.role == NodeRole::Voter).cloned());
+        let voters =
+            Vec::from_iter(nodes.iter().filter(|it| it.role == CurrentRole::Voter).cloned());
         if let Some(next) = next.filter(|next| next.move_phase == MovePhase::HandingOver)
             && nodes.iter().any(|node| node.manifest_version == Some(next.version))
         {
@@ -277,9 +302,11 @@ impl ClusterDirectory {
         nodes: &[NodeId],
         timeout: Duration,
     ) -> Result<(), ClusterError> {
-        let manifest = self.load_manifest()?;
         wait_until_resolved(timeout, || {
-            self.describe_inactive(&self.query_nodes(&manifest, nodes)?)
+            let survey =
+                self.survey_hosts(|host| nodes.iter().any(|it| it.to_host() == host.id))?;
+            require_accepted_credential(&survey.reports)?;
+            self.describe_inactive(&survey.reports)
         })
     }
 
@@ -311,44 +338,69 @@ impl ClusterDirectory {
         manifest: &TrustedManifest,
         nodes: &[NodeId],
     ) -> Result<Vec<NodeReport>, ClusterError> {
-        let mut reports = Vec::new();
-        let mut queried_nodes = Vec::new();
-        let locations = self.list_nodes(manifest)?;
+        let (hosts, locations) = (self.load_hosts()?, self.list_nodes(manifest)?);
+        let locations = nodes.iter().map(|node| get_node(&locations, *node));
+        let locations = locations.collect::<Result<Vec<_>, _>>()?;
+        let answers = locations.into_iter().zip(self.fetch_statuses(manifest, &hosts, nodes)?);
+        answers.map(|(host, answer)| self.build_report(manifest, &hosts, host, answer)).collect()
+    }
+
+    /// Returns the answer of each of `nodes`, or `None` for one whose process is paused.
+    pub(crate) fn fetch_statuses(
+        &self,
+        manifest: &TrustedManifest,
+        hosts: &HostList,
+        nodes: &[NodeId],
+    ) -> Result<Vec<StatusAnswer>, ClusterError> {
+        let mut paused_nodes = Vec::new();
         for node in nodes {
-            let report = self.build_offline_report(manifest, get_node(&locations, *node)?)?;
-            if report.state != NodeState::Paused {
-                queried_nodes.push(*node);
-            }
-            reports.push(report);
+            paused_nodes.extend(self.find_pid(*node)?.is_some_and(is_paused).then_some(*node));
         }
-        let responses =
-            self.broadcast_request(manifest, &queried_nodes, async |client, node| {
-                client.get_node_status(node).await
-            })?;
-        let queried = reports.iter_mut().filter(|report| report.state != NodeState::Paused);
-        for (report, response) in queried.zip(responses) {
-            if let Err(ClientError::Unauthorized(reason)) = &response {
-                report.credential_refusal = Some(reason.clone());
-            }
-            match response {
-                // A member's incarnation is at least 1.
-                Ok(status) if status.incarnation == 0 && report.role == NodeRole::Voter => {
-                    report.state = NodeState::Unreachable;
-                    report.detail = Some("a learner answers with its id; replace it".to_owned());
+        Ok(crate::admin::broadcast(
+            &self.create_query_client(manifest, hosts)?,
+            nodes,
+            async |client, node| {
+                if paused_nodes.contains(&node) {
+                    None
+                } else {
+                    Some(client.get_node_status(node).await)
                 }
-                Ok(status) => report.apply_status(status, manifest),
-                _ if report.state == NodeState::Stopped => {}
-                Err(error) => report.detail = Some(error.to_string()),
-            }
+            },
+        ))
+    }
+
+    pub(crate) fn build_report(
+        &self,
+        manifest: &Manifest,
+        hosts: &HostList,
+        host: &Host,
+        answer: StatusAnswer,
+    ) -> Result<NodeReport, ClusterError> {
+        let mut report = self.build_offline_report(manifest, host)?;
+        report.unused_identity_count =
+            hosts.find_host(host.id).map_or(0, |it| list_unused_ids(it, manifest).count());
+        let Some(response) = answer else { return Ok(report) };
+        if let Err(ClientError::Unauthorized(reason)) = &response {
+            report.credential_refusal = Some(reason.clone());
         }
-        Ok(reports)
+        match response {
+            // A member's incarnation is at least 1.
+            Ok(status) if status.incarnation == 0 && report.role == CurrentRole::Voter => {
+                report.state = NodeState::Unreachable;
+                report.detail = Some("a learner answers with its id; replace it".to_owned());
+            }
+            Ok(status) => report.apply_status(status, manifest),
+            _ if report.state == NodeState::Stopped => {}
+            Err(error) => report.detail = Some(error.to_string()),
+        }
+        Ok(report)
     }
 
     /// Builds the report of a node that has not answered.
     fn build_offline_report(
         &self,
         manifest: &Manifest,
-        member: &NodeLocation,
+        member: &Host,
     ) -> Result<NodeReport, ClusterError> {
         let address: Address = member.address.parse()?;
         let pid = self.find_pid(member.id)?;
@@ -356,8 +408,10 @@ impl ClusterDirectory {
         let config = config.as_ref();
         Ok(NodeReport {
             id: member.id,
-            role: manifest.find_host_cell(member.id).map_or(NodeRole::Learner, |_| NodeRole::Voter),
+            member_id: find_seat(manifest, member.id).map(|(_, member)| member.id),
+            role: member.role,
             cell: member.cell,
+            unused_identity_count: 0,
             zone: member.zone.clone(),
             pid,
             address: member.address.clone(),
@@ -379,7 +433,7 @@ impl ClusterDirectory {
             metrics_address: config
                 .map(|config| address.with_port(config.metrics_listen_address.port()).to_string()),
             replicas: Vec::new(),
-            is_copying: member.cell >= manifest.cells.len(),
+            is_copying: member.cell >= Some(manifest.cells.len()),
             credential_refusal: None,
         })
     }
@@ -388,7 +442,7 @@ impl ClusterDirectory {
 /// Fails if three nodes of one cell have refused the admin credential. Fewer may be faulty.
 pub(crate) fn require_accepted_credential(reports: &[NodeReport]) -> Result<(), ClusterError> {
     let refusals =
-        || reports.iter().filter_map(|node| Some((node.cell, node.credential_refusal.as_ref()?)));
+        || reports.iter().filter_map(|node| Some((node.cell?, node.credential_refusal.as_ref()?)));
     match refusals().find(|(cell, _)| refusals().filter(|it| it.0 == *cell).count() >= QUORUM) {
         Some((_, reason)) => Err(ClientError::Unauthorized(reason.clone()).into()),
         None => Ok(()),
@@ -408,7 +462,7 @@ fn build_move_report(manifest: &Manifest) -> Option<MoveReport> {
 fn build_shard_report(manifest: &Manifest, shard: ShardId, nodes: &[NodeReport]) -> ShardReport {
     let (ids, replicas): (Vec<NodeId>, Vec<&ReplicaStatus>) = nodes
         .iter()
-        .filter(|node| manifest.find_shard_cell(shard) == Some(node.cell))
+        .filter(|node| manifest.find_shard_cell(shard) == node.cell)
         .filter_map(|node| Some((node.id, node.replicas.iter().find(|r| r.shard == shard)?)))
         .unzip();
     let is_connected = |id: &NodeId| nodes.iter().any(|it| it.id == *id && !it.details.is_isolated);
@@ -438,7 +492,7 @@ fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellRep
                         .iter()
                         .any(|it| it.shard == shard && is_counted(node, it.state))
             };
-            nodes.iter().filter(|node| node.cell == index).filter(has_replica).count()
+            nodes.iter().filter(|node| node.cell == Some(index)).filter(has_replica).count()
         });
         counts.min().expect("a cell has a shard")
     };

@@ -158,14 +158,15 @@ impl ClusterDirectory {
     ) -> Result<BTreeSet<u16>, ClusterError> {
         let replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
         let mut ports = BTreeSet::new();
-        let retired = replacements.map(|it| NodeLocation::from_member(&it.retired, 0));
-        for member in self.list_nodes(manifest)?.into_iter().chain(retired) {
-            let other: Address = member.address.parse()?;
+        let retired = replacements.map(|it| it.retired.clone());
+        let retired = retired.map(|it| (it.id, it.address, it.peer_address));
+        let hosts =
+            self.list_nodes(manifest)?.into_iter().map(|it| (it.id, it.address, it.peer_address));
+        for (id, other, peer_address) in hosts.chain(retired) {
+            let other: Address = other.parse()?;
             if other.shares_ports_with(address) {
-                ports.extend([other.port(), member.peer_address.parse::<Address>()?.port()]);
-                ports.extend(
-                    self.load_node_config(member.id).map(|it| it.metrics_listen_address.port()),
-                );
+                ports.extend([other.port(), peer_address.parse::<Address>()?.port()]);
+                ports.extend(self.load_node_config(id).map(|it| it.metrics_listen_address.port()));
             }
         }
         Ok(ports)

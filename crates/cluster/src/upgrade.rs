@@ -2,34 +2,94 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::FormatVersion;
+use freshledger_client::TrustedManifest;
+use freshledger_protocol::{
+    Enrollment, FormatVersion, HostRole, InputError, Manifest, MovePhase, NodeId, Signed,
+    SignedManifest,
+};
+use freshledger_transport::TextFile;
 
-use crate::directory::NODES_DIRECTORY;
+use crate::directory::{NEXT_MANIFEST_FILE, NODES_DIRECTORY};
+use crate::survey::Survey;
 use crate::wait::{block_on, wait_until_resolved};
-use crate::{ClusterDirectory, ClusterError, NodeReport, NodeState};
+use crate::{ClusterDirectory, ClusterError, CurrentRole, Host, NodeReport, NodeState};
 
 impl ClusterDirectory {
     /// Calls [`Client::activate_format`](freshledger_client::Client::activate_format), unless a voter or a
-    /// learner may lack that version. It returns once every node that serves has adopted it.
+    /// learner may lack that version. Once every node that serves has adopted it, the cells get a chained
+    /// manifest, and every enrollment and removal that they lack.
     pub fn activate_format(&self, timeout: Duration) -> Result<(), ClusterError> {
         // No node is added meanwhile.
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
-        let (manifest, nodes) = (self.load_manifest()?, self.list_node_ids()?);
-        let reports = self.query_nodes(&manifest, &nodes)?;
-        self.require_newest_manifest(&manifest, &reports)?;
-        require_support(&reports)?;
+        let Survey { manifest, reports, .. } = self.survey_cluster()?;
+        let nodes = Vec::from_iter(reports.iter().map(|node| node.id));
+        if !manifest.is_chained {
+            let has_next = self.load_next_manifest()?.is_some_and(|next| !next.is_chained);
+            if has_next || manifest.move_phase != MovePhase::Complete {
+                let reason = "a replacement or a move is unfinished; repeat its command first, with \
+                              the program of release 0.3.0";
+                return Err(InputError::new("cluster state", reason).into());
+            }
+            require_support(&reports)?;
+        }
         let client = self.create_admin_client(&manifest, timeout)?;
         block_on(async || client.activate_format().await)?;
         // A node that has yet to hear of it would refuse the writes of the new format.
         wait_until_resolved(timeout, || {
             let is_behind = |node: &&NodeReport| {
                 node.state == NodeState::Active
+                    && node.cell.is_some()
                     && node.details.format_version < Some(FormatVersion::NEWEST.0)
             };
             let reports = self.query_nodes(&manifest, &nodes)?;
             let node = reports.iter().find(is_behind);
             Ok(node.map(|node| format!("node {} has not adopted the format version", node.id)))
-        })
+        })?;
+        if !manifest.is_chained {
+            self.start_chains(&manifest, timeout)?;
+        }
+        match self.synchronize_cells(timeout)?.first() {
+            None => Ok(()),
+            Some(cell) => Err(ClusterError::Unavailable {
+                reason: format!(
+                    "cell {cell} has no quorum, so it may lack enrollments; repeat the command"
+                ),
+            }),
+        }
+    }
+
+    /// Records the hosts of `manifest`, and publishes its chained successor. Any directory signs the
+    /// same one, so two upgrades do not conflict.
+    fn start_chains(
+        &self,
+        manifest: &TrustedManifest,
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        self.require_newest_learners(manifest, timeout)?;
+        let (key, nodes) =
+            (self.load_root_private_key()?.to_signing_key(), self.list_nodes(manifest)?);
+        self.record_enrollments(nodes.iter().cloned().filter_map(|host| {
+            let Host { id, role, cell, zone, address, peer_address } = host;
+            let role = match role {
+                CurrentRole::Voter => HostRole::Voter,
+                CurrentRole::Learner => HostRole::Learner(cell? as u32),
+                CurrentRole::Spare | CurrentRole::Gateway => return None,
+            };
+            let cluster_id = manifest.cluster_id;
+            let enrollment =
+                Enrollment { cluster_id, host: id, last_id: id, zone, address, peer_address, role };
+            Some(Signed::new(enrollment, &key))
+        }))?;
+        let assigned_ids = (1..self.compute_unused_host_id(manifest)?.0).map(NodeId);
+        self.record_removals(assigned_ids.filter(|id| nodes.iter().all(|node| node.id != *id)))?;
+        let next = Manifest {
+            version: manifest.version + 1,
+            is_chained: true,
+            ..Manifest::clone(manifest)
+        };
+        let path = self.path.join(NEXT_MANIFEST_FILE);
+        SignedManifest::new(next, &key).save(&path)?;
+        self.commit_next_manifest(&self.load_manifest_file(&path)?, timeout)
     }
 }
 
@@ -60,7 +120,7 @@ fn require_support(reports: &[NodeReport]) -> Result<(), ClusterError> {
 
 #[cfg(test)]
 mod tests {
-    use freshledger_protocol::{NodeId, NodeRole, StatusDetails};
+    use freshledger_protocol::StatusDetails;
 
     use super::*;
 
@@ -68,8 +128,10 @@ mod tests {
     fn build_report(id: u32, cell: usize, versions: Option<[u8; 2]>) -> NodeReport {
         NodeReport {
             id: NodeId(id),
-            role: NodeRole::Voter,
-            cell,
+            member_id: None,
+            role: CurrentRole::Voter,
+            cell: Some(cell),
+            unused_identity_count: 0,
             zone: String::new(),
             pid: None,
             address: String::new(),

@@ -4,7 +4,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use freshledger_protocol::{
-    ChainLink, Epoch, InputError, Manifest, ManifestError, ObjectKey, ObjectKind, PublicKey, ShardId, SignedManifest,
+    ChainLink, Epoch, InputError, Manifest, ManifestError, ObjectKey, ObjectKind, PublicKey,
+    ShardId, SignedManifest,
 };
 
 /// A valid manifest that the root key signed, after the links of its cells. Clones share it.
@@ -59,9 +60,9 @@ impl TrustedManifest {
         }
         let merged = self.signed().merge(self.root_key(), other.signed())?;
         let merged = merged.map(|signed| self.wrap_verified(signed));
-        merged.filter(|merged| merged.includes(self) && merged.includes(other)).ok_or_else(|| {
-            InputError::new("manifest", "it has another history of members").into()
-        })
+        merged
+            .filter(|merged| merged.includes(self) && merged.includes(other))
+            .ok_or_else(|| InputError::new("manifest", "it has another history of members").into())
     }
 
     /// Returns the cluster's root public key.
@@ -98,7 +99,7 @@ impl TrustedManifest {
         let mut base = Manifest::clone(older);
         base.cells[cell_index] = base.cells[cell_index].undo_replacement()?;
         (self.get_rank() > older.get_rank() && !older.is_chained && self.has_history_of(&base))
-.then_some(cell_index)
+            .then_some(cell_index)
     }
 
     fn has_history_of(&self, older: &Manifest) -> bool {

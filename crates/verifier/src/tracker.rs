@@ -6,15 +6,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use freshledger_proof::Hash;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::{CertifiedRequest, Request, ShardRequest};
-use freshledger_protocol::{ChainLink, Greeting, Head, InputError, ManifestError, Member, NodeId, Nonce, ShardId, ShardMask};
+use freshledger_protocol::{
+    ChainLink, Greeting, Head, InputError, ManifestError, Member, NodeId, Nonce, ShardId, ShardMask,
+};
 
 use crate::answer::Link;
 use crate::attested_sizes::AttestedSizes;
 use crate::fork::check_conflict;
 use crate::request_start::{KnownSizes, RequestStart};
 use crate::{
-    CertifiedAnswer, ForkEvidence, HeadPair, InvalidProof, PendingRequest, PinnedHead, SavedHeads, TrustedHead,
-    TrustedManifest, VerifiedAnswer, VerifyError,
+    CertifiedAnswer, ForkEvidence, HeadPair, InvalidProof, PendingRequest, PinnedHead, SavedHeads,
+    TrustedHead, TrustedManifest, VerifiedAnswer, VerifyError,
 };
 
 /// What the tracker decided for a [`VerifiedAnswer`].

@@ -4,10 +4,10 @@ import functools
 from itertools import pairwise, zip_longest
 
 from . import log_tree
-from .borsh import decode_value, encode_value
+from .borsh import U32, decode_value, encode_value
 from .messages import Certificate, Greeting, Head, SizeStatement
 from .primitives import hash_parts, require, verify_signature
-from .records import Cell, Manifest, RoundStatement, SignedManifest
+from .records import Cell, ChainLink, Manifest, Replacement, RoundStatement, SignedManifest
 
 CELL_SIZE = 5
 QUORUM_SIZE = 3
@@ -15,11 +15,11 @@ QUORUM_SIZE = 3
 
 @functools.lru_cache(maxsize=8)
 def verify_manifest(encoded: bytes, root_key: bytes) -> Manifest:
-    """Decode the `Signed<Manifest>` in `encoded` and verify it against `root_key`."""
+    """Decode the `Chain` in `encoded`, verify it against `root_key`, and apply its links."""
     signed = decode_value(SignedManifest, encoded)
     manifest = signed.value
-    message = b"freshledger/v1/manifest\0" + encode_value(manifest)
-    verify_signature(root_key, signed.signature, message)
+    domain = b"freshledger/v5/manifest\0" if manifest.is_chained else b"freshledger/v1/manifest\0"
+    verify_signature(root_key, signed.signature, domain + encode_value(manifest))
     require(manifest.cluster_id == hash_parts(root_key), "cluster_id is not the root key's hash")
     require(1 <= manifest.shard_count <= 64, f"shard_count {manifest.shard_count} is not 1 to 64")
     shards = [shard for shard in range(64) for cell in manifest.cells if cell.shards >> shard & 1]
@@ -29,7 +29,39 @@ def verify_manifest(encoded: bytes, root_key: bytes) -> Manifest:
     members = [member for cell in manifest.cells for member in cell.members]
     require(len({member.id for member in members}) == len(members), "duplicate member id")
     require(len({member.public_key for member in members}) == len(members), "duplicate member key")
+    order = [(link.transition.cell, link.transition.epoch) for link in signed.links]
+    require(order == sorted(order), "the links are not in order of cell and epoch")
+    for link in signed.links:
+        apply_link(manifest, link, root_key)
     return manifest
+
+
+def apply_link(manifest: Manifest, link: ChainLink, root_key: bytes) -> None:
+    """Verify `link`, and start the next epoch of its cell in `manifest`."""
+    transition, identity = link.transition, link.transition.successor
+    require(transition.cell < len(manifest.cells), f"a link names cell {transition.cell}")
+    cell, successor = manifest.cells[transition.cell], identity.member
+    require(transition.epoch == cell.epoch + 1, f"no link precedes epoch {transition.epoch}")
+    cluster_ids = {transition.cluster_id, identity.cluster_id}
+    require(cluster_ids == {manifest.cluster_id}, "a link belongs to another cluster")
+    message = b"freshledger/v5/identity\0" + encode_value(identity)
+    verify_signature(root_key, transition.successor_signature, message)
+    keys = {member.id: member.public_key for member in cell.members}
+    pairs = b"".join(encode_value(node, U32) + keys[node] for node in sorted(keys))
+    digest = hash_parts(b"freshledger/v5/members\0", encode_value(len(keys), U32), pairs)
+    require(transition.previous == digest, "a link follows other members")
+    signers = [item.node for item in link.signatures]
+    require(signers == sorted(keys.keys() & signers), "a link lacks three ascending members")
+    message = b"freshledger/v5/transition\0" + encode_value(transition)
+    for item in link.signatures:
+        verify_signature(keys[item.node], item.signature, message)
+    used_ids = keys.keys() | {item.retired.id for item in cell.replacements}
+    is_unused = successor.id not in used_ids and successor.public_key not in keys.values()
+    require(is_unused, f"the id or key of node {successor.id} is used again")
+    require(transition.retired in keys, f"node {transition.retired} is not a member")
+    index = list(keys).index(transition.retired)
+    cell.replacements.append(Replacement(cell.members[index], successor.id))
+    cell.members[index], cell.epoch = successor, transition.epoch
 
 
 def get_cell(manifest: Manifest, shard: int) -> Cell:

@@ -71,30 +71,98 @@ class Manifest:
     window: U64
     cells: list[Cell]
     move_history: MoveHistory | None = None
+    is_chained: bool = False
 
     @classmethod
     def read_from(cls, reader: Reader) -> "Manifest":
-        manifest = cls(*(read_value(schema, reader) for schema in _MANIFEST_SCHEMAS))
+        cluster_id, version = read_value(Hash, reader), read_value(U64, reader)
+        is_chained = reader.skip_prefix(_CHAINED_TAG)
+        layout = (read_value(schema, reader) for schema in _LAYOUT_SCHEMAS)
+        manifest = cls(cluster_id, version, *layout)
+        manifest.is_chained = is_chained
         if manifest.shard_count & _MOVES_FLAG:
             manifest.shard_count ^= _MOVES_FLAG
             manifest.move_history = read_value(MoveHistory, reader)
         return manifest
 
     def encode(self) -> bytes:
+        header = self.cluster_id + encode_value(self.version, U64)
+        header += _CHAINED_TAG if self.is_chained else b""
         flagged_count = self.shard_count | (_MOVES_FLAG if self.move_history else 0)
-        values = (self.cluster_id, self.version, flagged_count, self.window, self.cells)
+        layout = map(encode_value, (flagged_count, self.window, self.cells), _LAYOUT_SCHEMAS)
         trailer = encode_value(self.move_history) if self.move_history else b""
-        return b"".join(map(encode_value, values, _MANIFEST_SCHEMAS)) + trailer
+        return header + b"".join(layout) + trailer
 
 
-_MANIFEST_SCHEMAS = (Hash, U64, U8, U64, list[Cell])
+_LAYOUT_SCHEMAS = (U8, U64, list[Cell])
 _MOVES_FLAG = 0x80
+_CHAINED_TAG = b"\x7f"
+
+
+@dataclass
+class Identity:
+    cluster_id: Hash
+    member: Member
+
+
+class TransitionReason(IntEnum):
+    SILENT = 0
+    HUNG_DISK = 1
+    SLOW = 2
+    SPREAD = 3
+    OPERATOR = 4
+
+
+@dataclass
+class Transition:
+    cluster_id: Hash
+    cell: U32
+    epoch: U64
+    previous: Hash
+    retired: U32
+    successor: Identity
+    successor_signature: Signature
+    reason: TransitionReason
+
+
+@dataclass
+class EpochSignature:
+    node: U32
+    signature: Signature
+
+
+@dataclass
+class ChainLink:
+    transition: Transition
+    signatures: list[EpochSignature]
+
+    @classmethod
+    def read_from(cls, reader: Reader) -> "ChainLink":
+        reader.read_tag(1)
+        transition = read_value(Transition, reader)
+        return cls(transition, [read_value(EpochSignature, reader) for _ in range(3)])
+
+    def encode(self) -> bytes:
+        return b"\0" + b"".join(map(encode_value, [self.transition, *self.signatures]))
 
 
 @dataclass
 class SignedManifest:
+    """A `Chain`. Links follow the signature only if the manifest is chained."""
+
     value: Manifest
     signature: Signature
+    links: list[ChainLink]
+
+    @classmethod
+    def read_from(cls, reader: Reader) -> "SignedManifest":
+        value, signature = read_value(Manifest, reader), read_value(Signature, reader)
+        links = read_value(list[ChainLink], reader) if value.is_chained else []
+        return cls(value, signature, links)
+
+    def encode(self) -> bytes:
+        links = encode_value(self.links, list[ChainLink]) if self.value.is_chained else b""
+        return self.value.encode() + self.signature + links
 
 
 @dataclass
@@ -504,12 +572,6 @@ class WriteContent:
     write: Write
     outcome: Changed | Unchanged | Rejection
     previous_leaf_index: U64 | None
-
-
-@dataclass
-class EpochSignature:
-    node: U32
-    signature: Signature
 
 
 @dataclass

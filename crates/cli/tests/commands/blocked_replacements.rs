@@ -82,7 +82,7 @@ fn member_with_another_manifest_of_the_same_version_is_replaced() {
 /// Returns a cluster that has abandoned a replacement, whose manifest is in the file `abandoned`.
 /// Learner 6 is stopped.
 fn abandon_replacement() -> TestCluster {
-    let cluster = TestCluster::start_one_shard();
+    let cluster = crate::upgrade::start_old_cluster(5);
     cluster.run_script("grant plan user:alice editor; cluster add-learner --dir . --cell 0");
     cluster.kill_nodes(&[NodeId(1), NodeId(3), NodeId(6)]).unwrap();
     sign_replacement_by(&cluster, NodeId(7));

@@ -52,7 +52,7 @@ fn secrets_are_private_and_no_node_holds_the_root_key() {
             secret_count += 1;
         }
     }
-    assert_eq!(secret_count, 1 + 2 * 5 + 3);
+    assert_eq!(secret_count, 1 + 2 * 8 * 5 + 3);
 }
 
 #[test]

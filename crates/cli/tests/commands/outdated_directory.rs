@@ -120,7 +120,7 @@ fn successor_does_not_spread_the_list_of_a_killed_command() {
 
 #[test]
 fn learner_does_not_count_as_the_member_whose_id_it_has() {
-    let cluster = TestCluster::start_one_shard();
+    let cluster = crate::upgrade::start_old_cluster(5);
     cluster.run_successfully(ADD_LEARNER);
     // Release 0.2.0 could give a successor and a learner the same id and addresses.
     let (manifest, list) = (cluster.load_manifest().unwrap(), cluster.load_learners().unwrap());

@@ -4,9 +4,11 @@ use std::fs;
 
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::wire::{Hello, Refusal, Request, Response, ResponseFrame, ShardRequest};
-use freshledger_protocol::{FormatVersion, NodeId, RequestId, ShardId, Write, WriteBody};
+use freshledger_protocol::{
+    FormatVersion, Manifest, NodeId, RequestId, ShardId, SignedManifest, Write, WriteBody,
+};
 use freshledger_server::{format_node, get_wal_directory};
-use freshledger_transport::append_frame;
+use freshledger_transport::{PrivateKey, TextFile, append_frame};
 
 use crate::backup::{lose_all_disks, restore_and_start};
 use crate::raw_connection::{NODE, RawConnection, build_request, load_credential};
@@ -16,15 +18,32 @@ const UPGRADE: &str = "cluster upgrade --dir .";
 const LEARNER: NodeId = NodeId(6);
 const SHARD: ShardId = ShardId(0);
 
-/// Starts a cluster of two shards on disks as release 0.3.0 formats them.
-fn start_old_cluster(node_count: usize) -> TestCluster {
-    let cluster =
-        TestCluster::create(InitOptions { node_count, shard_count: 2, ..Default::default() });
+/// Gives the new `cluster` the manifest and the disks that release 0.3.0 creates.
+pub(crate) fn revert_to_old_release(cluster: &TestCluster) {
+    let manifest =
+        Manifest { is_chained: false, ..Manifest::clone(&cluster.load_manifest().unwrap()) };
+    let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
+    let signed = SignedManifest::new(manifest, &key);
     for node in cluster.list_node_ids().unwrap() {
-        let config = cluster.load_node_config(node).unwrap();
+        let (config, directory) =
+            (cluster.load_node_config(node).unwrap(), cluster.node_directory(node));
+        fs::remove_dir_all(directory.join("identities")).unwrap();
+        fs::remove_file(directory.join("enrollment")).unwrap();
+        signed.save(&config.manifest_file).unwrap();
         fs::remove_dir_all(get_wal_directory(&config)).unwrap();
         format_node(&config, FormatVersion::V3).unwrap();
     }
+    for directory in [".", "clients/admin", "clients/reader", "clients/writer"] {
+        signed.save(&cluster.path().join(directory).join("manifest")).unwrap();
+        fs::remove_file(cluster.path().join(directory).join("hosts")).unwrap();
+    }
+}
+
+/// Starts a cluster of two shards as release 0.3.0 creates it.
+pub(crate) fn start_old_cluster(node_count: usize) -> TestCluster {
+    let cluster =
+        TestCluster::create(InitOptions { node_count, shard_count: 2, ..Default::default() });
+    revert_to_old_release(&cluster);
     cluster.run_script("cluster up --dir .; grant plan user:ann editor");
     cluster
 }

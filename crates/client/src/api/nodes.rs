@@ -5,7 +5,8 @@
 use freshledger_proof::log::{Frontier, extract_old_frontier};
 use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{
-    Endpoint, InputError, MembershipChange, NodeId, NodeStatus, Roster, SignedLearnerList, SignedManifest, StatusDetails,
+    Endpoint, InputError, MembershipChange, NodeId, NodeStatus, Roster, SignedLearnerList,
+    SignedManifest, StatusDetails,
 };
 use freshledger_verifier::{CertifiedHead, TrustedManifest};
 
@@ -96,7 +97,10 @@ impl Client {
         let learners =
             self.begin_call().state.learners.get().into_iter().flatten().map(Endpoint::from);
         let members = manifest.list_cells().flat_map(|cell| &cell.members);
-        let member = members.map(Endpoint::from).chain(learners).find(|it| it.id.to_host() == node.to_host());
+        let member = members
+            .map(Endpoint::from)
+            .chain(learners)
+            .find(|it| it.id.to_host() == node.to_host());
         let member = member.or_else(|| {
             let enrollment = self.begin_call().state.hosts.lock().find_host(node)?.clone();
             Some(Endpoint { id: node, zone: enrollment.zone, address: enrollment.address })

@@ -38,7 +38,11 @@ impl Roster {
         });
         self.nodes.extend(voters.iter().map(Endpoint::from));
         self.voters = voters.iter().map(|voter| voter.id).collect();
-        let fixed_node = self.nodes.iter().map(|node| node.id).rfind(|id| Some(id.to_host()) == fixed_node.map(NodeId::to_host));
+        let fixed_node = self
+            .nodes
+            .iter()
+            .map(|node| node.id)
+            .rfind(|id| Some(id.to_host()) == fixed_node.map(NodeId::to_host));
         self.is_fixed = fixed_node.is_some();
         self.nodes.retain(|node| !self.is_fixed || Some(node.id) == fixed_node);
         self.nodes.shuffle(rng);

@@ -9,8 +9,8 @@ use std::path::PathBuf;
 
 use freshledger_client::{ClientConfig, TrustedManifest, load_cursor};
 use freshledger_protocol::{
-    Head, InputError, Manifest, MovePhase, NodeId, NodeLocation, SignedLearnerList, SignedManifest,
-    encode,
+    FormatVersion, Head, InputError, Manifest, MovePhase, NodeId, NodeLocation, SignedLearnerList,
+    SignedManifest, encode,
 };
 use freshledger_server::NodeConfig;
 use freshledger_transport::{
@@ -89,6 +89,9 @@ impl ClusterDirectory {
         while !exceeds_epochs(&manifest, backup) {
             (manifest, successors) = self.replace_all_members(&manifest)?;
         }
+        // Clients from the time of an older backup cannot decode a chained manifest.
+        manifest.is_chained &= backup.cross_shard.get_format_version() >= FormatVersion::V5;
+        manifest.validate()?;
         if let MovePhase::Copying(cell) = &previous.move_phase {
             self.discard_cell(cell)?;
         }
@@ -183,7 +186,7 @@ impl ClusterDirectory {
         for member in previous.members() {
             // Only `previous` has the ids of a copying cell.
             let id =
-                learners.compute_unused_node_id(previous).max(manifest.compute_unused_node_id());
+                self.compute_unused_host_id(previous)?.max(self.compute_unused_host_id(&manifest)?);
             if self.has_hosted_node(id) {
                 return Err(ClusterError::AlreadyExists { path: self.node_directory(id) });
             }
@@ -285,14 +288,16 @@ impl ClusterDirectory {
     /// Performs the steps that follow the commit of `manifest`.
     fn finish_commit(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
         remove_file_durably(&self.path.join(NEXT_MANIFEST_FILE))?;
+        let replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
+        self.record_removals(replacements.map(|it| it.retired.id))?;
         for node in self.list_node_ids()? {
             let directory = self.node_directory(node);
             if directory.exists() {
                 manifest.signed().save(&directory.join(MANIFEST_FILE))?;
-                self.copy_learners(&directory)?;
+                self.copy_host_lists(&directory)?;
             }
         }
-        self.copy_manifest_to_clients(manifest.signed())?;
+        self.update_clients(manifest)?;
         self.list_local_data_directories(manifest)?.iter().try_for_each(|it| unmark_build(it))?;
         remove_file_durably(&self.path.join(OBSERVED_HEADS_FILE))?;
         remove_file_durably(&self.path.join(MARKER_FILE))

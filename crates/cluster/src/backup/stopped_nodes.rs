@@ -4,13 +4,13 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use freshledger_client::TrustedManifest;
-use freshledger_protocol::{InputError, NodeId, NodeLocation};
+use freshledger_protocol::{InputError, NodeId};
 use futures_util::future::join_all;
 use tokio::net::TcpStream;
 
 use crate::directory::get_node;
 use crate::wait::block_on;
-use crate::{ClusterDirectory, ClusterError};
+use crate::{ClusterDirectory, ClusterError, Host};
 
 /// It covers a DNS lookup, and two retransmissions of the first packet.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -57,8 +57,8 @@ impl ClusterDirectory {
 }
 
 /// Lists those of `nodes` whose host refuses a connection, which proves that no process listens.
-pub(super) fn list_refusing_nodes(nodes: &[NodeLocation]) -> Vec<NodeId> {
-    let probe_node = async |node: &NodeLocation| {
+pub(super) fn list_refusing_nodes(nodes: &[Host]) -> Vec<NodeId> {
+    let probe_node = async |node: &Host| {
         let result = tokio::time::timeout(CONNECT_TIMEOUT, is_refused(&node.address)).await;
         (result == Ok(true)).then_some(node.id)
     };

@@ -7,13 +7,15 @@ use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::{Key, PageAccess, PageError};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
-use freshledger_protocol::{ChainLink, 
-    Credential, CredentialRole, FormatVersion, NodeId, NodeStatus, ObjectKey, ShardId, ShardMask,
-    SignedCredential, Write, WriteBody,
+use freshledger_protocol::{
+    ChainLink, Credential, CredentialRole, FormatVersion, NodeId, NodeStatus, ObjectKey, ShardId,
+    ShardMask, SignedCredential, Write, WriteBody,
 };
 use freshledger_replica::prover::ProveError;
 use freshledger_replica::{ShardVersion, VerifiedCredential};
-use freshledger_service::{ChainFollower, Answer, AnswerJob, Backend, BatchId, Completion, Query, StageTimes};
+use freshledger_service::{
+    Answer, AnswerJob, Backend, BatchId, ChainFollower, Completion, Query, StageTimes,
+};
 use tokio::sync::oneshot;
 use tokio::task::{block_in_place, spawn_blocking};
 

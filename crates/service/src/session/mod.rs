@@ -20,8 +20,8 @@ use freshledger_protocol::wire::{
     CertifiedRequest, FollowUpRequest, Refusal, Request, RequestFrame, Response, ResponseFrame,
     ShardRequest, WIRE_VERSION,
 };
-use freshledger_protocol::{ChainLink, 
-    Credential, CredentialRole, Read, ShardId, ShardMask, SignedCredential, Write,
+use freshledger_protocol::{
+    ChainLink, Credential, CredentialRole, Read, ShardId, ShardMask, SignedCredential, Write,
 };
 use freshledger_replica::{
     ClientRequest, CoreTimes, RequestHandle, ShardVersion, VerifiedCredential,
@@ -32,6 +32,7 @@ pub use self::completion::Completion;
 use self::follow_up::RetainedVersions;
 use self::forwarded::ForwardedCredentials;
 use self::watch::{Role, Watch};
+use crate::ChainFollower;
 use crate::admission::Decision;
 use crate::answer_queue::{Answer, AnswerJob, AnswerQueue, BatchId};
 use crate::budget::Reservation;
@@ -40,7 +41,6 @@ use crate::member_watch::MemberHealth;
 use crate::request::{Query, UncertifiedShard, Work, build_client_request};
 use crate::service::{Notification, Service};
 use crate::stages::StageTimes;
-use crate::ChainFollower;
 use crate::tuning::{
     BULK_WAIT_TIMEOUT, CREDIT_MAX, MEMORY_BYTES_MAX, QUEUE_DELAY_MAX, SESSION_TICK_INTERVAL,
     STALL_TIMEOUT, UNSTATED_WAIT_TIMEOUT, WAIT_TIMEOUT, WRITE_TIMEOUT,
@@ -547,7 +547,8 @@ impl<Address: Clone> Session<Address> {
             && let links = backend.take_missing_links(&mut self.chain_follower)
             && !links.is_empty()
         {
-            let links = ResponseFrame::new(ResponseFrame::CONNECTION_ID, Response::ChainLinks(links));
+            let links =
+                ResponseFrame::new(ResponseFrame::CONNECTION_ID, Response::ChainLinks(links));
             self.responses.push_front(std::mem::replace(&mut frame, links));
         }
         self.silent_since = now;

@@ -6,9 +6,11 @@ use std::time::Instant;
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer};
-use freshledger_protocol::{ChainLink, CredentialRole, Greeting, ShardId, ShardMask, SignedCredential};
+use freshledger_protocol::{
+    ChainLink, CredentialRole, Greeting, ShardId, ShardMask, SignedCredential,
+};
 use freshledger_replica::{Node, ShardVersion, VerifiedCredential};
-use freshledger_service::{ChainFollower, Answer, AnswerJob, Backend, Query};
+use freshledger_service::{Answer, AnswerJob, Backend, ChainFollower, Query};
 use rand::RngExt;
 
 use super::forgery::Forger;

@@ -76,7 +76,9 @@ impl SavedHeads {
     pub fn with_newer_manifest(mut self, manifest: &TrustedManifest) -> Self {
         match self.manifest.merge(manifest) {
             Ok(merged) => self.manifest = merged,
-            Err(_) if manifest.get_rank() > self.manifest.get_rank() => self.manifest = manifest.clone(),
+            Err(_) if manifest.get_rank() > self.manifest.get_rank() => {
+                self.manifest = manifest.clone()
+            }
             Err(_) => {}
         }
         self

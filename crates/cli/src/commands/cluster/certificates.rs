@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::Args;
+use freshledger_cluster::Renewal;
 use freshledger_protocol::NodeId;
 use freshledger_transport::CERTIFICATE_VALIDITY_DEFAULT;
 use serde_json::json;
@@ -25,10 +26,10 @@ pub(crate) struct RenewArguments {
 
 pub(super) fn renew_certificates(arguments: &RenewArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
-    let nodes = arguments.node.map_or_else(|| cluster.list_node_ids(), |node| Ok(vec![node]))?;
     let validity = arguments.validity.unwrap_or(CERTIFICATE_VALIDITY_DEFAULT);
-    let files = cluster.renew_certificates(&nodes, validity)?;
-    let header = "Renewed these files. For a node on another host, copy its file there.";
+    let Renewal { files, skipped_cells } = cluster.renew_certificates(arguments.node, validity)?;
+    super::hosts::warn_of_skipped_cells(&skipped_cells);
+    let header = "Renewed these files. For a node on another host, copy its files there.";
     let text = format_table(header, files.iter().map(|file| file.display().to_string()));
     Ok(Report::new(text, json!({ "files": files })))
 }

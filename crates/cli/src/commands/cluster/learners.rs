@@ -45,7 +45,7 @@ pub(super) fn add_learner(arguments: AddArguments) -> anyhow::Result<Report> {
     let options = LearnerOptions { cell, address, peer_address, zone };
     let NodeLocation { id, zone, address, .. } = cluster.add_learner(&options, timeout)?;
     let text = if address.parse::<Address>()?.is_loopback() {
-        cluster.start_learners(&[id], &build_launcher()?, timeout).with_context(|| {
+        cluster.start_hosts(&[id], &build_launcher()?, timeout).with_context(|| {
             format!("learner {id} is added but does not serve; run `cluster up` or `cluster remove-learner`")
         })?;
         format!("Node {id} at {address} serves cell {cell} as a learner.")

@@ -3,6 +3,7 @@
 mod add_cell;
 mod backup;
 mod certificates;
+mod hosts;
 mod learners;
 mod replace;
 mod restart;
@@ -11,7 +12,8 @@ mod status;
 mod upgrade;
 
 use clap::Subcommand;
-use freshledger_cluster::ClusterDirectory;
+use freshledger_cluster::{ClusterDirectory, CurrentRole};
+use freshledger_protocol::HostRole;
 use serde_json::json;
 
 use crate::cluster_arguments::DirectoryArgument;
@@ -33,13 +35,23 @@ pub(crate) enum ClusterCommand {
     AddLearner(learners::AddArguments),
     /// Remove a learner, online
     RemoveLearner(learners::RemoveArguments),
+    /// Add a node that a cell promotes by itself in place of a failed voter, online
+    AddSpare {
+        #[command(flatten)]
+        host: hosts::AddArguments,
+        /// Keep a copy of this cell's data [default: stay empty until any cell needs it]
+        #[arg(long, value_name = "N")]
+        cell: Option<u32>,
+    },
+    /// Remove a spare, or a voter that its cell has retired, online
+    RemoveSpare(hosts::RemoveArguments),
     /// Restart the nodes one at a time
     Restart(restart::RestartArguments),
     /// Activate the newest format once all nodes run this release; repeat the command to resume
     ///
     /// It cannot be undone. Clients of release 0.3.0 are refused from then on, so upgrade them first.
     Upgrade(upgrade::UpgradeArguments),
-    /// Give nodes new TLS keys and certificates, which they reload without a restart
+    /// Give nodes new TLS certificates, and new identities for used ones; nothing restarts
     RenewCertificates(certificates::RenewArguments),
     /// Copy the verified log to a directory or S3, online; a later backup adds only what is new
     Backup(backup::BackupArguments),
@@ -60,6 +72,10 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
         ClusterCommand::AddCell(arguments) => add_cell::add_cell(arguments),
         ClusterCommand::AddLearner(arguments) => learners::add_learner(arguments),
         ClusterCommand::RemoveLearner(arguments) => learners::remove_learner(&arguments),
+        ClusterCommand::AddSpare { host, cell } => hosts::add_host(host, HostRole::Spare(cell)),
+        ClusterCommand::RemoveSpare(arguments) => {
+            hosts::remove_host(&arguments, CurrentRole::Spare)
+        }
         ClusterCommand::Restart(arguments) => restart::run_restart(&arguments),
         ClusterCommand::Upgrade(arguments) => upgrade::run_upgrade(&arguments),
         ClusterCommand::RenewCertificates(arguments) => {

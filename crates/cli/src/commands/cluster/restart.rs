@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use clap::Args;
-use freshledger_cluster::{Address, ClusterError};
-use freshledger_protocol::{Endpoint, NodeLocation};
+use freshledger_cluster::{Address, ClusterError, Host};
+use freshledger_protocol::Endpoint;
 use serde_json::json;
 
 use crate::cluster_arguments::{DirectoryArgument, build_launcher};
@@ -28,7 +28,7 @@ pub(crate) struct RestartArguments {
 pub(super) fn run_restart(arguments: &RestartArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     if arguments.command.is_none() {
-        for NodeLocation { id, address, .. } in cluster.list_nodes(&*cluster.load_manifest()?)? {
+        for Host { id, address, .. } in cluster.list_nodes(&*cluster.load_manifest()?)? {
             ensure!(
                 address.parse::<Address>()?.is_loopback(),
                 "node {id} is at {address}, not on loopback; pass --command to restart it"

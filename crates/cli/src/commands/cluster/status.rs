@@ -1,9 +1,11 @@
 //! The text and the exit code of `cluster status`.
 
-use freshledger_cluster::{CellReport, ClusterStatus, MoveReport, NodeReport, NodeState};
+use freshledger_cluster::{
+    CellReport, ClusterStatus, CurrentRole, MoveReport, NodeReport, NodeState,
+};
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM};
 use freshledger_protocol::{
-    ClockStatus, FormatVersion, NodeRole, ShardId, SlowCause, SlowMember, StatusDetails,
+    ClockStatus, FormatVersion, ShardId, SlowCause, SlowMember, StatusDetails,
 };
 
 use crate::exit::ExitStatus;
@@ -20,7 +22,7 @@ fn format_status(status: &ClusterStatus) -> String {
         let NodeReport { id, role, cell, zone, address, state, .. } = node;
         let leader_count = status.shards.iter().filter(|shard| shard.leader == Some(*id)).count();
         let (pid, detail) = (format_value(node.pid), node.detail.as_deref().unwrap_or_default());
-        let versions = format_versions(&node.details);
+        let (versions, cell) = (format_versions(&node.details), format_value(*cell));
         format!(
             "{id}\t{cell}\t{role}\t{zone}\t{address}\t{pid}\t{versions}\t{leader_count}\t{state}\t{detail}"
         )
@@ -117,7 +119,7 @@ fn describe_fence(shard: ShardId, nodes: &[NodeReport]) -> Option<String> {
 /// Returns a line for the voters that lack the directory's manifest. A learner's state says so.
 fn describe_older_manifests(status: &ClusterStatus) -> Option<String> {
     let nodes =
-        status.nodes.iter().filter(|it| it.has_older_manifest && it.role == NodeRole::Voter);
+        status.nodes.iter().filter(|it| it.has_older_manifest && it.role == CurrentRole::Voter);
     let ids = nodes.map(|node| node.id.to_string()).reduce(|all, id| format!("{all}, {id}"))?;
     let options = match status.shard_move {
         Some(_) => String::new(),
