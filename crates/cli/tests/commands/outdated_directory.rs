@@ -168,16 +168,13 @@ fn next_manifest_that_is_older_than_the_manifest_blocks_no_command() {
 }
 
 #[test]
-fn outdated_directory_renews_no_certificate_and_explains_its_refusals() {
+fn outdated_directory_renews_no_certificate_of_a_retired_node() {
     let cluster = TestCluster::start();
     let old_manifest = cluster.read_file("manifest");
-    cluster.run_script(&format!("cluster replace --dir . --node 1; {ADD_LEARNER}"));
-    cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.run_script("cluster replace --dir . --node 1");
     cluster.write_file("manifest", old_manifest);
-    fs::remove_file(cluster.path().join("learners")).unwrap();
-    for command in ["renew-certificates", "remove-learner --node 7", "add-cell --cancel"] {
-        cluster.run_command(&format!("cluster {command} --dir .")).expect_error(2, "has a newer");
-    }
+    let stdout = cluster.run_command("cluster renew-certificates --dir .").expect_code(0).stdout;
+    assert!(stdout.contains("nodes/6/tls.pem"), "{stdout}");
     assert!(!cluster.path().join("nodes/1/tls.pem").exists());
 }
 

@@ -113,7 +113,7 @@ fn restart_checks_the_cell_of_a_learner_and_includes_a_copying_cell() {
     cluster.start_stopped_nodes().unwrap();
     let report = cluster.run_successfully("cluster restart --dir .");
     assert_eq!(report["restarted"], json!([6, 1, 2, 3, 4, 5, 7, 8, 9, 10, 11]));
-    // An outdated directory would omit the new cell.
+    // An outdated directory must not omit the new cell.
     cluster.write_file("manifest", old_manifest);
-    cluster.run_json("cluster restart --dir .").expect_error(2, "has a newer manifest");
+    assert_eq!(cluster.run_successfully("cluster restart --dir ."), report);
 }
