@@ -34,6 +34,33 @@ groups:
         annotations:
           summary: "One more failure stops cell {{ $labels.cell }}."
 
+      - alert: FreshledgerMemberReplaced
+        expr: max by (cell) (freshledger_epoch) > max by (cell) (freshledger_epoch offset 15m)
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has replaced a member; `cluster status` says which and why."
+
+      - alert: FreshledgerCellCannotHeal
+        expr: max by (cell) (freshledger_suspected_members) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} lacks a spare, a token or active members for a replacement."
+
+      - alert: FreshledgerReplacementsHeld
+        expr: max by (cell) (freshledger_replacements_held) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} replaces no member until `cluster add-cell` completes or is canceled."
+
+      - alert: FreshledgerCellToleratesNoZoneLoss
+        expr: max by (cell) (freshledger_tolerates_zone_loss) == 0 unless cell:freshledger_copying_shards:max
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one zone would stop cell {{ $labels.cell }}."
+
       - alert: FreshledgerShardsWithoutLeader
         expr: |
           count by (cell) (sum by (cell, shard) (freshledger_replica_leader) == 0)

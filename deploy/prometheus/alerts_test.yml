@@ -28,6 +28,29 @@ tests:
           - {labels: '{alertname="FreshledgerCellUnavailable"}', value: 1}
           - {labels: '{alertname="FreshledgerNodeNotActive"}', value: 1}
 
+  - name: a cell uses its only spare after the loss of a zone, and is then held
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_epoch{cell="0",instance="a"}', values: 1x19 2x40}
+      - {series: 'freshledger_suspected_members{cell="0",instance="a"}', values: 0x19 1x40}
+      - {series: 'freshledger_tolerates_zone_loss{cell="0",instance="a"}', values: 1x19 0x40}
+      - {series: 'freshledger_replacements_held{cell="0",instance="a"}', values: 0x29 1x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 19m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 26m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerMemberReplaced"}', value: 1}
+          - {labels: '{alertname="FreshledgerCellCannotHeal"}', value: 1}
+      - expr: *firing
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerCellCannotHeal"}', value: 1}
+          - {labels: '{alertname="FreshledgerCellToleratesNoZoneLoss"}', value: 1}
+          - {labels: '{alertname="FreshledgerReplacementsHeld"}', value: 1}
+
   - name: a shard is fenced
     interval: 1m
     input_series:

@@ -82,8 +82,8 @@ pub use shard_move::{MovePhase, ShardMove};
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use slow_members::{AvoidedShares, SlowCause, SlowMember};
 pub use status::{
-    ClockStatus, HostState, HostStatus, NodeStatus, RELEASE, ReplicaState, ReplicaStatus,
-    StatusDetails, describe_release,
+    ClockStatus, HealingBlocker, HealingStatus, HostState, HostStatus, NodeStatus, RELEASE,
+    ReplicaState, ReplicaStatus, StatusDetails, describe_release,
 };
 pub use unix_time::{ParsedExpiry, UnixTime};
 pub use voucher::{DiskSurvey, Voucher};

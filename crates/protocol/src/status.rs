@@ -6,7 +6,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, Epoch, FormatVersion, NodeId, ShardId, SlowMember};
+use crate::{DecodeError, Epoch, FormatVersion, NodeId, ShardId, SlowMember, TransitionReason};
 
 /// The name of this program's release.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -107,6 +107,40 @@ pub struct HostStatus {
     pub identity_count: usize,
 }
 
+/// Why a cell does not replace a member now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HealingBlocker {
+    /// A root-signed change is in progress. This is reported even if no member is due.
+    Hold,
+    /// Too few of the other members are active.
+    TooFewActiveMembers,
+    /// The last successor, or a member with a damaged disk, still has time to recover.
+    RecoveringMember,
+    /// The cell has had too many replacements recently.
+    NoToken,
+    /// No suitable spare is ready.
+    NoSpare,
+}
+
+/// A voter's view of its cell's ability to replace members.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct HealingStatus {
+    /// The members that are due for replacement, by the reports of three members.
+    pub suspects: Vec<(NodeId, TransitionReason)>,
+    /// What prevents the next replacement.
+    pub blocker: Option<HealingBlocker>,
+    /// The spares that could be promoted now.
+    pub ready_spare_count: u64,
+    /// The automatic replacements that the cell may make now.
+    pub token_count: u64,
+    /// The active members beyond a quorum.
+    pub tolerated_failure_count: u64,
+    /// Whether a quorum of active members remains without any one zone.
+    pub tolerates_zone_loss: bool,
+}
+
 /// The status of one node.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct NodeStatus {
@@ -146,6 +180,9 @@ pub struct StatusDetails {
     pub clock: Option<ClockStatus>,
     /// The members of its cell that it finds slow, itself included.
     pub slow_members: Vec<SlowMember>,
+    /// On a voter under a chained manifest, its cell's ability to replace members.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub healing: Option<HealingStatus>,
     /// The recent age of its oldest unfinished sync or read.
     pub disk_wait_ms: u64,
     /// Whether its disk has less free space than its reserve, so that it takes only revocations.

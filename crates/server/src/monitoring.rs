@@ -12,8 +12,8 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use freshledger_protocol::{
-    ClockStatus, DiskSurvey, HostStatus, Manifest, MovePhase, NodeStatus, ReplicaState,
-    ReplicaStatus, ShardMove, SlowCause,
+    Chain, ClockStatus, DiskSurvey, HealingBlocker, HealingStatus, HostStatus, Manifest, MovePhase,
+    NodeStatus, ReplicaState, ReplicaStatus, ShardMove, SlowCause,
 };
 use freshledger_replica::NodeMetrics;
 use freshledger_service::Load;
@@ -132,6 +132,14 @@ async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, 
     status.details.clock.into_iter().for_each(|clock| register_clock(registry, clock));
     register_slowness(registry, &status);
     register_move(registry, &context.manifests.get_newest().contents, context.cell_index);
+    if let Some(healing) = &status.details.healing {
+        register_healing(
+            registry,
+            healing,
+            &context.manifests.get_newest().signed,
+            context.cell_index,
+        );
+    }
     register_core_metrics(registry, &metrics);
     register_storage_metrics(registry, &context);
     register_load(registry, context.service.get_load());
@@ -225,6 +233,37 @@ fn register_move(registry: &mut Registry, manifest: &Manifest, cell_index: usize
             ("move_phase", "1 while a new cell copies, 2 during the handover", phase),
             ("move_incoming_shards", "Moving to this cell", count_shards(|it| it.destination)),
             ("move_outgoing_shards", "Moving from this cell", count_shards(|it| it.source)),
+        ],
+    );
+}
+
+fn register_healing(
+    registry: &mut Registry,
+    status: &HealingStatus,
+    chain: &Chain,
+    cell_index: usize,
+) {
+    let counts = Family::<[(&str, String); 1], Gauge>::default();
+    for transition in chain.get_links().iter().map(|link| link.get_transition()) {
+        if transition.cell as usize == cell_index {
+            counts.get_or_create(&[("reason", transition.reason.to_string())]).inc();
+        }
+    }
+    registry.register("replaced_members", "Since the root-signed manifest, by reason", counts);
+    let is_held = status.blocker == Some(HealingBlocker::Hold);
+    register_gauges(
+        registry,
+        [
+            (
+                "epoch",
+                "The cell's epoch",
+                chain.get_unverified().find_cell(cell_index).map_or(0, |it| it.epoch.0),
+            ),
+            ("suspected_members", "Due for replacement", status.suspects.len() as u64),
+            ("replacement_tokens", "Automatic replacements allowed now", status.token_count),
+            ("replacements_held", "1 during a root-signed change", is_held.into()),
+            ("tolerated_failures", "Active members beyond three", status.tolerated_failure_count),
+            ("tolerates_zone_loss", "1 if any zone may fail", status.tolerates_zone_loss.into()),
         ],
     );
 }

@@ -11,6 +11,7 @@ use freshledger_protocol::{
 use super::clock::ClockReading;
 use super::delays::DelayReport;
 use super::error::FrameError;
+use super::healing::HealthReport;
 use super::incarnation::IncarnationVector;
 use super::placement::Fitness;
 use super::raft_message::RaftMessage;
@@ -51,6 +52,7 @@ pub(super) enum PeerMessage {
     RecoveryAnswerWithResets(RecoveryNonce, Vec<ReplicaReport>, Vec<RequiredReset>),
     /// A member's signature of the applied decision that starts this epoch.
     TransitionSignature(Epoch, Signature),
+    Health(HealthReport),
 }
 
 impl PeerMessage {
@@ -165,6 +167,7 @@ impl Frame {
                 | PeerMessage::ReportRequest(_)
                 | PeerMessage::Report(_)
                 | PeerMessage::TransitionSignature(..)
+                | PeerMessage::Health(_)
                 | PeerMessage::Manifest(_) => {}
             }
         }

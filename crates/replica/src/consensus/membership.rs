@@ -184,6 +184,7 @@ impl Consensus {
         self.send_manifest_to_partners();
         self.context.moves.adopt_manifest(manifest);
         if *cell != previous_cell {
+            self.log_replacements(&previous_cell);
             self.transition_signatures.clear();
             self.replicas.mark_dirty(previous_cell.shards);
             self.context.learners.broadcast_manifest(&signed);

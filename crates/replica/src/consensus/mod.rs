@@ -15,6 +15,7 @@ mod fence_record;
 mod fences;
 mod frame;
 mod frame_access;
+mod healing;
 mod incarnation;
 mod learners;
 mod lease;
@@ -96,6 +97,7 @@ pub struct Consensus {
     is_base_record_due: bool,
     manifest_stamp: ManifestStamp,
     transition_signatures: transitions::TransitionSignatures,
+    healing: healing::Healing,
     peers: Vec<NodeId>,
     peer_support: PeerSupport,
     size_reports: SizeReports,
@@ -137,6 +139,7 @@ impl Consensus {
             self.poll_sources();
             self.exchange_log_roots();
             self.sign_transition();
+            self.advance_healing();
         }
         if tick.is_multiple_of(RETRY_TICKS) {
             self.request_recovery();
@@ -222,6 +225,7 @@ impl Consensus {
                     self.handle_recovery_answer(from, nonce, reports, resets);
                 }
                 PeerMessage::Manifest(_) => {}
+                PeerMessage::Health(report) => self.handle_health_report(from, report),
                 PeerMessage::TransitionSignature(epoch, signature) => {
                     self.handle_transition_signature(from, epoch, signature)
                 }
@@ -286,9 +290,10 @@ impl Consensus {
         self.replicas.get_mut(shard).handle_snapshot_required();
     }
 
-    /// Hands over every leadership and stops campaigning.
+    /// Hands over every leadership, stops campaigning, and announces the shutdown to the peers.
     pub fn begin_shutdown(&mut self) {
         self.context.is_stopping = true;
+        self.report_health();
     }
 
     /// Queues an encoded command for the leader of `shard`. It is dropped if there is no leader,
@@ -457,6 +462,7 @@ impl Consensus {
             details: StatusDetails {
                 clock: Some(self.context.get_clock_status()),
                 slow_members: self.context.slow_members.list_slow_members(),
+                healing: self.healing.status.clone(),
                 disk_wait_ms: self.context.delays.get_disk_wait_ms(),
                 fenced_shards: self.get_fenced_shards().iter().collect(),
                 reset_shards: self.get_reset_shards().iter().collect(),

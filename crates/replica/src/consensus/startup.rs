@@ -236,6 +236,7 @@ impl Consensus {
             next_tick_time: startup.now.monotonic + startup.tuning.tick_interval(),
             manifest_stamp: ManifestStamp::new(manifest, &context.cell),
             transition_signatures: Default::default(),
+            healing: Default::default(),
             peers: Vec::new(),
             peer_support: Default::default(),
             size_reports: Default::default(),

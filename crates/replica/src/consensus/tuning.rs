@@ -17,6 +17,9 @@ pub struct Tuning {
     /// Time without a message from the leader after which its first successor campaigns. Every
     /// other interval is proportional to it; heartbeats are six times as frequent.
     pub election_timeout: Duration,
+    /// Time after which a silent member, or one with a hung disk, is replaced. The healing policy's
+    /// other durations are proportional to it.
+    pub replacement_timeout: Duration,
     /// Memory for applied entries that a lagging peer still needs, over all shards. The default
     /// covers 5 s at 200,000 writes/s. A peer that is further behind fetches a snapshot.
     pub retained_bytes_max: u64,
@@ -37,6 +40,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             election_timeout: Duration::from_millis(300),
+            replacement_timeout: Duration::from_secs(8),
             retained_bytes_max: 256 << 20,
             unsynced_bytes_max: 32 << 20,
             unapplied_bytes_max: 4 << 20,

@@ -1,0 +1,208 @@
+//! Replaces members that are silent, have a hung disk or stay slow, and restores the spread over zones.
+//!
+//! Each member reports its suspicions, and the ordering shard's leader proposes what the policy chooses.
+//! No promise depends on this: silence only prompts a decision, and a quorum of the old members signs it.
+
+mod health;
+mod policy;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{
+    Cell, FormatVersion, HealingBlocker, HealingStatus, MovePhase, NodeId, TransitionReason,
+};
+
+pub(super) use self::health::HealthReport;
+use self::health::MemberHealth;
+use self::policy::{CellView, MemberView, SpareView, Timeouts};
+use super::frame::PeerMessage;
+use super::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
+use super::{Consensus, ReadySpare};
+
+/// A member's activity and suspicions count for this long after its report has arrived.
+const REPORT_TIMEOUT_TICKS: u64 = 2 * ELECTION_TICKS;
+
+#[derive(Debug, Default)]
+pub(super) struct Healing {
+    members: BTreeMap<NodeId, MemberHealth>,
+    /// As of the last heartbeat. It is `None` unless the node is a member under a chained manifest.
+    pub(super) status: Option<HealingStatus>,
+}
+
+impl Consensus {
+    /// Must be called once in a heartbeat interval.
+    pub(super) fn advance_healing(&mut self) {
+        if self.manifest_stamp.epoch.is_none() || self.context.is_retired {
+            self.healing = Healing::default();
+            return;
+        }
+        self.observe_members();
+        self.report_health();
+        let spares = self.list_ready_spares();
+        let view = self.build_view(&spares);
+        let is_held = self.context.roster.is_held
+            || self.context.manifest.get_unverified().move_phase != MovePhase::Complete;
+        let result = if is_held { Err(HealingBlocker::Hold) } else { view.choose_replacement() };
+        let status = summarize_view(&view, result.err());
+        let previous = self.healing.status.replace(status.clone()).unwrap_or_default();
+        if !self.may_decide() {
+            return;
+        }
+        self.claim_spares(if is_held { 0 } else { status.suspects.len() });
+        if !status.suspects.is_empty()
+            && (&status.suspects, status.blocker) != (&previous.suspects, previous.blocker)
+        {
+            let HealingStatus { suspects, blocker, .. } = status;
+            tracing::warn!(?suspects, ?blocker, "members are due for replacement");
+        }
+        if let Ok(Some(choice)) = result {
+            let successor = spares[choice.spare_index].identity.clone();
+            let command = self.build_decision(choice.retired, successor, choice.reason);
+            if let Err(error) = self.propose_roster_command(command) {
+                tracing::debug!(%error, "the roster rejects the chosen replacement");
+            }
+        }
+    }
+
+    fn may_decide(&self) -> bool {
+        let shard = self.context.cell.get_ordering_shard();
+        self.leader(shard) == Some(self.context.node)
+            && self.is_active(shard)
+            && self.format_version() >= FormatVersion::V5
+            && self.find_next_transition().is_none()
+    }
+
+    fn observe_members(&mut self) {
+        let (context, members) = (&self.context, &mut self.healing.members);
+        let interval = context.tuning.tick_interval() * HEARTBEAT_TICKS as u32;
+        let is_silent = |id| id != context.node && context.detector.is_silent(id, context.tick);
+        // Otherwise the members would suspect each other at the end of a partition.
+        let has_majority =
+            context.cell.members.iter().filter(|it| !is_silent(it.id)).count() >= QUORUM;
+        let interval = if has_majority { interval } else { Duration::ZERO };
+        let successor = context.cell.replacements.last().map(|it| it.successor);
+        members.retain(|id, _| context.cell.find_member(*id).is_some());
+        for id in context.cell.members.iter().map(|member| member.id) {
+            let health = members.entry(id).or_default();
+            let extend = |duration: Duration, holds: bool| holds.then(|| duration + interval);
+            let is_unrecovered = health.has_reported(|report| report.is_damaged)
+                || successor == Some(id) && !health.has_been_active;
+            let is_slow = context.slow_members.is_slow(id);
+            health.silent_for = extend(health.silent_for, is_silent(id)).unwrap_or_default();
+            health.slow_for = extend(health.slow_for, is_slow).unwrap_or_default();
+            health.unrecovered_for =
+                extend(health.unrecovered_for.unwrap_or_default(), is_unrecovered);
+        }
+    }
+
+    pub(super) fn report_health(&mut self) {
+        if self.manifest_stamp.epoch.is_none() {
+            return;
+        }
+        let (context, members) = (&self.context, &self.healing.members);
+        let timeouts = Timeouts::new(&context.tuning);
+        let down_count = members.values().filter(|it| it.silent_for >= timeouts.failure).count();
+        let suspicions = (members.iter())
+            .filter_map(|(id, it)| Some((*id, it.find_suspicion(&timeouts, down_count > 1)?)));
+        let is_active = context.cell.shards.iter().all(|shard| self.is_active(shard))
+            && self.get_fenced_shards().is_empty()
+            && !context.is_stopping;
+        let report = HealthReport {
+            active_epoch: is_active.then_some(context.cell.epoch),
+            is_damaged: !(self.node_state.damaged_shards & context.cell.shards).is_empty(),
+            is_disk_hung: Duration::from_millis(context.delays.get_disk_wait_ms())
+                >= timeouts.failure,
+            is_stopping: context.is_stopping,
+            suspicions: suspicions.collect(),
+        };
+        self.broadcast(&PeerMessage::Health(report.clone()));
+        self.handle_health_report(self.context.node, report);
+    }
+
+    pub(super) fn handle_health_report(&mut self, from: NodeId, report: HealthReport) {
+        if let Some(health) = self.healing.members.get_mut(&from) {
+            health.has_been_active |= report.active_epoch.is_some();
+            health.report = Some((self.context.tick, report));
+        }
+    }
+
+    fn find_recent_report(&self, member: NodeId) -> Option<&HealthReport> {
+        let (tick, report) = self.healing.members.get(&member)?.report.as_ref()?;
+        (self.context.tick < tick + REPORT_TIMEOUT_TICKS).then_some(report)
+    }
+
+    /// Returns the reason that three members' suspicions of `member` reach, from the gravest one.
+    fn find_shared_suspicion(&self, member: NodeId) -> Option<TransitionReason> {
+        let reports = self.healing.members.keys().filter_map(|id| self.find_recent_report(*id));
+        let suspicions =
+            reports.filter_map(|it| it.suspicions.iter().find(|(id, _)| *id == member));
+        let mut reasons = Vec::from_iter(suspicions.map(|(_, reason)| *reason));
+        reasons.sort_unstable();
+        reasons.get(QUORUM - 1).copied()
+    }
+
+    fn build_view<'a>(&'a self, spares: &'a [ReadySpare]) -> CellView<'a> {
+        let context = &self.context;
+        let members = context.cell.members.iter().map(|member| {
+            let report = self.find_recent_report(member.id);
+            let is_up =
+                member.id == context.node || context.detector.is_up(member.id, context.tick);
+            MemberView {
+                member,
+                is_active: is_up
+                    && report.is_some_and(|it| {
+                        it.active_epoch == Some(context.cell.epoch) && !it.is_disk_hung
+                    }),
+                unrecovered_for: self.healing.members[&member.id].unrecovered_for,
+                suspicion: self.find_shared_suspicion(member.id),
+            }
+        });
+        let spares = spares.iter().map(|spare| SpareView {
+            member: &spare.identity.get_unverified().member,
+            ready_for: spare.ready_for,
+        });
+        CellView {
+            members: members.collect(),
+            spares: spares.collect(),
+            decisions: &context.roster.decisions,
+            now_ms: context.clock.get_timestamp().unwrap_or(context.now.unix_ms),
+            timeouts: Timeouts::new(&context.tuning),
+        }
+    }
+
+    /// Logs each replacement that the node's cell has had since `previous_cell`.
+    pub(super) fn log_replacements(&self, previous_cell: &Cell) {
+        let links = self.context.manifest.get_links().iter().map(|link| link.get_transition());
+        for transition in links.filter(|it| {
+            it.cell as usize == self.context.cell_index && it.epoch > previous_cell.epoch
+        }) {
+            let (retired, successor) = (transition.retired.0, transition.get_successor().id.0);
+            let (epoch, reason) = (transition.epoch.0, transition.reason);
+            tracing::warn!(epoch, retired, successor, %reason, "the cell has replaced a member");
+        }
+    }
+}
+
+fn summarize_view(view: &CellView, blocker: Option<HealingBlocker>) -> HealingStatus {
+    let active = view.members.iter().filter(|it| it.is_active).map(|it| it.member);
+    let count_survivors = |zone: &String| active.clone().filter(|it| it.zone != *zone).count();
+    HealingStatus {
+        suspects: view
+            .members
+            .iter()
+            .filter_map(|it| Some((it.member.id, it.suspicion?)))
+            .collect(),
+        blocker,
+        ready_spare_count: view.spares.len() as u64,
+        token_count: view.count_tokens(),
+        tolerated_failure_count: active.clone().count().saturating_sub(QUORUM) as u64,
+        tolerates_zone_loss: view
+            .members
+            .iter()
+            .all(|it| count_survivors(&it.member.zone) >= QUORUM),
+    }
+}
