@@ -24,6 +24,7 @@
 //!   cover those.
 
 mod application;
+pub mod chain_model;
 mod clock_race;
 mod config;
 mod deployment;

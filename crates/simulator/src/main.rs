@@ -8,6 +8,7 @@ use std::time::Instant;
 use clap::{Parser, Subcommand};
 #[cfg(feature = "broken-variants")]
 use freshledger_simulator::Variant;
+use freshledger_simulator::chain_model::{ChainModel, ChainVariant};
 use freshledger_simulator::greeting_model::{GreetingModel, GreetingRule};
 use freshledger_simulator::membership_model::MembershipModel;
 use freshledger_simulator::model::{CertificationModel, ModelReport};
@@ -67,6 +68,15 @@ enum Command {
         /// The number of members that are replaced
         #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5))]
         retired: u8,
+    },
+    /// Visits every state of the models of links, successive configurations and holds
+    ChainModel {
+        /// The number of successive replacements
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
+        decisions: u8,
+        /// Departs from the protocol or its fault model
+        #[arg(long)]
+        with: Option<ChainVariant>,
     },
     /// Visits every state of the model of a shard's move, with 0 to 3 fenced members
     MoveModel {
@@ -148,6 +158,10 @@ fn main() -> ExitCode {
             let model = MoveModel { fenced_count, broken_rule: without };
             print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
         }),
+        Command::ChainModel { decisions, with } => {
+            let model = ChainModel { decision_count: decisions.into(), variant: with };
+            print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
+        }
         Command::MembershipModel { retired } => {
             let model = MembershipModel { retired_count: retired.into(), broken_rule: None };
             print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
