@@ -278,6 +278,17 @@ impl Client {
     /// If the request names no shard.
     pub fn relay_request(&self, RelayedRequest { class, deadline, request, sink }: RelayedRequest) {
         let relay = Box::new(Relay::new(request, sink));
+        self.submit_relay(relay, class, deadline);
+    }
+
+    /// Like [`Self::relay_request`], for a query with one response, which the cell of `shard` answers.
+    pub fn relay_query(&self, shard: ShardId, query: RelayedRequest) {
+        let mut relay = Box::new(Relay::new(query.request, query.sink));
+        relay.unanswered_shards = shard.into();
+        self.submit_relay(relay, query.class, query.deadline);
+    }
+
+    fn submit_relay(&self, relay: Box<Relay>, class: Class, deadline: Instant) {
         let shard = relay.unanswered_shards.iter().next().expect("a relayed request has a shard");
         let jobs = vec![Job::new(shard, class, deadline, Work::Relay(relay))];
         self.runtime.submit_step(Step { jobs, is_first: false });

@@ -32,7 +32,7 @@ pub struct RelayedRequest {
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "nearly every event is a response")]
 pub enum RelayEvent {
-    /// An unverified response, other than a refusal or a notice.
+    /// An unverified response, other than a refusal.
     Response(NodeId, Response),
     /// These shards get no answer. A lost connection and a timeout are a [`Refusal::NotActive`].
     Failed(ShardMask, Refusal),

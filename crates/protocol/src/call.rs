@@ -7,7 +7,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::{Hash, log};
 
+use crate::compact::EncodingHints;
 use crate::limits::CALL_CHECKS_MAX;
+use crate::schedule::{HEAD_COST, ITEM_COST};
 use crate::wire::{
     CertifiedRequest, CertifiedResponse, FollowUpRequest, Refusal, ShardRequest, validate_shards,
 };
@@ -54,6 +56,14 @@ impl CallKind {
         match self {
             Self::Checks(checks, head_shards) => checks.len() + head_shards.len(),
             Self::Shards(shards) => shards.len(),
+        }
+    }
+
+    /// Returns the expected cost of the answers. A check counts as its first two reads.
+    pub fn estimate_cost(&self) -> usize {
+        match self {
+            Self::Checks(checks, shards) => checks.len() * 2 * ITEM_COST + shards.len() * HEAD_COST,
+            Self::Shards(shards) => shards.iter().map(ShardRequest::estimate_cost).sum(),
         }
     }
 }
@@ -129,6 +139,9 @@ pub struct ShardProof {
     pub reads: Vec<Read>,
     /// State proof for the queries of all `reads`, in order.
     pub state_proof: Vec<u8>,
+    /// The gateway's input to the compact encoding. It must be reset if another field is changed.
+    #[borsh(skip)]
+    pub hints: EncodingHints,
 }
 
 /// The part of a round's tree that one call needs.

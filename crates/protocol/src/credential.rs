@@ -6,7 +6,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{CredentialId, Signable, Signed};
+use crate::{CredentialId, Signable, Signature, Signed};
 
 /// What a credential permits. A greater role includes all lesser ones, and `Checker` is the least.
 #[derive(
@@ -73,3 +73,11 @@ impl Signable for Credential {
 
 /// A credential signed by the root key. It is a bearer secret, sent only inside TLS.
 pub type SignedCredential = Signed<Credential>;
+
+impl SignedCredential {
+    /// Returns the invalid credential in a gateway's hello. Its TLS certificate authenticates it instead.
+    pub fn placeholder() -> Self {
+        let value = Credential { id: CredentialId(0), role: CredentialRole::Checker };
+        Self { value, signature: Signature([0; _]) }
+    }
+}

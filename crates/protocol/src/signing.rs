@@ -97,7 +97,7 @@ impl fmt::Debug for SigningKey {
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Signed<T> {
     pub(crate) value: T,
-    signature: Signature,
+    pub(crate) signature: Signature,
 }
 
 impl<T: Signable> Signed<T> {

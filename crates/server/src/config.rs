@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
+use freshledger_protocol::schedule::ITEM_COST;
 use freshledger_protocol::{NodeId, PublicKey};
+use freshledger_service::WINDOW_MAX_DEFAULT;
 use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveSettings, StorageSettings};
@@ -68,6 +70,12 @@ pub struct ClientSettings {
     /// The most work in progress, in point reads. The default is 32,768.
     #[serde(alias = "restore_window_reads")]
     pub window_reads: Option<NonZeroU32>,
+}
+
+impl ClientSettings {
+    pub(crate) fn get_window_bytes_max(&self) -> usize {
+        self.window_reads.map_or(WINDOW_MAX_DEFAULT, |reads| reads.get() as usize * ITEM_COST)
+    }
 }
 
 impl NodeConfig {

@@ -1,18 +1,19 @@
 //! State that the node's network tasks share.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use freshledger_protocol::{FormatVersion, Greeting, NodeId, ShardId, ShardMask};
-use freshledger_service::{Completion, Service};
+use freshledger_protocol::{FormatVersion, Greeting, NodeId, Roster, ShardId, ShardMask};
+use freshledger_service::Service;
 use freshledger_transport::NodeTls;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::events::{CompletionSender, CoreHandle};
+use crate::gateway::GatewayHandle;
 use crate::learner_store::LearnerStore;
-use crate::manifest_store::ManifestStore;
+use crate::manifest_store::{ManifestStore, VerifiedManifest};
 use crate::metrics::Metrics;
 use crate::shards::Shards;
 
@@ -39,6 +40,7 @@ pub(crate) struct NodeContext {
     pub(crate) core: CoreHandle,
     pub(crate) shards: Shards,
     pub(crate) service: Arc<Service<CompletionSender>>,
+    pub(crate) gateway: GatewayHandle,
     pub(crate) metrics: Metrics,
 }
 
@@ -58,10 +60,22 @@ impl NodeContext {
             || self.learners.is_removed(node, manifest)
     }
 
-    pub(crate) fn deliver_notifications(&self) {
-        let now = Instant::now();
-        while let Some((connection, notification)) = self.service.poll_notification(now) {
-            drop(connection.send(Completion::Notified(notification)));
+    /// Clients of earlier releases could not decode the greeting that offers calls.
+    pub(crate) fn is_gateway(&self) -> bool {
+        *self.format_version.borrow() >= FormatVersion::V5
+    }
+
+    /// Gives the gateway the node's manifest and roster, unless they are the `known` ones.
+    pub(crate) fn update_gateway(&self, known: &mut (Weak<VerifiedManifest>, Weak<Roster>)) {
+        let manifest = self.manifests.get_newest();
+        if !std::mem::replace(&mut known.0, Arc::downgrade(&manifest)).ptr_eq(&known.0) {
+            self.gateway.update_manifest(manifest.signed.clone());
+        }
+        let cell = manifest.contents.cells.get(self.cell_index);
+        if let Some(version) = cell.and_then(|it| self.shards.find_version(it.get_ordering_shard()))
+            && !std::mem::replace(&mut known.1, Arc::downgrade(&version.roster)).ptr_eq(&known.1)
+        {
+            self.gateway.record_gateways(&version.roster);
         }
     }
 }

@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::NodeError;
+use crate::clients::ClientHost;
 use crate::context::NodeContext;
 use crate::core_requests::CoreRequests;
 use crate::events::{CoreStatus, Event};

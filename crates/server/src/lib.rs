@@ -14,6 +14,7 @@ mod error;
 mod events;
 mod evidence;
 mod fence_file;
+mod gateway;
 mod host;
 mod host_share;
 mod installation;

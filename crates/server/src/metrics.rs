@@ -150,17 +150,27 @@ impl Metrics {
     }
 
     pub(crate) fn register_in(self, registry: &mut Registry) {
+        let Self {
+            wal_fsync_seconds,
+            wal_bytes,
+            runtime_mark_missing,
+            disk_free_bytes,
+            disk_size_bytes,
+            ..
+        } = self.clone();
+        registry.register("wal_fsync_seconds", "Duration of a commit", wal_fsync_seconds);
+        registry.register("wal_bytes", "Size of the WAL", wal_bytes);
+        let help = "1 if a restart needs recovery from peers";
+        registry.register("runtime_mark_missing", help, runtime_mark_missing);
+        registry.register("disk_free_bytes", "Available to data_directory", disk_free_bytes);
+        registry.register("disk_size_bytes", "File system of data_directory", disk_size_bytes);
+        self.register_client_metrics(registry);
+    }
+
+    /// Registers the metrics that a process without a disk has too.
+    pub(crate) fn register_client_metrics(self, registry: &mut Registry) {
         registry.register("client_connections", "Open client connections", self.connections);
         registry.register("refused_connections", "Closed at the limit", self.refused_connections);
-        registry.register("wal_fsync_seconds", "Duration of a commit", self.wal_fsync_seconds);
-        registry.register("wal_bytes", "Size of the WAL", self.wal_bytes);
-        registry.register(
-            "runtime_mark_missing",
-            "1 if a restart needs recovery from peers",
-            self.runtime_mark_missing,
-        );
-        registry.register("disk_free_bytes", "Available to data_directory", self.disk_free_bytes);
-        registry.register("disk_size_bytes", "File system of data_directory", self.disk_size_bytes);
         registry.register(
             "tls_expiry_timestamp_seconds",
             "Expiry of the certificate in use",

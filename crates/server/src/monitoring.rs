@@ -32,6 +32,7 @@ use tokio::task::AbortHandle;
 
 use crate::context::NodeContext;
 use crate::events::{CoreStatus, Event};
+use crate::gateway::register_statistics;
 use crate::listener::accept_connection;
 use crate::peers::search_links;
 
@@ -52,6 +53,10 @@ pub(crate) async fn serve_monitoring(listener: TcpListener, context: Arc<NodeCon
         .route("/disks", get(survey_disks))
         .route("/metrics", get(render_metrics))
         .with_state(context);
+    serve_routes(listener, router).await
+}
+
+pub(crate) async fn serve_routes(listener: TcpListener, router: Router) {
     let free_connections = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     // The connections that have sent no complete request, oldest first.
     let mut idle_connections = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
@@ -123,29 +128,35 @@ async fn survey_disks(State(context): NodeState) -> Result<String, ErrorResponse
 
 async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, ErrorResponse> {
     let CoreStatus { status, metrics, .. } = get_core_status(&context).await?;
-    let mut root = Registry::default();
+    Ok(encode_metrics(|registry| {
+        context.metrics.clone().register_in(registry);
+        register_status(registry, &status);
+        status.details.host.into_iter().for_each(|host| register_host(registry, host));
+        status.details.clock.into_iter().for_each(|clock| register_clock(registry, clock));
+        register_slowness(registry, &status);
+        register_move(registry, &context.manifests.get_newest().contents, context.cell_index);
+        if let Some(healing) = &status.details.healing {
+            register_healing(
+                registry,
+                healing,
+                &context.manifests.get_newest().signed,
+                context.cell_index,
+            );
+        }
+        register_core_metrics(registry, &metrics);
+        register_storage_metrics(registry, &context);
+        register_load(registry, context.service.get_load());
+        register_statistics(registry, context.gateway.get_statistics());
+    }))
+}
+
+/// Returns the response with the process's metrics, and those that `register` adds.
+pub(crate) fn encode_metrics(register: impl FnOnce(&mut Registry)) -> axum::response::Response {
+    let (mut root, mut text) = (Registry::default(), String::new());
     register_process_metrics(&mut root);
-    let registry = root.sub_registry_with_prefix("freshledger");
-    context.metrics.clone().register_in(registry);
-    register_status(registry, &status);
-    status.details.host.into_iter().for_each(|host| register_host(registry, host));
-    status.details.clock.into_iter().for_each(|clock| register_clock(registry, clock));
-    register_slowness(registry, &status);
-    register_move(registry, &context.manifests.get_newest().contents, context.cell_index);
-    if let Some(healing) = &status.details.healing {
-        register_healing(
-            registry,
-            healing,
-            &context.manifests.get_newest().signed,
-            context.cell_index,
-        );
-    }
-    register_core_metrics(registry, &metrics);
-    register_storage_metrics(registry, &context);
-    register_load(registry, context.service.get_load());
-    let mut text = String::new();
+    register(root.sub_registry_with_prefix("freshledger"));
     encode(&mut text, &root).expect("writing to a String cannot fail");
-    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text).into_response()
 }
 
 fn register_process_metrics(registry: &mut Registry) {
@@ -160,7 +171,7 @@ fn register_process_metrics(registry: &mut Registry) {
     );
 }
 
-fn register_load(registry: &mut Registry, load: Load) {
+pub(crate) fn register_load(registry: &mut Registry, load: Load) {
     let gauges = [
         ("window_bytes", "Cost that may be in progress", load.window_bytes),
         ("waiting_requests", "Requests that wait for the window", load.waiting_count),
@@ -384,13 +395,19 @@ fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
     );
 }
 
-fn register_counters<const N: usize>(registry: &mut Registry, counters: [(&str, &str, u64); N]) {
+pub(crate) fn register_counters<const N: usize>(
+    registry: &mut Registry,
+    counters: [(&str, &str, u64); N],
+) {
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }
 }
 
-fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, u64); N]) {
+pub(crate) fn register_gauges<const N: usize>(
+    registry: &mut Registry,
+    gauges: [(&str, &str, u64); N],
+) {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as i64));
     }

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshledger_protocol::schedule::ITEM_COST;
-use freshledger_protocol::{FormatVersion, Voucher};
+use freshledger_protocol::{FormatVersion, HostRole, Voucher};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, StartupError, Tuning};
 use freshledger_replica::{Node, ShardVersion};
-use freshledger_service::{Service, ServiceConfig, WINDOW_MAX_DEFAULT};
+use freshledger_service::{Service, ServiceConfig};
 use freshledger_transport::{
     ENROLLMENT_FILE, FileError, NodeTls, PrivateKey, TextFile, TlsIdentity,
 };
@@ -29,7 +28,8 @@ use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
 use crate::events::{CoreHandle, Event};
 use crate::fence_file::FenceFile;
-use crate::host::{Host, StartRole, change_role, list_identity_ids};
+use crate::gateway::{GatewayHandle, run_gateway};
+use crate::host::{Host, StartRole, change_role, list_identity_ids, load_enrollment};
 use crate::host_share::HostShare;
 use crate::learner_store::LearnerStore;
 use crate::listener::bind_listener;
@@ -53,7 +53,7 @@ const QUERY_THREAD_COUNT: usize = 8;
 const CLIENT_THREAD_NICENESS: i32 = 5;
 /// The tasks that a busy client thread runs between two polls of the sockets. Tokio's 61 proofs would
 /// hide a revocation or a handshake from admission for as long as they take.
-const CLIENT_EVENT_INTERVAL: u32 = 4;
+pub(crate) const CLIENT_EVENT_INTERVAL: u32 = 4;
 /// File descriptors that clients cannot take: those of peers, transfers, metrics and disk readers.
 const RESERVED_FILE_COUNT: u64 = 832;
 /// A shard's open files, its cache of 18 segment files, and a checkpoint's temporary file.
@@ -77,7 +77,16 @@ pub enum NodeExit {
 pub fn run_node(config: NodeConfig, voucher: Option<Voucher>) -> Result<NodeExit, NodeError> {
     let metrics = Metrics::new();
     let log = install_logging(metrics.dropped_log_lines.clone())?;
-    let result = run_threads(config, voucher, metrics);
+    if let Err(error) = freshledger_transport::raise_file_limit() {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    let result = match load_enrollment(&config) {
+        Ok(Some(enrollment)) if enrollment.role == HostRole::Gateway => {
+            run_gateway(config, metrics).map(|()| NodeExit::Stopped)
+        }
+        Ok(_) => run_threads(config, voucher, metrics),
+        Err(error) => Err(error.into()),
+    };
     log.flush_lines();
     result
 }
@@ -87,9 +96,6 @@ fn run_threads(
     voucher: Option<Voucher>,
     metrics: Metrics,
 ) -> Result<NodeExit, NodeError> {
-    if let Err(error) = freshledger_transport::raise_file_limit() {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
     let (host, dialer) = open_host(&config)?;
     let host_share = find_host_share(&host, &dialer);
     let Host { config, role, cell_index, .. } = host;
@@ -220,7 +226,7 @@ fn open_host(config: &NodeConfig) -> Result<(Host, PeerDialer), FileError> {
     Ok((host, dialer))
 }
 
-fn load_tls(config: &NodeConfig) -> Result<NodeTls, FileError> {
+pub(crate) fn load_tls(config: &NodeConfig) -> Result<NodeTls, FileError> {
     NodeTls::new(&config.root_public_key, &load_tls_identity(config)?)
         .map_err(|error| FileError::new(&config.tls_identity_file, error))
 }
@@ -269,10 +275,7 @@ fn open_context(
         shard_count: manifest.shard_count,
         // The core redirects a request for a shard that has left.
         hosted_shards: hosted_shards | released_shards,
-        window_bytes_max: config
-            .clients
-            .window_reads
-            .map_or(WINDOW_MAX_DEFAULT, |reads| reads.get() as usize * ITEM_COST),
+        window_bytes_max: config.clients.get_window_bytes_max(),
         spare_count_max: connections_max / 2,
         waiting_call_count_max: connections_max / 3,
     });
@@ -293,6 +296,7 @@ fn open_context(
         lease_expiries: [None; _].into(),
         core: core.clone(),
         shards,
+        gateway: GatewayHandle::new(config, &dialer.manifests.get_newest().signed, &dialer.tls)?,
         metrics,
     };
     Ok((Arc::new(context), checkpoints))
@@ -347,6 +351,7 @@ fn start_client_runtime(
         listener,
         connections_max,
     ));
+    context.gateway.spawn_task();
     tokio::spawn(tick_service(Arc::clone(context)));
     tokio::spawn(serve_monitoring(TcpListener::from_std(metrics_listener)?, Arc::clone(context)));
     Ok(runtime)
@@ -376,15 +381,28 @@ fn forward_stop_signals(core: &CoreHandle) -> io::Result<CancellationToken> {
     Ok(stop_signal)
 }
 
-/// Reloads the certificate whenever the contents of its file change, and counts the later identities.
+/// Reloads the node's certificate, and counts its later identities.
 fn watch_identities(config: &NodeConfig, context: &NodeContext) {
-    let NodeContext { tls, metrics, later_identity_count, .. } = context;
+    watch_tls_identity(config, &context.tls, &context.metrics, || {
+        if let Ok(ids) = list_identity_ids(config) {
+            context
+                .later_identity_count
+                .store(ids.iter().filter(|id| **id > config.id).count(), Relaxed);
+        }
+    });
+}
+
+/// Reloads the certificate whenever the contents of its file change.
+pub(crate) fn watch_tls_identity(
+    config: &NodeConfig,
+    tls: &NodeTls,
+    metrics: &Metrics,
+    handle_poll: impl Fn(),
+) {
     let path = &config.tls_identity_file;
     let (mut attempted_contents, mut is_loaded) = (None, false);
     loop {
-        if let Ok(ids) = list_identity_ids(config) {
-            later_identity_count.store(ids.iter().filter(|id| **id > config.id).count(), Relaxed);
-        }
+        handle_poll();
         let contents = std::fs::read(path).ok();
         let is_new = contents != attempted_contents;
         // The error of an attempt may be transient, such as a lack of file descriptors.

@@ -14,7 +14,7 @@ use crate::bulk_window::BulkWindow;
 use crate::disk_limit::DiskLimit;
 use crate::fair_queue::{FairQueue, WaitingRequest};
 use crate::tuning::{
-    CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, HERD_WEIGHT, MEMORY_BYTES_MAX,
+    CALL_WINDOW_MIN, CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, HERD_WEIGHT, MEMORY_BYTES_MAX,
     NOMINAL_ROUND_DURATION, WINDOW_MIN,
 };
 use crate::window::{SegmentCounts, Window};
@@ -97,6 +97,13 @@ impl<Address> Admission<Address> {
             quorum_delay_micros: AtomicU64::new(0),
             window_divisor: 1,
         }
+    }
+
+    /// Creates the admission of a gateway's calls.
+    pub(crate) fn for_calls(window_max: usize) -> Self {
+        let admission = Self::new(window_max);
+        admission.window.lock().size_min = CALL_WINDOW_MIN;
+        admission
     }
 
     pub(crate) fn get_window_size(&self) -> usize {

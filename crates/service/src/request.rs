@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use freshledger_protocol::call::{Call, CallKind};
 use freshledger_protocol::schedule::{Class, HEAD_COST, REQUEST_COST};
 use freshledger_protocol::wire::{CertifiedRequest, FollowUpRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
@@ -17,6 +18,15 @@ use crate::service::Service;
 pub enum Query {
     /// A consistency proof between two sizes that are known to be certified.
     ConsistencyProof {
+        /// The shard.
+        shard: ShardId,
+        /// The smaller size.
+        from: u64,
+        /// The larger size.
+        to: u64,
+    },
+    /// A consistency proof that the node's gateway must ask the shard's cell for.
+    RelayedConsistencyProof {
         /// The shard.
         shard: ShardId,
         /// The smaller size.
@@ -88,6 +98,11 @@ pub(crate) enum Work {
         shards: Vec<UncertifiedShard>,
     },
     Query(Query),
+    /// `call` is present until the gateway gets it. `item_count` is that of its open items.
+    Call {
+        call: Option<Box<Call>>,
+        item_count: usize,
+    },
 }
 
 impl Work {
@@ -112,26 +127,38 @@ impl Work {
     fn get_shards(&self) -> &[UncertifiedShard] {
         match self {
             Self::Certified { shards, .. } | Self::FollowUp { shards, .. } => shards,
-            Self::Query(_) => &[],
+            Self::Query(_) | Self::Call { .. } => &[],
         }
     }
 
     pub(crate) fn get_shards_mut(&mut self) -> &mut [UncertifiedShard] {
         match self {
             Self::Certified { shards, .. } | Self::FollowUp { shards, .. } => shards,
-            Self::Query(_) => &mut [],
+            Self::Query(_) | Self::Call { .. } => &mut [],
         }
     }
 
+    fn find_call_kind(&self) -> Option<&CallKind> {
+        if let Self::Call { call: Some(call), .. } = self { Some(&call.kind) } else { None }
+    }
+
+    pub(crate) fn is_call(&self) -> bool {
+        matches!(self, Self::Call { .. })
+    }
+
     pub(crate) fn list_shard_requests(&self) -> impl Iterator<Item = &ShardRequest> {
-        self.get_shards().iter().map(|shard| &shard.request)
+        let called = match self.find_call_kind() {
+            Some(CallKind::Shards(shards)) => &shards[..],
+            _ => &[],
+        };
+        self.get_shards().iter().map(|shard| &shard.request).chain(called)
     }
 
     /// Returns whether this gets hints in the restore class. A follow-up does if it reads an ancestor.
     pub(crate) fn has_hints(&self) -> bool {
         let mut reads = self.list_shard_requests().flat_map(|request| &request.reads);
         matches!(self, Self::Certified { .. })
-            || reads.any(|read| matches!(read, Read::Access { .. }))
+            || (!self.is_call() && reads.any(|read| matches!(read, Read::Access { .. })))
     }
 
     pub(crate) fn may_widen(&self) -> bool {
@@ -143,7 +170,7 @@ impl Work {
     }
 
     pub(crate) fn list_uncertified_shards(&self) -> ShardMask {
-        self.list_shard_requests().map(|request| request.shard).collect()
+        self.get_shards().iter().map(|shard| shard.request.shard).collect()
     }
 
     /// Checks that the node of `service` can answer.
@@ -193,13 +220,21 @@ impl Work {
         match (self, stated) {
             (Self::Query(query), _)
                 if role >= CredentialRole::Writer
-                    && !matches!(query, Query::ConsistencyProof { .. } | Query::ReportHead(_)) =>
+                    && !matches!(
+                        query,
+                        Query::ConsistencyProof { .. }
+                            | Query::RelayedConsistencyProof { .. }
+                            | Query::ReportHead(_)
+                    ) =>
             {
                 Class::Narrowing
             }
             (Self::Certified { is_bulk: true, .. }, _) => Class::Bulk,
             (_, Some(class @ (Class::Restore | Class::Read | Class::Bulk))) => class,
-            _ if role < CredentialRole::Writer || self.list_shard_requests().any(has_read) => {
+            _ if role < CredentialRole::Writer
+                || matches!(self.find_call_kind(), Some(CallKind::Checks(..)))
+                || self.list_shard_requests().any(has_read) =>
+            {
                 Class::Read
             }
             (_, None | Some(Class::Narrowing)) if !self.may_widen() => Class::Narrowing,
@@ -210,7 +245,9 @@ impl Work {
     pub(crate) fn estimate_cost(&self) -> usize {
         let costs = (self.get_shards().iter())
             .map(|shard| shard.request.estimate_cost() + shard.link_sizes.len() * HEAD_COST);
-        REQUEST_COST + costs.sum::<usize>()
+        REQUEST_COST
+            + costs.sum::<usize>()
+            + self.find_call_kind().map_or(0, CallKind::estimate_cost)
     }
 }
 

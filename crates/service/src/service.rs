@@ -46,6 +46,8 @@ pub enum Notification {
 pub struct Service<Address> {
     pub(crate) config: ServiceConfig,
     pub(crate) admission: Admission<Address>,
+    /// Admits the calls to the node's gateway. Their memory counts in `admission`.
+    pub(crate) call_window: Admission<Address>,
     pub(crate) calls: CallAdmission<Address>,
     pub(crate) members: Mutex<MemberWatch<Address>>,
     pub(crate) delays: Mutex<DelayProbe>,
@@ -67,6 +69,7 @@ impl<Address: Clone> Service<Address> {
             config,
             calls: CallAdmission::new(admission.get_window_size(), config.waiting_call_count_max),
             admission,
+            call_window: Admission::for_calls(config.window_bytes_max),
             members: Mutex::new(MemberWatch::new()),
             delays: Mutex::default(),
             has_member_change: AtomicBool::new(false),
@@ -80,20 +83,29 @@ impl<Address: Clone> Service<Address> {
     /// Divides every size of the window by `divisor`, for a simulated machine that is as much slower.
     #[must_use]
     pub fn with_window_divisor(mut self, divisor: usize) -> Self {
-        self.admission.window_divisor = divisor;
+        (self.admission.window_divisor, self.call_window.window_divisor) = (divisor, divisor);
         self
     }
 
     /// Must be called every [`SERVICE_TICK_INTERVAL`](crate::SERVICE_TICK_INTERVAL).
     pub fn handle_tick(&self, now: Instant, segments: SegmentCounts) {
         self.delays.lock().record_segments(segments);
-        self.admission.record_herd(self.calls.take_was_full());
-        self.admission.handle_tick(segments, self.get_peer_round_trip());
-        self.calls.handle_tick(now, self.admission.get_class_window_size(Class::Restore));
+        let has_herd = self.calls.take_was_full();
+        for admission in [&self.admission, &self.call_window] {
+            admission.record_herd(has_herd);
+            admission.handle_tick(segments, self.get_peer_round_trip());
+        }
+        let has_calls = self.call_window.connections.get_usage(Class::Restore) > 0;
+        self.calls
+            .handle_tick(now, self.get_admission(has_calls).get_class_window_size(Class::Restore));
         self.update_members(|members| {
             members.handle_tick(now);
             members.report_silent_peers(self.get_peer_round_trip());
         });
+    }
+
+    pub(crate) fn get_admission(&self, is_call: bool) -> &Admission<Address> {
+        if is_call { &self.call_window } else { &self.admission }
     }
 
     fn get_peer_round_trip(&self) -> Duration {
@@ -118,6 +130,7 @@ impl<Address: Clone> Service<Address> {
     /// core's certificates pass them.
     pub fn handle_wakeup_delay(&self, delay: Duration) {
         self.admission.set_wakeup_delay(delay);
+        self.call_window.set_wakeup_delay(delay);
     }
 
     /// Takes [`DiskQueue::compute_delay`](crate::DiskQueue::compute_delay) of each class. Each tick uses
@@ -157,7 +170,9 @@ impl<Address: Clone> Service<Address> {
         {
             return Some((address, Notification::MemberChanged));
         }
-        if let Some((address, decision)) = self.admission.poll_decision(now) {
+        let decision = self.admission.poll_decision(now);
+        if let Some((address, decision)) = decision.or_else(|| self.call_window.poll_decision(now))
+        {
             return Some((address, Notification::Decided(decision)));
         }
         let (address, decision) = self.calls.poll_decision(now)?;
@@ -166,7 +181,9 @@ impl<Address: Clone> Service<Address> {
 
     /// Returns the gauges of admission.
     pub fn get_load(&self) -> Load {
-        Load { waiting_call_count: self.calls.count_waiting(), ..self.admission.get_load() }
+        let load = self.admission.get_load();
+        let waiting_count = load.waiting_count + self.call_window.get_load().waiting_count;
+        Load { waiting_count, waiting_call_count: self.calls.count_waiting(), ..load }
     }
 
     /// Returns a new connection id or request handle.

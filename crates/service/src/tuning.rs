@@ -85,6 +85,11 @@ pub(crate) const IMBALANCE_COUNT_MIN: u32 = 8;
 /// One in this many of the excess calls moves in a heartbeat, because the waits are 300 ms old.
 pub(crate) const REDIRECT_DIVISOR: usize = 10;
 
+/// The least window of a gateway's calls, about 1,000 checks. With fewer, each costs the cells more.
+pub(crate) const CALL_WINDOW_MIN: usize = 2 << 20;
+/// The memory of one item that waits in a gateway.
+pub(crate) const CALL_ITEM_BYTES: usize = 512;
+
 /// A request behind more waiting cost of its own connection yields to the other connections.
 pub(crate) const ELIGIBLE_BACKLOG_MAX: u64 = 16 << 10;
 /// One in this many admissions goes to the oldest request, whatever its timeout. With one in two, the

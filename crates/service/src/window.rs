@@ -43,6 +43,7 @@ pub(crate) fn take_median(latencies: &mut Vec<Duration>) -> Option<Duration> {
 pub(crate) struct Window {
     segments: SegmentCounts,
     size: usize,
+    pub(crate) size_min: usize,
     size_max: usize,
     /// The latency without a queue.
     base_latency: Duration,
@@ -58,6 +59,7 @@ impl Window {
         Self {
             segments: SegmentCounts::default(),
             size,
+            size_min: WINDOW_MIN,
             size_max,
             base_latency: Duration::ZERO,
             latencies: Vec::new(),
@@ -86,7 +88,7 @@ impl Window {
             return;
         }
         let latency = latency.unwrap_or_default().max(self.wakeup_delay) + round_trip;
-        if !was_full || self.size <= WINDOW_MIN {
+        if !was_full || self.size <= self.size_min {
             self.base_latency += BASE_LATENCY_STEP;
         }
         self.base_latency = self.base_latency.min(latency);
@@ -98,7 +100,7 @@ impl Window {
             (false, true) => self.size,
             (false, false) => WINDOW_INITIAL.clamp(self.size - step, self.size + step),
         };
-        self.size = size.max(WINDOW_MIN).min(self.size_max);
+        self.size = size.max(self.size_min).min(self.size_max);
     }
 }
 

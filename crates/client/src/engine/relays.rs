@@ -60,15 +60,24 @@ impl CellClient {
         context: &mut Context,
         node: NodeId,
         id: u64,
-        response: Response,
+        mut response: Response,
     ) {
+        if let (Response::Certified(response), Some(connection)) =
+            (&mut response, self.pool.find_connection(node))
+        {
+            // With it, the gateway can send its own clients the short form of each link.
+            for answer in &mut response.answers {
+                answer.hints.frontier = connection.decoder.find_frontier(answer.head.shard);
+            }
+        }
         let Some(request) = self.requests.find_request(node, id) else { return };
         let Work::Relay(relay) = &mut request.jobs[0].work else { return };
         let shards = match response {
-            Response::Pending => return,
             Response::Certified(_)
             | Response::StateProofs(..)
             | Response::ConsistencyProof(_)
+            | Response::Manifest(_)
+            | Response::Roster(_)
             | Response::Refused(..) => list_named_shards(&response, relay.unanswered_shards),
             _ => ShardMask::EMPTY,
         };

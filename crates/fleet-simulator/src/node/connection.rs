@@ -84,6 +84,7 @@ impl Connection {
                 Action::ReadDisk(batch, job, ..) | Action::ProveBulk(batch, job, _) => {
                     self.disk_jobs.push((batch, job))
                 }
+                Action::Call(_) => unreachable!("the backend is no gateway"),
                 Action::Close => self.must_close = true,
             }
         }

@@ -10,11 +10,13 @@ use super::cache::ReceivedCache;
 use super::dictionary::compute_frontier_checksum;
 use super::leaves::read_leaves;
 use super::primitives::Reader;
+use super::reads::ReadReader;
 use super::state_proof::read_state_proof;
 use super::{
-    ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, Dictionary, HeadEncoding,
-    OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
+    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, Declaration, Dictionary,
+    HeadEncoding, OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
+use crate::call::{CallPart, ShardProof};
 use crate::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
 use crate::wire::{
     CertifiedRequest, CertifiedResponse, Response, ResponseFrame, ShardAnswer, ShardRequest,
@@ -90,12 +92,36 @@ impl ResponseDecoder {
         let reader = &mut Reader(payload);
         let (id, tag) = match reader.read_value()? {
             (id, STATE_PROOFS_TAG) => return self.read_state_proofs(reader, id),
+            (id, CALL_PART_TAG) => return self.read_call_part(reader, id),
             (id, tag @ (COMPACT_TAG | RELATIVE_TAG)) => (id, tag),
             _ => return decode(payload),
         };
         let (is_relative, request) = (tag == RELATIVE_TAG, find_request(id));
         let credit = Some(reader.read_varint()?);
-        let roots = if is_relative { Default::default() } else { reader.read_value()? };
+        let requests = request.map_or(&[][..], |request| &request.shards);
+        let context =
+            &mut FrameContext { is_relative, requests, proof_bytes_max: RESPONSE_BYTES_MAX };
+        let mut response = self.read_certified(reader, context)?;
+        if !reader.0.is_empty() {
+            return Err(DecodeError::new("compact frame has trailing bytes"));
+        }
+        if let Some(request) = request.filter(|_| is_relative) {
+            derive_roots(&mut response, request, self.shard_count).map_err(DecodeError::new)?;
+        }
+        Ok(ResponseFrame { id, response: Response::Certified(response), credit })
+    }
+
+    /// Returns the frontier of the last head of `shard`, if the connection has carried it.
+    pub fn find_frontier(&self, shard: ShardId) -> Option<Arc<Frontier>> {
+        self.state.find_head(shard)?.frontier.clone()
+    }
+
+    fn read_certified(
+        &mut self,
+        reader: &mut Reader,
+        context: &mut FrameContext,
+    ) -> Result<CertifiedResponse, DecodeError> {
+        let roots = if context.is_relative { Default::default() } else { reader.read_value()? };
         let mut response = CertifiedResponse {
             certificate: self.read_certificate(reader, roots)?,
             nonce_index: reader.read_varint()?,
@@ -106,22 +132,38 @@ impl ResponseDecoder {
         };
         let answer_count: u8 = reader.read_varint()?;
         response.answers.reserve_exact(answer_count.into());
-        let requests = request.map_or(&[][..], |request| &request.shards);
-        let mut context =
-            FrameContext { is_relative, requests, proof_bytes_max: RESPONSE_BYTES_MAX };
         for _ in 0..answer_count {
-            let answer = self.read_answer(reader, &context)?;
+            let answer = self.read_answer(reader, context)?;
             context.proof_bytes_max =
                 context.proof_bytes_max.saturating_sub(answer.state_proof.len());
             response.answers.push(answer);
         }
-        if !reader.0.is_empty() {
-            return Err(DecodeError::new("compact frame has trailing bytes"));
+        Ok(response)
+    }
+
+    fn read_call_part(
+        &mut self,
+        reader: &mut Reader,
+        id: u64,
+    ) -> Result<ResponseFrame, DecodeError> {
+        let (credit, (round, decided, refused)) =
+            (Some(reader.read_varint()?), reader.read_value()?);
+        let context = &mut FrameContext {
+            is_relative: false,
+            requests: &[],
+            proof_bytes_max: RESPONSE_BYTES_MAX,
+        };
+        let heads = (0..reader.read_varint::<u8>()?).map(|_| self.read_certified(reader, context));
+        let (heads, mut read_reader) = (heads.collect::<Result<_, _>>()?, ReadReader::default());
+        let mut part = CallPart { round, heads, proofs: Vec::new(), decided, refused };
+        for _ in 0..reader.read_varint::<u8>()? {
+            let (shard, reads) = (reader.read_value()?, read_reader.read_reads(reader)?);
+            let state_proof = read_state_proof(reader, &mut self.cache, context.proof_bytes_max)?;
+            context.proof_bytes_max = context.proof_bytes_max.saturating_sub(state_proof.len());
+            part.proofs.push(ShardProof { shard, reads, state_proof, hints: Default::default() });
         }
-        if let Some(request) = request.filter(|_| is_relative) {
-            derive_roots(&mut response, request, self.shard_count).map_err(DecodeError::new)?;
-        }
-        Ok(ResponseFrame { id, response: Response::Certified(response), credit })
+        decode::<()>(reader.0)?;
+        Ok(ResponseFrame { id, response: Response::CallPart(Box::new(part)), credit })
     }
 
     fn read_state_proofs(

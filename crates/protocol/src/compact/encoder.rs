@@ -9,12 +9,14 @@ use super::cache::SentCache;
 use super::dictionary::compute_frontier_checksum;
 use super::leaves::write_leaves;
 use super::primitives::Writer;
+use super::reads::ReadWriter;
 use super::state_proof::{may_prove_parent, write_state_proof};
 use super::{
-    ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, HeadEncoding, OMITTED_ROOT,
-    PreviousHead, ProofParts, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
+    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, Declaration, HeadEncoding,
+    OMITTED_ROOT, PreviousHead, ProofParts, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
-use crate::wire::{Response, ResponseFrame, ShardAnswer};
+use crate::call::{CallPart, ShardProof};
+use crate::wire::{CertifiedResponse, Response, ResponseFrame, ShardAnswer};
 use crate::{Certificate, Head, ShardId, encode};
 
 /// A declared frontier that is further behind belongs to a restore. Its client may not read the shard
@@ -50,18 +52,35 @@ impl ResponseEncoder {
         self.cache.record_declared(&declaration.values);
     }
 
-    /// Returns the compact encoding of a certified response with a credit, which only a request with
+    /// Returns the compact encoding of a certified response or a part with a credit, which only a request with
     /// a [`Schedule`](crate::schedule::Schedule) gets, and of the proofs of ancestors. Any other `frame`
     /// has its Borsh encoding.
     pub fn encode_frame(&mut self, frame: &ResponseFrame) -> Vec<u8> {
-        let ResponseFrame { id, response: Response::Certified(response), credit: Some(credit) } =
-            frame
-        else {
-            return self.encode_ancestor_proofs(frame).unwrap_or_else(|| encode(frame));
+        let (id, credit) = match (frame.credit, &frame.response) {
+            (Some(credit), Response::Certified(_) | Response::CallPart(_)) => (frame.id, credit),
+            _ => return self.encode_ancestor_proofs(frame).unwrap_or_else(|| encode(frame)),
         };
         let writer = &mut Writer(Vec::with_capacity(borsh::object_length(frame).unwrap_or(0)));
-        writer.write_value(&(id, if self.is_relative { RELATIVE_TAG } else { COMPACT_TAG }));
-        writer.write_varint(*credit);
+        match &frame.response {
+            Response::Certified(response) => {
+                writer
+                    .write_value(&(id, if self.is_relative { RELATIVE_TAG } else { COMPACT_TAG }));
+                writer.write_varint(credit);
+                self.write_certified(writer, response);
+            }
+            Response::CallPart(part) => {
+                writer.write_value(&(id, CALL_PART_TAG));
+                writer.write_varint(credit);
+                let is_relative = std::mem::take(&mut self.is_relative);
+                self.write_call_part(writer, part);
+                self.is_relative = is_relative;
+            }
+            _ => unreachable!("other responses have returned"),
+        }
+        std::mem::take(&mut writer.0)
+    }
+
+    fn write_certified(&mut self, writer: &mut Writer, response: &CertifiedResponse) {
         self.write_certificate(writer, &response.certificate);
         writer.write_varint(response.nonce_index);
         writer.write_varint(response.nonce_count);
@@ -69,7 +88,20 @@ impl ResponseEncoder {
         writer.write_hashes(&response.heads_proof, &ABSENT_SUBTREE_HASHES);
         writer.write_varint(response.answers.len() as u64);
         response.answers.iter().for_each(|answer| self.write_answer(writer, answer));
-        std::mem::take(&mut writer.0)
+    }
+
+    fn write_call_part(&mut self, writer: &mut Writer, part: &CallPart) {
+        let CallPart { round, heads, proofs, decided, refused } = part;
+        writer.write_value(&(round, decided, refused));
+        writer.write_varint(heads.len() as u64);
+        heads.iter().for_each(|response| self.write_certified(writer, response));
+        writer.write_varint(proofs.len() as u64);
+        let mut read_writer = ReadWriter::default();
+        for ShardProof { shard, reads, state_proof, hints } in proofs {
+            writer.write_value(shard);
+            read_writer.write_reads(writer, reads);
+            write_state_proof(writer, state_proof, &hints.state_proof_parts, Some(&mut self.cache));
+        }
     }
 
     /// Shortens the records of a follow-up that proves a parent. Other follow-ups are too small to gain.

@@ -11,6 +11,7 @@ mod dictionary;
 mod encoder;
 mod leaves;
 pub(crate) mod primitives;
+mod reads;
 mod record;
 mod state_proof;
 
@@ -35,6 +36,8 @@ const COMPACT_TAG: u8 = u8::MAX;
 const RELATIVE_TAG: u8 = u8::MAX - 1;
 /// Marks the state proofs of a follow-up, with their records in short forms.
 const STATE_PROOFS_TAG: u8 = u8::MAX - 2;
+/// Marks a part of a call. Its heads are encoded as after [`COMPACT_TAG`].
+const CALL_PART_TAG: u8 = u8::MAX - 3;
 /// Is added to the number of a certificate's signatures if each has a time.
 const TIMED_COUNT_OFFSET: u64 = 256;
 

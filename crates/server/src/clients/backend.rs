@@ -8,25 +8,30 @@ use freshledger_merkle::state::{Key, PageAccess, PageError};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{
-    ChainLink, Credential, CredentialRole, FormatVersion, NodeId, NodeStatus, ObjectKey, ShardId,
-    ShardMask, SignedCredential, Write, WriteBody,
+    ChainLink, Credential, CredentialRole, FormatVersion, Greeting, NodeId, NodeStatus, ObjectKey,
+    ShardId, ShardMask, SignedCredential, Write, WriteBody,
 };
 use freshledger_replica::prover::ProveError;
-use freshledger_replica::{ShardVersion, VerifiedCredential};
+use freshledger_replica::{RequestHandle, ShardVersion, VerifiedCredential};
 use freshledger_service::{
-    Answer, AnswerJob, Backend, BatchId, ChainFollower, Completion, Query, StageTimes,
+    Action, Answer, AnswerJob, Backend, BatchId, ChainFollower, Completion, Query, Service,
+    StageTimes,
 };
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::credentials::Credentials;
 use super::wire_versions::check_write_version;
+use super::{ClientHost, ConnectionBackend};
 use crate::context::NodeContext;
 use crate::events::{CompletionSender, Event};
 use crate::evidence::check_evidence;
+use crate::gateway::GatewayHandle;
+use crate::metrics::Metrics;
+use freshledger_transport::NodeTls;
 
 /// The node as one connection sees it.
-pub(super) struct NodeBackend {
+pub(crate) struct NodeBackend {
     pub(super) context: Arc<NodeContext>,
     pub(super) completions: CompletionSender,
     credentials: Arc<Credentials>,
@@ -35,7 +40,7 @@ pub(super) struct NodeBackend {
 
 /// Who is at the other end of a connection.
 #[derive(Clone, Copy)]
-pub(super) enum Caller {
+pub(crate) enum Caller {
     /// With the state key of the credential's header.
     Client(Credential, Key),
     /// A node that forwards its clients' credentials, and has none itself.
@@ -48,7 +53,77 @@ impl Caller {
     }
 }
 
+impl ClientHost for NodeContext {
+    type Backend = NodeBackend;
+
+    fn get_tls(&self) -> &NodeTls {
+        &self.tls
+    }
+
+    fn get_service(&self) -> &Arc<Service<CompletionSender>> {
+        &self.service
+    }
+
+    fn get_metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+
+    fn get_format_version(&self) -> &watch::Sender<FormatVersion> {
+        &self.format_version
+    }
+
+    fn get_gateway(&self) -> &GatewayHandle {
+        &self.gateway
+    }
+
+    fn build_greeting(&self) -> Greeting {
+        let greeting = self.greeting.lock().clone();
+        if self.is_gateway() { self.gateway.extend_greeting(greeting) } else { greeting }
+    }
+
+    fn create_backend(
+        self: &Arc<Self>,
+        completions: CompletionSender,
+        credentials: Arc<Credentials>,
+        caller: Caller,
+    ) -> NodeBackend {
+        NodeBackend::new(Arc::clone(self), completions, credentials, caller)
+    }
+}
+
+impl ConnectionBackend for NodeBackend {
+    fn start_shard_work(self: Arc<Self>, action: Action, deadline: Option<Instant>) {
+        match action {
+            Action::Certify(handle, request) => self.context.core.send(Event::Request(
+                handle,
+                request,
+                deadline,
+                self.completions.clone(),
+            )),
+            Action::ReadDisk(batch, job, deadline, class) => {
+                self.submit_disk_proof(batch, job, deadline, class)
+            }
+            Action::ProveBulk(batch, job, deadline) => self.submit_bulk_proof(batch, job, deadline),
+            Action::Query(..) | Action::Call(_) | Action::Close => {
+                unreachable!("it needs no shard")
+            }
+        }
+    }
+
+    fn cancel_request(&self, handle: RequestHandle) {
+        self.context.core.send(Event::Cancel(handle));
+    }
+
+    async fn answer_query(self: Arc<Self>, query: Query) -> Result<Response, Refusal> {
+        self.run_query(query).await
+    }
+}
+
 impl Backend for NodeBackend {
+    fn is_gateway(&self) -> bool {
+        self.context.is_gateway()
+    }
+
     fn find_pause(&self, now: Instant) -> Option<Duration> {
         self.context.pauses.lock().find_pause(now)
     }
@@ -60,8 +135,11 @@ impl Backend for NodeBackend {
         Ok(())
     }
 
-    fn take_missing_links(&self, follower: &mut ChainFollower) -> Vec<ChainLink> {
-        follower.take_missing_links(&self.context.manifests.get_newest().signed)
+    fn take_missing_links(&self, follower: &mut ChainFollower, is_call: bool) -> Vec<ChainLink> {
+        match is_call {
+            true => follower.take_missing_links(self.context.gateway.upstream.manifest().signed()),
+            false => follower.take_missing_links(&self.context.manifests.get_newest().signed),
+        }
     }
 
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal> {
@@ -259,7 +337,7 @@ impl NodeBackend {
     }
 
     /// A failed task or channel means that the process is stopping.
-    pub(super) async fn answer_query(self: Arc<Self>, query: Query) -> Result<Response, Refusal> {
+    async fn run_query(self: Arc<Self>, query: Query) -> Result<Response, Refusal> {
         if !matches!(query, Query::ConsistencyProof { .. }) {
             Arc::clone(&self).authorize_in_applied_state().await?;
         }
@@ -268,6 +346,9 @@ impl NodeBackend {
                 spawn_blocking(move || self.prove_consistency(shard, from, to))
                     .await
                     .map_err(|_| Refusal::NotActive)?
+            }
+            Query::RelayedConsistencyProof { shard, from, to } => {
+                self.context.gateway.relay_proof(shard, from, to).await
             }
             Query::Manifest => {
                 Ok(Response::Manifest(self.context.manifests.get_newest().signed.clone()))

@@ -21,14 +21,13 @@ use tokio::sync::mpsc;
 use tokio::task::coop;
 use tokio::time::{Sleep, sleep, timeout};
 
-use super::backend::{Caller, NodeBackend};
 use super::credentials::Credentials;
 use super::handshake::{HANDSHAKE_TIMEOUT, accept_handshake};
 use super::wire_versions::{
     build_outdated_client_refusal, check_request_version, check_wire_version, wait_until_outdated,
 };
-use crate::context::NodeContext;
-use crate::events::{CompletionSender, Event};
+use super::{Caller, ClientHost, ConnectionBackend};
+use crate::events::CompletionSender;
 use crate::listener::EvictionEntry;
 
 /// After a refusal of the connection, the time that the client has to end its write and read.
@@ -57,13 +56,13 @@ impl From<FrameError> for CloseReason {
 }
 
 pub(super) async fn serve_connection(
-    context: &Arc<NodeContext>,
+    context: &Arc<impl ClientHost>,
     credentials: Arc<Credentials>,
     stream: TcpStream,
     eviction_entry: EvictionEntry,
 ) -> io::Result<()> {
     // Boxed, so that an established connection does not keep the memory of its handshake.
-    let (stream, call) = Box::pin(accept_handshake(context, stream, eviction_entry)).await?;
+    let (stream, call) = Box::pin(accept_handshake(&**context, stream, eviction_entry)).await?;
     // Only a gateway's handshake has a client certificate.
     let gateway = get_remote_node(&stream).ok();
     let (reader, writer) = tokio::io::split(stream);
@@ -75,24 +74,26 @@ pub(super) async fn serve_connection(
         Ok(()) => Ok(()),
         Err(CloseReason::Io(error)) => Err(error),
         Err(CloseReason::Refused(refusal)) => {
-            context.metrics.count_refusal(&refusal);
+            context.get_metrics().count_refusal(&refusal);
             timeout(CLOSE_TIMEOUT, connection.refuse(refusal)).await?
         }
     }
 }
 
 /// Passes a connection's inputs to its [`Session`], and carries out its outputs.
-struct SessionDriver<'a> {
+struct SessionDriver<'a, Host: ClientHost> {
+    host: &'a Host,
     connection: &'a mut Connection,
     session: Session<CompletionSender>,
     encoder: ResponseEncoder,
-    backend: Arc<NodeBackend>,
+    backend: Arc<Host::Backend>,
+    sender: CompletionSender,
     completions: mpsc::UnboundedReceiver<Completion>,
     /// Whether the socket has not accepted all frames. Nothing is read or proven meanwhile.
     is_blocked: bool,
 }
 
-impl SessionDriver<'_> {
+impl<Host: ClientHost> SessionDriver<'_, Host> {
     fn poll_session(
         &mut self,
         mut timer: Pin<&mut Sleep>,
@@ -105,7 +106,7 @@ impl SessionDriver<'_> {
                 self.session.handle_completion(now, &*self.backend, completion);
             }
             // After the completions, so that no certified state of a newer format is answered.
-            check_wire_version(self.session.wire_version(), &self.backend.context.format_version)
+            check_wire_version(self.session.wire_version(), self.host.get_format_version())
                 .map_err(CloseReason::Refused)?;
             let mut has_input = false;
             if !self.is_blocked
@@ -126,7 +127,7 @@ impl SessionDriver<'_> {
             self.execute_actions()?;
             has_input |= self.write_responses(context).map_err(CloseReason::Io)?;
             self.execute_actions()?;
-            self.backend.context.deliver_notifications();
+            self.host.deliver_notifications();
             if let Some(deadline) = self.session.next_deadline().map(Into::into) {
                 // A timer that fires early costs less than one that is moved for each request.
                 if timer.is_elapsed() || deadline < timer.deadline() {
@@ -149,7 +150,7 @@ impl SessionDriver<'_> {
         {
             let payload = self.encoder.encode_frame(&frame);
             writer.queue_frame(&payload);
-            self.backend.context.metrics.count_response(&frame.response, payload.len());
+            self.host.get_metrics().count_response(&frame.response, payload.len());
         }
         if !self.is_blocked && writer.queued_bytes() == 0 {
             return Ok(false);
@@ -158,35 +159,22 @@ impl SessionDriver<'_> {
         self.is_blocked = pin!(writer.flush()).poll(context)?.is_pending();
         if !self.is_blocked {
             let delay = self.session.handle_flushed().map(|since| since.elapsed());
-            self.backend
-                .context
-                .metrics
-                .send_seconds
-                .observe(delay.unwrap_or_default().as_secs_f64());
+            self.host.get_metrics().send_seconds.observe(delay.unwrap_or_default().as_secs_f64());
         }
         Ok(was_full && !self.is_blocked)
     }
 
     fn execute_actions(&mut self) -> Result<(), CloseReason> {
         while let Some(action) = self.session.poll_action() {
-            let (backend, completions) =
-                (Arc::clone(&self.backend), self.backend.completions.clone());
+            let (backend, completions) = (Arc::clone(&self.backend), self.sender.clone());
             match action {
-                Action::Certify(handle, request) => {
-                    let deadline = self.session.find_widening_deadline(handle);
-                    backend.context.core.send(Event::Request(
-                        handle,
-                        request,
-                        deadline,
-                        completions,
-                    ))
+                Action::Certify(handle, _) => {
+                    backend.start_shard_work(action, self.session.find_widening_deadline(handle))
                 }
-                Action::ReadDisk(batch, job, deadline, class) => {
-                    backend.submit_disk_proof(batch, job, deadline, class)
+                Action::ReadDisk(..) | Action::ProveBulk(..) => {
+                    backend.start_shard_work(action, None)
                 }
-                Action::ProveBulk(batch, job, deadline) => {
-                    backend.submit_bulk_proof(batch, job, deadline)
-                }
+                Action::Call(call) => self.host.get_gateway().submit_call(call, completions),
                 Action::Query(handle, query) => drop(tokio::spawn(async move {
                     let result = backend.answer_query(query).await;
                     let response = result
@@ -204,18 +192,19 @@ impl SessionDriver<'_> {
     }
 }
 
-impl Drop for SessionDriver<'_> {
+impl<Host: ClientHost> Drop for SessionDriver<'_, Host> {
     fn drop(&mut self) {
-        self.session
-            .list_handles()
-            .for_each(|handle| self.backend.context.core.send(Event::Cancel(handle)));
+        self.session.list_handles().for_each(|handle| self.backend.cancel_request(handle));
+        if let Some(calls) = self.session.list_open_calls() {
+            self.host.get_gateway().close_connection(calls);
+        }
     }
 }
 
 impl Connection {
     async fn exchange_frames(
         &mut self,
-        context: &Arc<NodeContext>,
+        context: &Arc<impl ClientHost>,
         credentials: Arc<Credentials>,
         gateway: Option<NodeId>,
         call: Option<AdmittedCall>,
@@ -224,7 +213,7 @@ impl Connection {
         let Some(hello) = hello.map_err(|elapsed| CloseReason::Io(elapsed.into()))?? else {
             return Ok(());
         };
-        let hello = decode_hello(hello, context)?;
+        let hello = decode_hello(hello, &**context)?;
         let (caller, credential) = match gateway {
             Some(node) => (Caller::Gateway(node), None),
             None => {
@@ -239,12 +228,14 @@ impl Connection {
             connection: self,
             session: Session::new(
                 Instant::now(),
-                Arc::clone(&context.service),
+                Arc::clone(context.get_service()),
                 sender.clone(),
                 credential,
             )
             .with_wire_version(hello.wire_version),
-            backend: Arc::new(NodeBackend::new(Arc::clone(context), sender, credentials, caller)),
+            backend: Arc::new(context.create_backend(sender.clone(), credentials, caller)),
+            host: &**context,
+            sender,
             encoder: ResponseEncoder::for_prover(),
             completions,
             is_blocked: false,
@@ -255,7 +246,7 @@ impl Connection {
         let mut timer = pin!(sleep(Duration::ZERO));
         tokio::select! {
             result = poll_fn(|context| driver.poll_session(timer.as_mut(), context)) => result,
-            () = wait_until_outdated(hello.wire_version, &context.format_version),
+            () = wait_until_outdated(hello.wire_version, context.get_format_version()),
                 if hello.wire_version < WIRE_VERSION =>
             {
                 Err(CloseReason::Refused(build_outdated_client_refusal()))
@@ -277,9 +268,9 @@ impl Connection {
 }
 
 /// Reads the version first, because the rest of another version's hello may have any layout.
-fn decode_hello(frame: &[u8], context: &NodeContext) -> Result<Hello, CloseReason> {
+fn decode_hello(frame: &[u8], context: &impl ClientHost) -> Result<Hello, CloseReason> {
     if let Some(bytes) = frame.first_chunk() {
-        check_wire_version(u16::from_le_bytes(*bytes), &context.format_version)
+        check_wire_version(u16::from_le_bytes(*bytes), context.get_format_version())
             .map_err(CloseReason::Refused)?;
     }
     Ok(decode(frame).map_err(FrameError::from)?)

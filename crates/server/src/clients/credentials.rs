@@ -11,7 +11,7 @@ use freshledger_protocol::{
 use freshledger_replica::{CredentialVerifier, VerifiedCredential};
 use parking_lot::RwLock;
 
-pub(super) struct Credentials {
+pub(crate) struct Credentials {
     verifier: CredentialVerifier,
     /// Only a shortcut: each answer is checked against its own certified state, every other response
     /// against the applied state, and the state machine rejects a revoked credential's writes.
@@ -19,11 +19,11 @@ pub(super) struct Credentials {
 }
 
 impl Credentials {
-    pub(super) fn new(root_key: PublicKey) -> Self {
+    pub(crate) fn new(root_key: PublicKey) -> Self {
         Self { verifier: CredentialVerifier::new(root_key), revoked: RwLock::default() }
     }
 
-    pub(super) fn authenticate(
+    pub(crate) fn authenticate(
         &self,
         signed: SignedCredential,
     ) -> Result<VerifiedCredential, Refusal> {
@@ -32,7 +32,7 @@ impl Credentials {
         })
     }
 
-    pub(super) fn authorize(
+    pub(crate) fn authorize(
         &self,
         credential: Credential,
         required_role: CredentialRole,
@@ -50,7 +50,7 @@ impl Credentials {
     }
 
     /// Refuses `credential` if the committed `state` holds a revocation at its header's `key`.
-    pub(super) fn authorize_in_state(
+    pub(crate) fn authorize_in_state(
         &self,
         credential: Credential,
         key: &Key,

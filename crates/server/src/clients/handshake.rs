@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::context::NodeContext;
+use super::ClientHost;
 use crate::listener::EvictionEntry;
 
 /// Limits each of the `ClientHello`, the rest of TLS, and the hello, on a node that a herd keeps busy.
@@ -18,7 +18,7 @@ pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the established connection, with its restore if it has one.
 pub(super) async fn accept_handshake(
-    context: &NodeContext,
+    context: &impl ClientHost,
     stream: TcpStream,
     eviction_entry: EvictionEntry,
 ) -> io::Result<(TlsStream, Option<AdmittedCall>)> {
@@ -28,23 +28,23 @@ pub(super) async fn accept_handshake(
         ClientHandshake::read_hello(stream).await
     };
     let mut handshake = timeout(HANDSHAKE_TIMEOUT, read_hello).await??;
-    context.metrics.accept_seconds.observe(accepted_at.elapsed().as_secs_f64());
+    context.get_metrics().accept_seconds.observe(accepted_at.elapsed().as_secs_f64());
     let call = match handshake.find_call_header() {
         Some(header) => Some(wait_for_admission(context, &mut handshake, header).await?),
         None => None,
     };
-    let handshake = context.tls.finish_handshake(handshake, || context.greeting.lock().clone());
+    let handshake = context.get_tls().finish_handshake(handshake, || context.build_greeting());
     // Boxed, so that a waiting connection does not hold the memory of a handshake.
     Ok((timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await??, call))
 }
 
 async fn wait_for_admission(
-    context: &NodeContext,
+    context: &impl ClientHost,
     handshake: &mut ClientHandshake,
     header: CallHeader,
 ) -> io::Result<AdmittedCall> {
     let (sender, mut completions) = mpsc::unbounded_channel();
-    let queued_call = match context.service.admit_handshake(Instant::now(), header, sender) {
+    let queued_call = match context.get_service().admit_handshake(Instant::now(), header, sender) {
         Ok(call) => return Ok(call),
         Err(queued_call) => queued_call,
     };
@@ -68,7 +68,7 @@ async fn wait_for_admission(
     match decision.result {
         Ok(call) => Ok(call),
         Err(notice) => {
-            context.metrics.count_call_notice(notice);
+            context.get_metrics().count_call_notice(notice);
             handshake.send_notice(notice).await?;
             Err(io::Error::other(format!("the restore was not admitted: {notice:?}")))
         }

@@ -6,6 +6,7 @@ mod connection;
 mod credentials;
 mod disk_readers;
 mod handshake;
+mod host;
 mod pauses;
 mod reader_pool;
 mod segment_counts;
@@ -19,11 +20,13 @@ use freshledger_service::SERVICE_TICK_INTERVAL;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::backend::Caller;
 pub(crate) use self::bulk_provers::BulkProvers;
-use self::credentials::Credentials;
+pub(crate) use self::credentials::Credentials;
 pub(crate) use self::disk_readers::DiskReaders;
+pub(crate) use self::host::{ClientHost, ConnectionBackend};
 pub(crate) use self::pauses::PauseDetector;
-use self::segment_counts::read_segment_counts;
+pub(crate) use self::segment_counts::read_segment_counts;
 use crate::context::NodeContext;
 use crate::listener::{EvictionQueue, accept_connection};
 
@@ -31,7 +34,7 @@ use crate::listener::{EvictionQueue, accept_connection};
 const DISK_CONTENTION_DELAY: Duration = Duration::from_millis(10);
 
 pub(crate) async fn accept_clients(
-    context: Arc<NodeContext>,
+    context: Arc<impl ClientHost>,
     root_key: PublicKey,
     listener: TcpListener,
     connections_max: usize,
@@ -46,25 +49,25 @@ pub(crate) async fn accept_clients(
         let permit = match Arc::clone(&free_connections).try_acquire_owned() {
             Ok(permit) => Some(permit),
             Err(_) if silent_connections.evict_oldest() => {
-                context.metrics.refused_connections.inc();
+                context.get_metrics().refused_connections.inc();
                 Arc::clone(&free_connections).acquire_owned().await.ok()
             }
             Err(_) => {
                 // Closing at once sends the client to another node; the backlog would make it wait.
-                context.metrics.refused_connections.inc();
+                context.get_metrics().refused_connections.inc();
                 continue;
             }
         };
         let entry = silent_connections.add_connection(None);
         let (context, credentials) = (Arc::clone(&context), Arc::clone(&credentials));
         tokio::spawn(async move {
-            context.metrics.connections.inc();
+            context.get_metrics().connections.inc();
             if let Err(error) =
                 connection::serve_connection(&context, credentials, stream, entry).await
             {
                 tracing::debug!(%error, "client connection ended");
             }
-            context.metrics.connections.dec();
+            context.get_metrics().connections.dec();
             context.deliver_notifications();
             drop(permit);
         });
@@ -76,10 +79,12 @@ pub(crate) async fn tick_service(context: Arc<NodeContext>) {
     if let Err(error) = read_segment_counts() {
         tracing::warn!(%error, "cannot read the TCP counters, so the window ignores packet loss");
     }
+    let mut known = Default::default();
     loop {
         let due_at = Instant::now() + SERVICE_TICK_INTERVAL;
         tokio::time::sleep_until(due_at.into()).await;
         context.service.handle_wakeup_delay(due_at.elapsed());
+        context.update_gateway(&mut known);
         context.pauses.lock().handle_tick(Instant::now());
         let disk_delays = context.disk_readers.handle_tick(Instant::now());
         context.service.handle_disk_delays(disk_delays);

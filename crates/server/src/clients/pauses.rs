@@ -16,7 +16,7 @@ pub(crate) struct PauseDetector {
 }
 
 impl PauseDetector {
-    pub(super) fn handle_tick(&mut self, now: Instant) {
+    pub(crate) fn handle_tick(&mut self, now: Instant) {
         let pause = self.find_current_pause(now);
         if pause > self.find_ended_pause(now) {
             self.ended_pause = pause.map(|duration| (duration, now));
@@ -25,7 +25,7 @@ impl PauseDetector {
     }
 
     /// Returns the longest pause in which a request that is read at `now` may have arrived.
-    pub(super) fn find_pause(&self, now: Instant) -> Option<Duration> {
+    pub(crate) fn find_pause(&self, now: Instant) -> Option<Duration> {
         self.find_current_pause(now).max(self.find_ended_pause(now))
     }
 

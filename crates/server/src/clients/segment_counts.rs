@@ -7,7 +7,7 @@ use freshledger_service::SegmentCounts;
 const SNMP_PATH: &str = "/proc/net/snmp";
 
 /// `procfs` cannot be used: it requires a `UdpLite` line, which Linux 7.3 lacks.
-pub(super) fn read_segment_counts() -> io::Result<SegmentCounts> {
+pub(crate) fn read_segment_counts() -> io::Result<SegmentCounts> {
     parse_segment_counts(&std::fs::read_to_string(SNMP_PATH)?)
         .ok_or_else(|| io::Error::other(format!("{SNMP_PATH} lacks OutSegs or RetransSegs")))
 }

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
+use freshledger_gateway::Delivery;
 use freshledger_protocol::schedule::{Class, REQUEST_COST};
 use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
 use freshledger_protocol::{ShardId, ShardMask};
@@ -25,6 +26,8 @@ pub enum Completion {
     Notified(Notification),
     /// One shard's answer, which needed the disk.
     Proven(BatchId, ShardId, Answer),
+    /// The gateway's response to a call.
+    Delivered(Delivery),
     /// The response to a query.
     Answered(RequestHandle, Response),
 }
@@ -62,6 +65,7 @@ impl<Address: Clone> Session<Address> {
             Completion::Proven(batch, shard, answer) => {
                 self.handle_disk_answer(batch, shard, answer)
             }
+            Completion::Delivered(delivery) => self.handle_delivery(now, backend, delivery),
             Completion::Answered(handle, response) => {
                 self.handle_query_response(now, backend, handle, response)
             }
@@ -241,10 +245,22 @@ impl<Address: Clone> Session<Address> {
     /// Returns the part of the window that `shards` hold. Returns whether they were the request's last.
     fn release_shards(&mut self, handle: RequestHandle, shards: ShardMask) -> bool {
         let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
-        let state = &mut self.classes[request.class];
         let remaining_shards = request.unanswered_shards - shards;
-        let remaining_cost =
-            request.cost * remaining_shards.len() / request.unanswered_shards.len().max(1);
+        let remaining_cost = (!remaining_shards.is_empty())
+            .then(|| request.cost * remaining_shards.len() / request.unanswered_shards.len());
+        request.unanswered_shards = remaining_shards;
+        self.release_cost(handle, remaining_cost)
+    }
+
+    /// Lowers a request's cost to `remaining_cost`. Without one it ends the request, and returns `true`.
+    pub(super) fn release_cost(
+        &mut self,
+        handle: RequestHandle,
+        remaining_cost: Option<usize>,
+    ) -> bool {
+        let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
+        let state = &mut self.classes[request.class];
+        let (is_last, remaining_cost) = (remaining_cost.is_none(), remaining_cost.unwrap_or(0));
         if !matches!(request.stage, Stage::Unadmitted) {
             state.unanswered_cost -= request.cost - remaining_cost;
         }
@@ -254,13 +270,13 @@ impl<Address: Clone> Session<Address> {
             Stage::Admitted { window } => window.shrink_to(remaining_cost),
             Stage::Stalled => state.stalled_cost -= request.cost - remaining_cost,
         }
-        (request.unanswered_shards, request.cost) = (remaining_shards, remaining_cost);
-        if remaining_shards.is_empty() {
+        request.cost = remaining_cost;
+        if is_last {
             state.request_count -= 1;
             state.connection.take_if(|_| state.request_count == 0);
             self.requests.remove(&handle);
         }
-        remaining_shards.is_empty()
+        is_last
     }
 
     pub(super) fn build_response(

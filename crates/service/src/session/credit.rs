@@ -18,7 +18,7 @@ impl<Address: Clone> Session<Address> {
             (true, _) => 1,
             // It stands for many clients, and limits its own rounds.
             (false, true) => CREDIT_MAX,
-            (false, false) => self.service.admission.compute_credit(class),
+            (false, false) => self.get_credit_source().compute_credit(class),
         };
         // Requests for a stalled shard must not use up the credit that the other shards need.
         (share + self.classes[class].stalled_cost).try_into().unwrap_or(u32::MAX)

@@ -5,6 +5,7 @@ mod completion;
 mod credit;
 mod follow_up;
 mod forwarded;
+mod gateway_calls;
 mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use freshledger_gateway::{IncomingCall, UnsentBytes};
 use freshledger_protocol::call::ForwardedRequest;
 use freshledger_protocol::schedule::{
     CallHeader, Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule,
@@ -42,8 +44,8 @@ use crate::request::{Query, UncertifiedShard, Work, build_client_request};
 use crate::service::{Notification, Service};
 use crate::stages::StageTimes;
 use crate::tuning::{
-    BULK_WAIT_TIMEOUT, CREDIT_MAX, MEMORY_BYTES_MAX, QUEUE_DELAY_MAX, SESSION_TICK_INTERVAL,
-    STALL_TIMEOUT, UNSTATED_WAIT_TIMEOUT, WAIT_TIMEOUT, WRITE_TIMEOUT,
+    BULK_WAIT_TIMEOUT, CALL_ITEM_BYTES, CREDIT_MAX, MEMORY_BYTES_MAX, QUEUE_DELAY_MAX,
+    SESSION_TICK_INTERVAL, STALL_TIMEOUT, UNSTATED_WAIT_TIMEOUT, WAIT_TIMEOUT, WRITE_TIMEOUT,
 };
 
 const OVERLOADED: Refusal =
@@ -57,10 +59,15 @@ pub trait Backend {
         None
     }
 
+    /// Returns whether the node serves [`Request::Call`].
+    fn is_gateway(&self) -> bool {
+        false
+    }
     /// Refuses a request under the manifest of `version` if the node holds a newer one.
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal>;
-    /// Calls [`ChainFollower::take_missing_links`] with the node's newest chain.
-    fn take_missing_links(&self, _follower: &mut ChainFollower) -> Vec<ChainLink> {
+    /// Calls [`ChainFollower::take_missing_links`] with the node's newest chain, or for a call with its
+    /// gateway's, which has the links of all cells.
+    fn take_missing_links(&self, _follower: &mut ChainFollower, _is_call: bool) -> Vec<ChainLink> {
         Vec::new()
     }
     /// Refuses the connection's credential if it is below `role`, or known to be revoked. A gateway
@@ -114,6 +121,8 @@ pub enum Action {
     ProveBulk(BatchId, AnswerJob, Option<Instant>),
     /// Answer the query, and call [`Session::handle_query_response`].
     Query(RequestHandle, Query),
+    /// Pass the call to the node's gateway, and its deliveries to [`Session::handle_delivery`].
+    Call(IncomingCall),
     /// Close the connection, because the client does not read its responses.
     Close,
 }
@@ -145,6 +154,8 @@ struct LiveRequest {
     /// When the core last certified any of its shards, and how long that took.
     certified_at: Instant,
     core_times: Option<CoreTimes>,
+    /// Whether the gateway has answered any of its items.
+    has_answer: bool,
     /// `None` for a request without a schedule, which gets neither credits nor notices.
     deadline: Option<Instant>,
     _memory: Reservation,
@@ -194,7 +205,11 @@ pub struct Session<Address: Clone> {
     watch: Option<Watch>,
     /// Whether no request has been queued since `watch` began.
     has_new_watch: bool,
+    /// The size of each shard that the client's calls have stated. It is empty before the first.
+    known_sizes: Vec<u64>,
     responses: VecDeque<ResponseFrame>,
+    /// The memory of each part of a call in `responses`.
+    unsent_parts: VecDeque<(Class, UnsentBytes, Reservation)>,
     actions: VecDeque<Action>,
     /// The window and the memory of the responses that the socket has not accepted, and their age.
     unflushed: Vec<(Reservation, Reservation)>,
@@ -234,7 +249,9 @@ impl<Address: Clone> Session<Address> {
             chain_follower: ChainFollower::default(),
             watch: None,
             has_new_watch: false,
+            known_sizes: Vec::new(),
             responses: VecDeque::new(),
+            unsent_parts: VecDeque::new(),
             actions: VecDeque::new(),
             unflushed: Vec::new(),
             unflushed_since: None,
@@ -279,9 +296,9 @@ impl<Address: Clone> Session<Address> {
                 Work::from_follow_up(request, self.service.config.shard_count)
             }
             Request::GetConsistencyProof { shard, from, to } => {
-                Ok(Work::Query(Query::ConsistencyProof { shard, from, to }))
+                Ok(Work::Query(self.build_proof_query(backend, shard, from, to)))
             }
-            Request::Call(_) => Err(Refusal::Invalid("this node is no gateway".into())),
+            Request::Call(call) => self.accept_call(backend, call),
             Request::GetRoster => Ok(Work::Query(Query::Roster)),
             Request::ChangeMembership(change) => Ok(Work::Query(Query::ChangeMembership(change))),
             Request::Forwarded(forwarded) => {
@@ -330,9 +347,12 @@ impl<Address: Clone> Session<Address> {
         schedule: Option<Schedule>,
     ) -> Result<(), Refusal> {
         work.validate(&self.service)?;
-        work.list_writes().try_for_each(|write| backend.check_write(write))?;
-        if work.may_widen() {
-            backend.check_growth()?;
+        // A call's writes are for other cells too, which judge them.
+        if !work.is_call() {
+            work.list_writes().try_for_each(|write| backend.check_write(write))?;
+            if work.may_widen() {
+                backend.check_growth()?;
+            }
         }
         // Its caller may have given up and listed the object. One that still waits retries.
         if let Some(Schedule { timeout_ms, .. }) = schedule
@@ -369,7 +389,10 @@ impl<Address: Clone> Session<Address> {
         }
         let state = &mut self.classes[class];
         state.request_count += 1;
-        state.connection.get_or_insert_with(|| admission.connections.reserve(class, 1));
+        let connections = &self.service.get_admission(work.is_call()).connections;
+        state.connection.get_or_insert_with(|| connections.reserve(class, 1));
+        let item_count = if let Work::Call { item_count, .. } = work { item_count } else { 0 };
+        let memory_bytes = REQUEST_COST + 2 * frame_bytes + item_count * CALL_ITEM_BYTES;
         self.interactive_at = if class == Class::Bulk { self.interactive_at } else { Some(now) };
         let request = LiveRequest {
             id,
@@ -384,8 +407,9 @@ impl<Address: Clone> Session<Address> {
             admitted_at: now,
             certified_at: now,
             core_times: None,
+            has_answer: false,
             deadline: schedule.map(|it| now + Duration::from_millis(it.timeout_ms.into())),
-            _memory: admission.request_bytes.reserve(class, REQUEST_COST + 2 * frame_bytes),
+            _memory: admission.request_bytes.reserve(class, memory_bytes),
         };
         let handle = RequestHandle(self.service.generate_id());
         self.requests.insert(handle, request);
@@ -439,9 +463,12 @@ impl<Address: Clone> Session<Address> {
             return Some(self.service.admission.reserve_window(class, cost));
         }
         let waiting = WaitingRequest { handle, cost, backlog_cost, expires_at };
-        let window =
-            (self.service.admission)
-                .admit_request(class, waiting, &mut state.finish_time, || self.address.clone());
+        let window = (self.service.get_admission(request.work.is_call())).admit_request(
+            class,
+            waiting,
+            &mut state.finish_time,
+            || self.address.clone(),
+        );
         self.update_claim(now);
         window
     }
@@ -466,7 +493,8 @@ impl<Address: Clone> Session<Address> {
     }
 
     fn submit_work(&mut self, handle: RequestHandle) {
-        self.actions.push_back(match &self.requests[&handle].work {
+        let action = match &self.requests[&handle].work {
+            Work::Call { .. } => Action::Call(self.take_incoming_call(handle)),
             Work::FollowUp { .. } => return self.follow_ups.push(handle),
             Work::Query(query) => Action::Query(handle, query.clone()),
             Work::Certified { nonce, shards, .. } => Action::Certify(
@@ -480,7 +508,8 @@ impl<Address: Clone> Session<Address> {
                     shards,
                 ),
             ),
-        });
+        };
+        self.actions.push_back(action);
     }
 
     /// Returns whether a request for `shards` joins a timed round. After one request has needed that,
@@ -543,13 +572,16 @@ impl<Address: Clone> Session<Address> {
         self.advance_follow_ups(now, backend);
         let mut frame = (hints.or_else(|| self.responses.pop_front()))
             .or_else(|| self.build_response(now, backend))?;
-        if matches!(frame.response, Response::Certified(_))
-            && let links = backend.take_missing_links(&mut self.chain_follower)
+        let is_call = matches!(frame.response, Response::CallPart(_));
+        if (is_call || matches!(frame.response, Response::Certified(_)))
+            && let links = backend.take_missing_links(&mut self.chain_follower, is_call)
             && !links.is_empty()
         {
             let links =
                 ResponseFrame::new(ResponseFrame::CONNECTION_ID, Response::ChainLinks(links));
             self.responses.push_front(std::mem::replace(&mut frame, links));
+        } else if is_call {
+            self.record_sent_part();
         }
         self.silent_since = now;
         self.has_sent_frame |=
@@ -629,7 +661,10 @@ impl<Address: Clone> Session<Address> {
     /// Returns the requests to cancel in the core when the connection closes, so that none of their
     /// writes is proposed again.
     pub fn list_handles(&self) -> impl Iterator<Item = RequestHandle> {
-        self.requests.keys().copied()
+        self.requests
+            .iter()
+            .filter(|(_, request)| !request.work.is_call())
+            .map(|(handle, _)| *handle)
     }
 }
 

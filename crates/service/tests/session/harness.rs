@@ -274,6 +274,7 @@ impl Harness {
                     Response::ConsistencyProof(Vec::new()),
                 );
             }
+            (Action::Call(_), _) => unreachable!("the backend is no gateway"),
             (Action::Close, _) => unreachable!("it closes the session"),
         }
         self.collect_outputs();

@@ -42,7 +42,7 @@ impl Backend for NodeBackend<'_> {
         Ok(())
     }
 
-    fn take_missing_links(&self, follower: &mut ChainFollower) -> Vec<ChainLink> {
+    fn take_missing_links(&self, follower: &mut ChainFollower, _: bool) -> Vec<ChainLink> {
         follower.take_missing_links(self.node.manifest())
     }
 

@@ -108,6 +108,7 @@ impl Connection {
                 Action::Query(handle, query) => {
                     self.schedule_task(backend, ConnectionTask::Query(handle, query));
                 }
+                Action::Call(_) => unreachable!("the backend is no gateway"),
                 Action::Close => return Ok(false),
             }
         }

@@ -1,0 +1,110 @@
+//! One check, or one request for a head, and its evaluation over the results of a round.
+
+use std::cell::RefCell;
+
+use freshledger_planner::list_proof_reads;
+use freshledger_protocol::{Read, ShardId, ShardMask, UnixTime};
+use freshledger_verifier::{Conclusion, Query, evaluate_check};
+
+use super::results::RoundResults;
+use crate::CallId;
+
+pub(super) enum Subject {
+    Check(Box<Query>),
+    Head(ShardId),
+}
+
+pub(super) struct Item {
+    pub(super) call: CallId,
+    pub(super) index: u32,
+    pub(super) subject: Subject,
+    /// The reads that its last evaluation has used or lacked. A further round begins with them.
+    pub(super) reads: Vec<Read>,
+    /// The shards of `reads`, or that of the head.
+    pub(super) shards: ShardMask,
+    /// The rounds that it has joined.
+    pub(super) attempt_count: u8,
+    /// Whether one of them has ended with an early read.
+    pub(super) had_early_read: bool,
+}
+
+/// What the results of a round mean for an item.
+pub(super) enum Progress {
+    /// It lacks its reads from this index on.
+    Missing(usize),
+    /// Its client can decide it from this.
+    Decided(Evidence),
+    /// A record is newer than its anchor, so its reads may not have held at one instant.
+    Early(Evidence),
+}
+
+/// What a client is sent for an item.
+#[derive(Default)]
+pub(super) struct Evidence {
+    /// Each is covered by a read of the item.
+    pub(super) reads: Vec<Read>,
+    /// The shards of `reads`, or that of the head.
+    pub(super) shards: ShardMask,
+    pub(super) anchored_shards: ShardMask,
+}
+
+impl Item {
+    pub(super) fn new(call: CallId, index: u32, subject: Subject, shard_count: u8) -> Self {
+        let (reads, shards) = match &subject {
+            Subject::Check(query) => {
+                let reads = vec![*query.get_subject_read()];
+                let shards = list_shards(&reads, shard_count);
+                (reads, shards)
+            }
+            Subject::Head(shard) => (Vec::new(), (*shard).into()),
+        };
+        Self { call, index, subject, reads, shards, attempt_count: 0, had_early_read: false }
+    }
+
+    /// Evaluates the item at the time `now`, and replaces its reads.
+    pub(super) fn evaluate(&mut self, results: &RoundResults, now: UnixTime) -> Progress {
+        let Subject::Check(query) = &self.subject else {
+            return match (self.shards - results.certified_shards).is_empty() {
+                true => Progress::Decided(Evidence { shards: self.shards, ..Evidence::default() }),
+                false => Progress::Missing(0),
+            };
+        };
+        let Some(subject) = results.find_result(query.get_subject_read()) else {
+            return Progress::Missing(0);
+        };
+        self.reads.clear();
+        self.reads.push(*query.get_subject_read());
+        let found_reads = RefCell::new(&mut self.reads);
+        let find_result = |read: &Read| {
+            results.find_result(read).inspect(|_| found_reads.borrow_mut().push(*read))
+        };
+        let mut evaluation = evaluate_check(query, now, subject, find_result);
+        let first_index = self.reads.len();
+        self.reads.append(&mut evaluation.missing_reads);
+        let shard_count = results.get_shard_count();
+        self.shards = list_shards(&self.reads, shard_count);
+        if first_index < self.reads.len() {
+            return Progress::Missing(first_index);
+        }
+        let conclusion = Conclusion::new(evaluation);
+        let (is_proven, anchored_shards) =
+            (conclusion.is_proven(), results.start.take_anchored_shards());
+        if !is_proven {
+            let evidence =
+                Evidence { reads: self.reads.clone(), shards: self.shards, anchored_shards };
+            // The client itself must find that there are too many groups.
+            let is_final = conclusion.evaluation.is_too_large;
+            return if is_final { Progress::Decided(evidence) } else { Progress::Early(evidence) };
+        }
+        let reads = list_proof_reads(query, now, &conclusion, |read| results.find_result(read));
+        Progress::Decided(Evidence {
+            shards: list_shards(&reads, shard_count),
+            reads,
+            anchored_shards,
+        })
+    }
+}
+
+pub(super) fn list_shards(reads: &[Read], shard_count: u8) -> ShardMask {
+    reads.iter().map(|read| read.object().compute_shard(shard_count)).collect()
+}

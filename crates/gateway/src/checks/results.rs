@@ -1,0 +1,158 @@
+//! The reads of one round, and what the cells have proven of them.
+
+use std::sync::Arc;
+
+use freshledger_merkle::state::PartialTree;
+use freshledger_proof::log::Frontier;
+use freshledger_protocol::call::ShardProof;
+use freshledger_protocol::compact::EncodingHints;
+use freshledger_protocol::limits::SHARD_READS_MAX;
+use freshledger_protocol::wire::ShardAnswer;
+use freshledger_protocol::{Head, Read, ShardId, ShardMask, UnixTime};
+use freshledger_verifier::ReadResult;
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+
+use super::instants::{RoundInstant, RoundStart};
+use crate::downstream::ShardSizes;
+use crate::upstream::Certification;
+
+/// A shard at the head that is certified for the round.
+pub(super) struct CertifiedShard {
+    pub(super) head: Head,
+    pub(super) certification: Arc<Certification>,
+    pub(super) frontier: Option<Arc<Frontier>>,
+    tree: PartialTree,
+}
+
+#[derive(Default)]
+struct RoundShard {
+    certified: Option<CertifiedShard>,
+    unsent_reads: Vec<Read>,
+    unsent_links: Vec<u64>,
+    /// The reads of the shard's unanswered request. It has at most one.
+    sent_reads: Vec<Read>,
+}
+
+pub(super) struct RoundResults {
+    shards: Vec<RoundShard>,
+    /// Each read that an item has asked for, with the index of its result. Equal reads are sent once.
+    indexes: HashMap<Read, Option<u32>>,
+    results: Vec<ReadResult<RoundInstant>>,
+    pub(super) start: Arc<RoundStart>,
+    /// The shards with reads or links to send, or whose head is needed.
+    pub(super) unsent_shards: ShardMask,
+    pub(super) certified_shards: ShardMask,
+    /// The latest clock of any signer.
+    pub(super) signers_time: UnixTime,
+}
+
+impl RoundResults {
+    pub(super) fn new(shard_count: u8, anchor_sizes: ShardSizes, read_count: usize) -> Self {
+        Self {
+            start: Arc::new(RoundStart::new(anchor_sizes)),
+            shards: (0..shard_count).map(|_| RoundShard::default()).collect(),
+            indexes: HashMap::with_capacity(read_count),
+            results: Vec::with_capacity(read_count),
+            unsent_shards: ShardMask::EMPTY,
+            certified_shards: ShardMask::EMPTY,
+            signers_time: UnixTime::default(),
+        }
+    }
+
+    pub(super) fn get_shard_count(&self) -> u8 {
+        self.shards.len() as u8
+    }
+
+    pub(super) fn find_result(&self, read: &Read) -> Option<&ReadResult<RoundInstant>> {
+        Some(&self.results[(*self.indexes.get(read)?)? as usize])
+    }
+
+    pub(super) fn find_shard(&self, shard: ShardId) -> Option<&CertifiedShard> {
+        self.shards[shard.index()].certified.as_ref()
+    }
+
+    /// Queues `read` of `shard`, unless the round has it. Returns whether it did.
+    pub(super) fn request_read(&mut self, shard: ShardId, read: Read) -> bool {
+        let Entry::Vacant(entry) = self.indexes.entry(read) else { return false };
+        entry.insert(None);
+        self.shards[shard.index()].unsent_reads.push(read);
+        self.unsent_shards.insert(shard);
+        true
+    }
+
+    pub(super) fn request_link(&mut self, shard: ShardId, size: u64) {
+        self.shards[shard.index()].unsent_links.push(size);
+        self.unsent_shards.insert(shard);
+    }
+
+    /// Returns the next reads of `shard`, at most `count_max`, and appends its links to `links`.
+    pub(super) fn take_unsent(
+        &mut self,
+        shard: ShardId,
+        count_max: usize,
+        links: &mut Vec<(ShardId, u64)>,
+    ) -> Vec<Read> {
+        let RoundShard { unsent_reads, unsent_links, sent_reads, .. } =
+            &mut self.shards[shard.index()];
+        let remaining =
+            unsent_reads.split_off(unsent_reads.len().min(count_max).min(SHARD_READS_MAX));
+        *sent_reads = std::mem::replace(unsent_reads, remaining);
+        links.extend(
+            unsent_links.drain(..unsent_links.len().min(SHARD_READS_MAX)).map(|size| (shard, size)),
+        );
+        if unsent_reads.is_empty() && unsent_links.is_empty() {
+            self.unsent_shards.remove(shard);
+        }
+        sent_reads.clone()
+    }
+
+    pub(super) fn add_head(&mut self, answer: &ShardAnswer, certification: Arc<Certification>) {
+        let (head, frontier) = (answer.head, answer.hints.frontier.clone());
+        let tree = PartialTree::new(head.state_root);
+        self.shards[head.shard.index()].certified =
+            Some(CertifiedShard { head, certification, frontier, tree });
+        self.certified_shards.insert(head.shard);
+    }
+
+    /// Takes the `proof` of the reads that were sent to `shard`. Returns their number and the bytes that
+    /// they now take, or `None` if it is invalid.
+    pub(super) fn add_proof(&mut self, shard: ShardId, proof: &[u8]) -> Option<(usize, usize)> {
+        let RoundShard { certified, sent_reads, .. } = &mut self.shards[shard.index()];
+        let (CertifiedShard { head, tree, .. }, reads) =
+            (certified.as_mut()?, std::mem::take(sent_reads));
+        if reads.is_empty() {
+            return Some((0, 0));
+        }
+        let (mut queries, mut ends) =
+            (Vec::with_capacity(2 * reads.len()), Vec::with_capacity(reads.len()));
+        for read in &reads {
+            read.append_queries(&mut queries);
+            ends.push(queries.len());
+        }
+        let previous_bytes = tree.count_allocated_bytes();
+        let records = tree.insert_proof(&queries, proof).ok()?;
+        let mut start = 0;
+        for (read, end) in reads.iter().zip(ends) {
+            let mut own = (std::mem::replace(&mut start, end)..end).map(|index| &records[index]);
+            let own = [own.next(), own.next()].map(Option::unwrap_or_default);
+            self.indexes.insert(*read, Some(self.results.len() as u32));
+            self.results.push(
+                ReadResult::decode_unproven(*read, own, true, RoundInstant::new(head, &self.start))
+                    .ok()?,
+            );
+        }
+        let result_bytes = reads.len() * size_of::<ReadResult<RoundInstant>>() + proof.len();
+        Some((reads.len(), tree.count_allocated_bytes() - previous_bytes + result_bytes))
+    }
+
+    /// Proves `reads` of `shard`, whose records the round must have.
+    pub(super) fn prove_reads(&self, shard: ShardId, reads: Vec<Read>) -> Option<ShardProof> {
+        let mut queries = Vec::with_capacity(2 * reads.len());
+        reads.iter().for_each(|read| read.append_queries(&mut queries));
+        let (state_proof, state_proof_parts) =
+            self.find_shard(shard)?.tree.prove_with_parts(&queries)?;
+        let hints = EncodingHints { state_proof_parts, ..EncodingHints::default() };
+        Some(ShardProof { shard, reads, state_proof, hints })
+    }
+}

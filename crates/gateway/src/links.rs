@@ -1,0 +1,62 @@
+//! The consistency proofs that lead from a client's heads to those of one round.
+
+use freshledger_proof::{Hash, log};
+use freshledger_protocol::call::LogLink;
+use freshledger_protocol::wire::ShardAnswer;
+use freshledger_protocol::{Head, ShardId};
+use hashbrown::HashMap;
+
+use crate::downstream::ClientHeads;
+use crate::upstream::Upstream;
+
+/// The links that a round has asked its cells for, by shard and smaller size. They stay out of the
+/// shards' caches, from which a herd's old sizes would evict the recent nodes.
+#[derive(Default)]
+pub(crate) struct RoundLinks(HashMap<(ShardId, u64), Option<Vec<Hash>>>);
+
+impl RoundLinks {
+    /// Returns the size from which `client` lacks a link to `size` of `shard`, and whether the round has
+    /// yet to ask for it. The caller then must.
+    pub(crate) fn request_link(
+        &mut self,
+        upstream: &Upstream,
+        client: ClientHeads<'_>,
+        shard: ShardId,
+        size: Option<u64>,
+    ) -> Option<(u64, bool)> {
+        let (from, state) = (client.get_newest_size(shard), &upstream.shards[shard.index()]);
+        // Without a size, a client's newer head may still be below the next one.
+        let to = size.map_or(state.get_newest_size(), |size| size.max(from));
+        (from > 0 && state.log_nodes.prove_prefix(from, to).is_none())
+            .then(|| (from, self.0.try_insert((shard, from), None).is_ok()))
+    }
+
+    pub(crate) fn add_links(&mut self, links: Vec<LogLink>) {
+        for LogLink { shard, from, proof } in links {
+            self.0.entry((shard, from)).and_modify(|link| *link = Some(proof));
+        }
+    }
+
+    pub(crate) fn has_link(&self, shard: ShardId, from: u64) -> bool {
+        matches!(self.0.get(&(shard, from)), Some(Some(_)))
+    }
+
+    /// Returns the answer with only `head`, or `None` if `client` cannot accept that head now.
+    pub(crate) fn link_head(
+        &self,
+        upstream: &Upstream,
+        client: ClientHeads<'_>,
+        head: &Head,
+    ) -> Option<ShardAnswer> {
+        let size = client.find_linked_size(head)?;
+        let proof = match self.0.get(&(head.shard, size)) {
+            Some(Some(proof))
+                if log::verify_prefix(size, head.size, &head.log_root, proof).is_ok() =>
+            {
+                proof.clone()
+            }
+            _ => upstream.shards[head.shard.index()].log_nodes.prove_prefix(size, head.size)?,
+        };
+        Some(ShardAnswer::new(*head, size, proof))
+    }
+}

@@ -1,0 +1,56 @@
+//! Every constant of a gateway. None affects safety. `journal/design-gateways.md` has the measurements.
+
+use std::time::Duration;
+
+/// The checks in one round. Merging more saves nothing, so a queue this long starts a round at once.
+pub(crate) const ROUND_ITEM_COUNT_MAX: usize = 1_024;
+/// The rounds of a lane that may be in their first [`PACED_STEP_COUNT`] steps. Later calls wait, and
+/// share the next round.
+pub(crate) const ACTIVE_ROUND_COUNT_MAX: usize = 2;
+/// Most checks end within this many steps, so a round's further ones delay no other round.
+pub(crate) const PACED_STEP_COUNT: u32 = 3;
+/// A round starts this long after an active one, for each cell that the active one has opened.
+pub(crate) const ROUND_INTERVAL_PER_CELL: Duration = Duration::from_micros(250);
+/// The requests of a lane to one cell that may await their first response, unless they are late.
+pub(crate) const CELL_REQUEST_COUNT_MAX: usize = 2;
+/// Rounds skip a shard that this many late requests of their lane wait for.
+pub(crate) const LATE_REQUEST_COUNT_MAX: usize = 2;
+/// The reads in one request, which then fits in a frame.
+pub(crate) const REQUEST_READ_COUNT_MAX: usize = 4_096;
+/// The cost of one request of reads and writes, unless a single item has more. A write costs twice its bytes.
+pub(crate) const REQUEST_COST_MAX: usize = 1 << 20;
+
+/// A request is late after [`LATENCY_FACTOR`] times its lane's mean latency, and this much more.
+pub(crate) const LATENESS_MARGIN: Duration = Duration::from_millis(5);
+/// See [`LATENESS_MARGIN`].
+pub(crate) const LATENCY_FACTOR: u32 = 4;
+/// That mean covers about this many requests.
+pub(crate) const LATENCY_SAMPLE_COUNT: u32 = 32;
+/// A cell that has requests and sends nothing for this long fails them. Another gateway may reach it.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval at which deadlines and waiting items are examined.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The rounds that one item may take.
+pub(crate) const ATTEMPT_COUNT_MAX: u8 = 8;
+/// An item's first retries are immediate, and the later ones wait for a tick.
+pub(crate) const IMMEDIATE_ATTEMPT_COUNT: u8 = 3;
+/// The signatures of one in this many certificates are verified, and those of each node's first.
+pub(crate) const VERIFICATION_INTERVAL: u64 = 64;
+
+/// The log nodes that are kept of each shard.
+pub(crate) const LOG_NODE_BYTES_MAX: usize = 1 << 20;
+/// A connection with this many unsent bytes gets no further part until it has read some.
+pub(crate) const UNSENT_BYTES_MAX: usize = 4 << 20;
+/// The items of such a connection leave their round after this long, which frees its trees.
+pub(crate) const UNSENT_TIMEOUT: Duration = Duration::from_millis(250);
+/// The checks in one part.
+pub(crate) const PART_ITEM_COUNT_MAX: usize = 512;
+/// What a read reserves until its proof has arrived.
+pub(crate) const READ_BYTES: usize = 1 << 10;
+/// The bytes that all rounds may hold of one cell. Items that need more are refused.
+pub(crate) const CELL_BYTES_MAX: usize = 64 << 20;
+/// The same for all cells together.
+pub(crate) const ROUND_BYTES_MAX: usize = 1 << 30;
+/// The time after which a client may repeat an item that was refused for those limits.
+pub(crate) const OVERLOAD_RETRY_MS: u32 = 100;

@@ -1,0 +1,100 @@
+//! A dedicated gateway as one connection sees it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::schedule::Class;
+use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::{
+    ChainLink, CredentialRole, FormatVersion, NodeStatus, RELEASE, StatusDetails,
+};
+use freshledger_replica::RequestHandle;
+use freshledger_service::{Action, Answer, AnswerJob, Backend, ChainFollower, Query, StageTimes};
+
+use super::dedicated::GatewayContext;
+use crate::clients::{Caller, ConnectionBackend, Credentials};
+
+pub(crate) struct GatewayBackend {
+    pub(super) context: Arc<GatewayContext>,
+    pub(super) credentials: Arc<Credentials>,
+    pub(super) caller: Caller,
+}
+
+impl GatewayBackend {
+    fn build_status(&self) -> NodeStatus {
+        let details = StatusDetails {
+            release: Some(RELEASE.to_owned()),
+            supported_format_version: Some(FormatVersion::NEWEST.0),
+            ..StatusDetails::default()
+        };
+        NodeStatus {
+            node: self.context.node,
+            incarnation: 0,
+            manifest_version: self.context.gateway.upstream.manifest().version,
+            waiting_for: Vec::new(),
+            missing_segment_count: 0,
+            replicas: Vec::new(),
+            details,
+        }
+    }
+}
+
+impl Backend for GatewayBackend {
+    fn is_gateway(&self) -> bool {
+        true
+    }
+
+    fn find_pause(&self, now: Instant) -> Option<Duration> {
+        self.context.pauses.lock().find_pause(now)
+    }
+
+    /// Only a request for shards of this node has a version, and the session refuses it.
+    fn check_manifest_version(&self, _: u64) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn take_missing_links(&self, follower: &mut ChainFollower, _: bool) -> Vec<ChainLink> {
+        follower.take_missing_links(self.context.gateway.upstream.manifest().signed())
+    }
+
+    /// The cells look up the credential's revocation in each round.
+    fn authorize(&self, role: CredentialRole) -> Result<(), Refusal> {
+        match self.caller {
+            Caller::Client(credential, _) => self.credentials.authorize(credential, role),
+            Caller::Gateway(_) => Err(Refusal::Invalid("this node is only a gateway".to_owned())),
+        }
+    }
+
+    fn prove_cached(&self, _: &AnswerJob) -> Option<Answer> {
+        Some(Err(Refusal::NotActive))
+    }
+
+    fn record_latency(&self, class: Class, latency: Duration, stages: Option<StageTimes>) {
+        self.context.metrics.record_request(class, latency, stages);
+    }
+}
+
+impl ConnectionBackend for GatewayBackend {
+    fn start_shard_work(self: Arc<Self>, _: Action, _: Option<Instant>) {
+        unreachable!("a session without hosted shards refuses their requests");
+    }
+
+    fn cancel_request(&self, _: RequestHandle) {}
+
+    async fn answer_query(self: Arc<Self>, query: Query) -> Result<Response, Refusal> {
+        let gateway = &self.context.gateway;
+        match query {
+            Query::RelayedConsistencyProof { shard, from, to } => {
+                gateway.relay_proof(shard, from, to).await
+            }
+            Query::Manifest => Ok(Response::Manifest(gateway.upstream.manifest().signed().clone())),
+            Query::Status => Ok(Response::Status(self.build_status())),
+            Query::DetailedStatus => {
+                let status = self.build_status();
+                let details = status.details.to_json();
+                Ok(Response::DetailedStatus(status, details))
+            }
+            _ => Err(Refusal::Invalid("this node is only a gateway; ask a voter".to_owned())),
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! A process that is only a gateway. It has no shard, no data directory and no signing key.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::{FormatVersion, Greeting, NodeId, ShardMask, SignedManifest};
+use freshledger_service::{SERVICE_TICK_INTERVAL, Service, ServiceConfig};
+use freshledger_transport::{NodeTls, TextFile};
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::net::TcpListener;
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use super::backend::GatewayBackend;
+use super::{GatewayHandle, register_statistics};
+use crate::clients::{
+    Caller, ClientHost, Credentials, PauseDetector, accept_clients, read_segment_counts,
+};
+use crate::events::CompletionSender;
+use crate::listener::bind_listener;
+use crate::metrics::Metrics;
+use crate::monitoring::{encode_metrics, register_load, serve_routes};
+use crate::process::{CLIENT_EVENT_INTERVAL, load_tls, watch_tls_identity};
+use crate::{NodeConfig, NodeError};
+
+/// File descriptors that clients cannot take: two connections to each cell, and those of the metrics.
+const RESERVED_FILE_COUNT: u64 = 512;
+const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct GatewayContext {
+    pub(super) node: NodeId,
+    pub(super) gateway: GatewayHandle,
+    pub(super) pauses: Mutex<PauseDetector>,
+    pub(super) metrics: Metrics,
+    tls: NodeTls,
+    service: Arc<Service<CompletionSender>>,
+    format_version: watch::Sender<FormatVersion>,
+    /// Whether the last answer of a cell has listed this gateway.
+    pub(super) is_enrolled: AtomicBool,
+}
+
+impl ClientHost for GatewayContext {
+    type Backend = GatewayBackend;
+
+    fn get_tls(&self) -> &NodeTls {
+        &self.tls
+    }
+
+    fn get_service(&self) -> &Arc<Service<CompletionSender>> {
+        &self.service
+    }
+
+    fn get_metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+
+    fn get_format_version(&self) -> &watch::Sender<FormatVersion> {
+        &self.format_version
+    }
+
+    fn get_gateway(&self) -> &GatewayHandle {
+        &self.gateway
+    }
+
+    fn build_greeting(&self) -> Greeting {
+        self.gateway.extend_greeting(Greeting::default())
+    }
+
+    fn create_backend(
+        self: &Arc<Self>,
+        _: CompletionSender,
+        credentials: Arc<Credentials>,
+        caller: Caller,
+    ) -> GatewayBackend {
+        GatewayBackend { context: Arc::clone(self), credentials, caller }
+    }
+}
+
+/// Serves until SIGTERM or SIGINT.
+pub(crate) fn run_gateway(config: NodeConfig, metrics: Metrics) -> Result<(), NodeError> {
+    let tls = load_tls(&config)?;
+    let gateway = GatewayHandle::new(&config, &SignedManifest::load(&config.manifest_file)?, &tls)?;
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+    let required = 2 * RESERVED_FILE_COUNT;
+    if limit < required {
+        return Err(NodeError::FileLimit { limit, required });
+    }
+    let connections_max = config.clients.connections_max.map_or(usize::MAX, NonZeroUsize::get);
+    let connections_max = connections_max.min((limit - RESERVED_FILE_COUNT) as usize);
+    let service = Service::new(ServiceConfig {
+        shard_count: gateway.upstream.manifest().shard_count,
+        hosted_shards: ShardMask::EMPTY,
+        window_bytes_max: config.clients.get_window_bytes_max(),
+        spare_count_max: connections_max / 2,
+        waiting_call_count_max: connections_max / 3,
+    });
+    let context = Arc::new(GatewayContext {
+        node: config.id,
+        gateway,
+        pauses: Mutex::default(),
+        metrics,
+        tls,
+        service: Arc::new(service),
+        format_version: watch::Sender::new(FormatVersion::NEWEST),
+        is_enrolled: AtomicBool::new(false),
+    });
+    let (watched_config, watched) = (config.clone(), Arc::clone(&context));
+    std::thread::Builder::new().name("tls-reload".into()).spawn(move || {
+        watch_tls_identity(&watched_config, &watched.tls, &watched.metrics, || {})
+    })?;
+    let mut builder = Builder::new_multi_thread();
+    config.clients.thread_count.inspect(|count| _ = builder.worker_threads(count.get()));
+    let runtime = builder
+        .thread_name("clients")
+        .event_interval(CLIENT_EVENT_INTERVAL)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve_ports(config, context, connections_max));
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve_ports(
+    config: NodeConfig,
+    context: Arc<GatewayContext>,
+    connections_max: usize,
+) -> Result<(), NodeError> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let clients = TcpListener::from_std(bind_listener("listen_address", config.listen_address)?)?;
+    let monitoring = bind_listener("metrics_listen_address", config.metrics_listen_address)?;
+    let router = Router::new()
+        .route("/health", get(|| async { "healthy\n" }))
+        .route("/ready", get(check_readiness))
+        .route("/metrics", get(render_metrics))
+        .with_state(Arc::clone(&context));
+    context.gateway.spawn_task();
+    context.gateway.upstream.open_connections();
+    tokio::spawn(serve_routes(TcpListener::from_std(monitoring)?, router));
+    tokio::spawn(accept_clients(
+        Arc::clone(&context),
+        config.root_public_key,
+        clients,
+        connections_max,
+    ));
+    tokio::spawn(tick_service(Arc::clone(&context)));
+    tracing::info!(node = %config.id, "gateway started");
+    tokio::spawn(follow_cluster(config, context));
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("gateway stopped");
+    Ok(())
+}
+
+async fn tick_service(context: Arc<GatewayContext>) {
+    loop {
+        let due_at = Instant::now() + SERVICE_TICK_INTERVAL;
+        tokio::time::sleep_until(due_at.into()).await;
+        context.service.handle_wakeup_delay(due_at.elapsed());
+        context.pauses.lock().handle_tick(Instant::now());
+        context.service.handle_tick(Instant::now(), read_segment_counts().unwrap_or_default());
+        context.deliver_notifications();
+    }
+}
+
+/// Asks the cells in turn for the enrolled gateways and for their manifest. The file only spares a
+/// restart the search for members that have been replaced since.
+async fn follow_cluster(config: NodeConfig, context: Arc<GatewayContext>) {
+    let (gateway, mut saved) = (&context.gateway, context.gateway.upstream.manifest());
+    for turn in 0.. {
+        let manifest = gateway.upstream.manifest();
+        let shard = manifest.cells[turn % manifest.cells.len()].get_ordering_shard();
+        let (roster, newest) = tokio::join!(
+            gateway.relay_query(shard, Request::GetRoster, ROSTER_INTERVAL),
+            gateway.relay_query(shard, Request::GetManifest, ROSTER_INTERVAL)
+        );
+        if let Ok(Response::Manifest(newest)) = newest {
+            gateway.update_manifest(newest);
+        }
+        match roster {
+            // An enrollment reaches the cells one after another, and a removal is final.
+            Ok(Response::Roster(roster)) if roster.enrollments.contains_key(&config.id) => {
+                gateway.record_gateways(&roster);
+                context.is_enrolled.store(roster.find_host(config.id).is_some(), Ordering::Relaxed);
+            }
+            Err(Refusal::Unauthorized(_)) => context.is_enrolled.store(false, Ordering::Relaxed),
+            _ => {}
+        }
+        if manifest != saved {
+            let (signed, path) = (manifest.signed().clone(), config.manifest_file.clone());
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || signed.save(&path)).await {
+                tracing::warn!(%error, "cannot update manifest_file");
+            }
+            saved = manifest;
+        }
+        let is_enrolled = context.is_enrolled.load(Ordering::Relaxed);
+        tokio::time::sleep(if is_enrolled { ROSTER_INTERVAL } else { SERVICE_TICK_INTERVAL }).await;
+    }
+}
+
+async fn check_readiness(State(context): State<Arc<GatewayContext>>) -> (StatusCode, &'static str) {
+    match context.is_enrolled.load(Ordering::Relaxed) {
+        true => (StatusCode::OK, "ready\n"),
+        false => {
+            (StatusCode::SERVICE_UNAVAILABLE, "no cell has confirmed the gateway's enrollment\n")
+        }
+    }
+}
+
+async fn render_metrics(State(context): State<Arc<GatewayContext>>) -> impl IntoResponse {
+    encode_metrics(|registry| {
+        context.metrics.clone().register_client_metrics(registry);
+        register_load(registry, context.service.get_load());
+        register_statistics(registry, context.gateway.get_statistics());
+    })
+}
