@@ -38,12 +38,12 @@ class Record:
         if isinstance(self.read, EntryRead):
             return self.state.entries[0].added_index
         if self.is_link:
-            return self._get_link_start_index()
+            return self.get_link_start_index()
         if self.grant is None or self.grant.added_index is None:
             return self.state.version
         return max(self.grant.added_index, self.state.untrash_index or 0)
 
-    def _get_link_start_index(self) -> int | None:
+    def get_link_start_index(self) -> int | None:
         state = self.state
         if state.parent:
             return max(state.parent.added_index, state.untrash_index or 0)
@@ -81,7 +81,7 @@ class Check(ABC):
         self._manifest = manifest
         self._principal = principal
         self._position = keys.get_position(principal)
-        self._document_read = AccessRead(keys.get_document_object(document), self._position)
+        self._document_read: Read = AccessRead(keys.get_document_object(document), self._position)
         self._account_reads: list[Read] = []
         if isinstance(principal, User | Service):
             self._account_reads.append(HeaderRead(keys.get_account_object(principal)))
@@ -90,7 +90,7 @@ class Check(ABC):
         self._newest_records: dict[Read, Record] = {}
         self._step_count = 0
         self._times: list[int] = []
-        self.needs_version_3 = False
+        self.needs_version_3 = self.needs_version_4 = False
 
     def apply_step(self, nonce: bytes, responses: list[CertifiedResponse]) -> Decision | None:
         """Verify the next step's `responses`, and return the decision if there is one."""
@@ -113,6 +113,7 @@ class Check(ABC):
             )
             if self._times or state.parent or state.has_expiry or state.status == Status.SUSPENDED:
                 self.needs_version_3 = True
+            self.needs_version_4 |= state.is_extended
         self._heads |= heads
         self._step_count += 1
         return self._decide_step(self._newest_records[self._document_read], previous)

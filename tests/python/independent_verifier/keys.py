@@ -49,6 +49,13 @@ def get_account_object(principal: Principal) -> Object:
     return Object(2, hash_parts(b"\2", hash_principal(principal)))
 
 
+def get_memberships_object(member: Principal) -> Object:
+    """Return the object that holds the reverse records of `member`."""
+    if isinstance(member, Group):
+        return get_group_object(member.id)
+    return Object(6, get_account_object(member).digest)
+
+
 def get_shard(target: Object, shard_count: int) -> int:
     return int.from_bytes(target.digest[-8:], "little") % shard_count
 

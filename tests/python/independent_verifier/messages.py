@@ -50,7 +50,40 @@ class TimeRead:
     object: Object
 
 
-Read = HeaderRead | EntryRead | AccessRead | ListRead | MarkRead | AccountsRead | TimeRead
+@dataclass(frozen=True)
+class BlockRead:
+    object: Object
+    position: Position
+
+
+@dataclass(frozen=True)
+class BlocksRead(ListRead):
+    pass
+
+
+@dataclass(frozen=True)
+class ReverseRead(ListRead):
+    pass
+
+
+@dataclass(frozen=True)
+class SubgroupsRead(ListRead):
+    pass
+
+
+Read = (
+    HeaderRead
+    | EntryRead
+    | AccessRead
+    | ListRead
+    | MarkRead
+    | AccountsRead
+    | TimeRead
+    | BlockRead
+    | BlocksRead
+    | ReverseRead
+    | SubgroupsRead
+)
 
 
 @dataclass

@@ -1,7 +1,7 @@
 """The steps of "Verifying a response" in docs/reference/wire-protocol.md."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from . import log_tree
 from .account_filter import build_mark_queries, proves_active
@@ -11,6 +11,8 @@ from .keys import HEADER_POSITION, UNTRASH_POSITION, encode_key
 from .messages import (
     AccessRead,
     AccountsRead,
+    BlockRead,
+    BlocksRead,
     CertifiedResponse,
     EntryRead,
     Head,
@@ -20,16 +22,32 @@ from .messages import (
     MarkRead,
     RangeRead,
     Read,
+    ReverseRead,
     ShardAnswer,
     ShardRequest,
+    SubgroupsRead,
     TimeRead,
 )
 from .primitives import VerificationError, require
-from .records import Entry, Header, Leaf, Manifest, Parent, Position, Status, WriteContent
+from .records import (
+    BlockRecord,
+    Entry,
+    Header,
+    HeaderFlag,
+    IndexState,
+    Leaf,
+    Manifest,
+    Object,
+    Parent,
+    Position,
+    Status,
+    WriteContent,
+)
 from .state_tree import Query, verify_queries
 
 ACCESS_RECORD_LIMIT = 259
 INDIRECT_GRANTS_MAX = 257
+INDEX_STATE_KEY = encode_key(Object(7, bytes(32)), HEADER_POSITION)
 
 
 @dataclass
@@ -41,6 +59,20 @@ class ObjectState:
     untrash_index: int | None = None
     # Whether a `MarkRead` proves that the account is not deleted.
     proves_active: bool = False
+    blocks: list[BlockRecord] = field(default_factory=list)
+    # Of a `ReverseRead`, whose `entries` are the reverse records.
+    is_index_complete: bool = False
+
+    @property
+    def block(self) -> BlockRecord | None:
+        return next(iter(self.blocks), None)
+
+    @property
+    def is_extended(self) -> bool:
+        return self.header is not None and self.header.flags is not None
+
+    def has_flag(self, flag: HeaderFlag) -> bool:
+        return bool(self.header and self.header.flags and flag in self.header.flags)
 
     @property
     def status(self) -> Status:
@@ -113,6 +145,11 @@ def _verify_link(answer: ShardAnswer, trusted: Head | None) -> None:
         require(trusted == head, f"two different heads at size {size}")
 
 
+def _build_section_query(read: ListRead, section: int) -> Query:
+    first, last = (Position(section, digest) for digest in (read.start.digest, b"\xff" * 32))
+    return Query(encode_key(read.object, first), encode_key(read.object, last), read.limit)
+
+
 def build_queries(read: Read) -> list[Query]:
     header = encode_key(read.object, HEADER_POSITION)
     match read:
@@ -125,6 +162,16 @@ def build_queries(read: Read) -> list[Query]:
             key = encode_key(target, position)
             last = encode_key(target, Position(1, b"\xff" * 32))
             return [Query(header, last, ACCESS_RECORD_LIMIT), Query(key, key, 1)]
+        case BlockRead(target, position):
+            key = encode_key(target, Position(3, position.digest))
+            return [Query(header, header, 1), Query(key, key, 1)]
+        case BlocksRead():
+            return [Query(header, header, 1), _build_section_query(read, 3)]
+        case SubgroupsRead():
+            return [Query(header, header, 1), _build_section_query(read, 1)]
+        case ReverseRead(target):
+            section = 6 if target.kind == 0 else 4
+            return [Query(INDEX_STATE_KEY, INDEX_STATE_KEY, 1), _build_section_query(read, section)]
         case ListRead(target, start, limit):
             first = max(encode_key(target, start), encode_key(target, Position(1, bytes(32))))
             last = encode_key(target, Position(2, b"\xff" * 32))
@@ -156,11 +203,16 @@ def verify_reads(reads: list[Read], head: Head, state_proof: bytes) -> list[Obje
         records = dict(record for query in queries for record in results[query])
         header = records.pop(encode_key(read.object, HEADER_POSITION), None)
         untrash = records.pop(encode_key(read.object, UNTRASH_POSITION), None)
-        entries = [decode_value(Entry, records[key]) for key in sorted(records)]
-        state = ObjectState(None if header is None else decode_value(Header, header), entries)
+        state = ObjectState(None if header is None else decode_value(Header, header), [])
+        if index_state := records.pop(INDEX_STATE_KEY, None):
+            state.is_index_complete = decode_value(IndexState, index_state).is_complete
+        if isinstance(read, BlockRead | BlocksRead):
+            state.blocks = [decode_value(BlockRecord, records[key]) for key in sorted(records)]
+        else:
+            state.entries = [decode_value(Entry, records[key]) for key in sorted(records)]
         if untrash is not None:
             state.untrash_index = decode_value(Entry, untrash).added_index
-        elif state.header and state.header.flags is not None:
+        elif state.header and state.is_extended:
             state.untrash_index = state.header.link_index
         elif len(results[queries[0]]) > INDIRECT_GRANTS_MAX:
             state.untrash_index = state.version
