@@ -4,10 +4,16 @@
 #[allow(dead_code, reason = "this program uses only a part of the benchmark's data set")]
 #[path = "../../../crates/bench/src/dataset.rs"]
 mod dataset;
+#[allow(dead_code, reason = "this program writes no subgroup")]
+#[path = "../../../crates/bench/src/ledger/dataset_writes.rs"]
+mod dataset_writes;
 #[allow(dead_code, reason = "only the data set uses it")]
 #[path = "../../../crates/bench/src/folders.rs"]
 mod folders;
 mod lower_bound;
+#[allow(dead_code, reason = "only the data set uses it")]
+#[path = "../../../crates/bench/src/nested_groups.rs"]
+mod nested_groups;
 #[allow(dead_code, reason = "only the data set uses it")]
 #[path = "../../../crates/bench/src/parsers.rs"]
 mod parsers;
