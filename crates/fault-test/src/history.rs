@@ -162,6 +162,8 @@ pub enum Effect {
     Tampering(u32),
     /// Like [`Self::Isolation`], for calls on these shards. Other cells serve the same clients.
     ShardIsolation(Vec<NodeId>, Vec<ShardId>),
+    /// The cell keeps a majority, so no call fails unless its client is pinned to a node.
+    Availability,
 }
 
 /// An injected fault.

@@ -19,6 +19,7 @@ pub(super) fn check_failures(history: &History, violations: &Violations) {
             continue;
         };
         let property = match failure {
+            Failure::Unavailable if requires_answer(history, operation) => Property::Availability,
             Failure::Unavailable
             | Failure::LinkNotFound
             | Failure::InvalidMove
@@ -30,6 +31,17 @@ pub(super) fn check_failures(history: &History, violations: &Violations) {
         };
         violations.add(property, format_args!("unexpected error: {operation:?}"));
     }
+}
+
+/// A race gives its write a timeout that it is meant to reach.
+fn requires_answer(history: &History, operation: &Operation) -> bool {
+    let duration = Duration::from_nanos(operation.end_ns - operation.start_ns);
+    let has_short_timeout =
+        matches!(operation.call, Call::Write(_)) && duration < ClientOptions::default().timeout / 2;
+    let is_in_condition = history.conditions.iter().any(|it| {
+        it.effect == Effect::Availability && (it.start_ns..it.end_ns).contains(&operation.start_ns)
+    });
+    is_in_condition && operation.coordinator.is_none() && !has_short_timeout
 }
 
 /// Checks that no call that began without a majority was answered before one returned.
@@ -48,7 +60,7 @@ pub(super) fn check_majority(history: &History, violations: &Violations) -> usiz
                     operation.coordinator.is_some_and(|node| nodes.contains(&node))
                         && shard.is_none_or(|shard| shards.contains(&shard))
                 }
-                Effect::Tampering(_) => false,
+                Effect::Tampering(_) | Effect::Availability => false,
             }
     };
     let check_operation = |operation| {

@@ -14,6 +14,7 @@ mod final_deletions;
 mod hashing;
 mod index_records;
 mod late_writes;
+mod membership;
 mod object_log;
 mod positions;
 mod principal_index;

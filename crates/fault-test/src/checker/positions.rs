@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{LeafContent, Manifest, NodeId, ShardId, Signature, decode, encode};
+use freshledger_protocol::{LeafContent, MembershipCommand, NodeId, ShardId};
 
 use super::timeline::{Observation, Timeline};
 use super::{Property, Violations};
@@ -134,16 +134,27 @@ fn list_epochs(
         vec![EpochSpan { members: initial_members.to_vec(), size_min: 0, size_max: u64::MAX }];
     for (index, content) in membership_leaves {
         let current = epochs.last_mut().expect("the first epoch exists");
-        if let LeafContent::Epoch(manifest) = content {
-            current.size_max = index + 1;
-            let (manifest, _): (Manifest, Signature) =
-                decode(&encode(manifest)).expect("a signed value is the value and its signature");
-            let cells = manifest.cells.iter().filter(|cell| cell.shards.contains(shard));
-            let members = cells.flat_map(|cell| &cell.members).map(|member| member.id).collect();
-            epochs.push(EpochSpan { members, size_min: u64::MAX, size_max: u64::MAX });
-        } else {
-            current.size_min = index + 1;
-        }
+        let members = match content {
+            LeafContent::Epoch(manifest) => {
+                let cells = &manifest.get_unverified().cells;
+                let cells = cells.iter().filter(|cell| cell.shards.contains(shard));
+                cells.flat_map(|cell| &cell.members).map(|member| member.id).collect()
+            }
+            LeafContent::Membership(command) => {
+                let MembershipCommand::LinkEpoch(link) = &**command else { continue };
+                let transition = link.get_transition();
+                let remaining =
+                    current.members.iter().copied().filter(|it| *it != transition.retired);
+                remaining.chain([transition.get_successor().id]).collect()
+            }
+            LeafContent::Activation(..) => {
+                current.size_min = index + 1;
+                continue;
+            }
+            _ => continue,
+        };
+        current.size_max = index + 1;
+        epochs.push(EpochSpan { members, size_min: u64::MAX, size_max: u64::MAX });
     }
     epochs
 }

@@ -11,6 +11,7 @@ use freshledger_protocol::{
 use super::account_filter::FilterReplay;
 use super::hashing::{StateRecord, compute_state_root};
 use super::index_records::IndexReplay;
+use super::membership::MembershipRecords;
 use super::object_log::{HAS_DEPARTURES, ObjectChanges, ObjectLog, STALE_BASE, WriteLeaf};
 use super::principal_index::PrincipalIndex;
 use super::send_time::find_send_sizes;
@@ -47,7 +48,7 @@ pub(super) struct Replay {
     pub(super) writes: HashMap<u64, LoggedWrite>,
     /// For each leaf, the latest start of an operation that wrote it or an earlier leaf.
     earliest_times_ns: Vec<u64>,
-    /// The epoch and activation leaves, with their indexes.
+    /// The leaves that hold no write, with their indexes.
     pub(super) membership_leaves: Vec<(u64, LeafContent)>,
     pub(super) stale_base_count: usize,
     pub(super) departure_conflict_count: usize,
@@ -66,6 +67,7 @@ impl Replay {
         let mut replay = Self::default();
         let (mut has_foreign_write, mut timestamps_ms) = (false, Vec::new());
         let (mut upgrade_index, mut principal_index) = (None, PrincipalIndex::default());
+        let mut membership = MembershipRecords::default();
         let revoked_documents = collect_revoked_documents(history);
         for (bytes, index) in log.leaves.iter().zip(0..) {
             let leaf: Leaf =
@@ -79,11 +81,10 @@ impl Replay {
             principal_index.apply_leaf(index, &leaf);
             replay.filter.apply_version(leaf.format_version);
             timestamps_ms.push(leaf.timestamp_ms);
-            if matches!(leaf.content, LeafContent::Epoch(_) | LeafContent::Activation(..)) {
-                replay.membership_leaves.push((index, leaf.content.clone()));
-            }
+            membership.apply_leaf(shard, &leaf);
             let LeafContent::Write { mut write, outcome, previous_leaf_index, .. } = leaf.content
             else {
+                replay.membership_leaves.push((index, leaf.content));
                 continue;
             };
             if replay.filter.apply_write(index, &write.body, leaf.format_version) {
@@ -110,6 +111,7 @@ impl Replay {
             && let Some(mut index_records) = principal_index.encode_records()
         {
             index_records.extend(replay.index.encode_records(shard));
+            index_records.extend(membership.encode_records());
             replay.is_state_root_checked = true;
             if replay.compute_state_root(namespace, index_records) != head.state_root {
                 let reason = "the state root differs from that of a replay";

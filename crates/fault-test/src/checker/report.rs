@@ -29,6 +29,8 @@ pub enum Property {
     R3,
     /// An allow rests on records that held at one instant, and on the newest proven document.
     R4,
+    /// No call times out while its cell heals without losing its majority.
+    Availability,
     /// No allow rests on an entry that had expired when its check began.
     Expiry,
     /// A widening write follows neither a change to its key since its base, nor a narrowing of its

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::{fs, io};
 
 use freshledger_cluster::{ClusterDirectory, PortReservation};
 use freshledger_protocol::NodeId;
-use freshledger_transport::NodeTls;
+use freshledger_transport::{IDENTITIES_DIRECTORY, NodeTls, TLS_IDENTITY_FILE, TlsIdentity};
 use parking_lot::RwLock;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,8 +22,6 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
-
-use super::load_node_tls;
 
 /// Exceeds every node id of a run, replacements included.
 const PORT_COUNT: usize = 64;
@@ -46,12 +45,13 @@ pub(crate) enum Link {
     Lossy(u32),
 }
 
-/// A sender and a receiver.
+/// The hosts of a sender and a receiver.
 type Direction = (NodeId, NodeId);
 
 #[derive(Default)]
 struct Shared {
-    identities: RwLock<BTreeMap<NodeId, NodeTls>>,
+    /// Every identity of every host, with the file that the host deletes when it moves on to the next.
+    identities: RwLock<BTreeMap<NodeId, (NodeTls, PathBuf)>>,
     faulty_links: watch::Sender<BTreeMap<Direction, Link>>,
     reset: Notify,
     /// A node whose inbound connections go to another process, and the address of that process.
@@ -102,10 +102,18 @@ impl Network {
         cluster: &ClusterDirectory,
         node: NodeId,
     ) -> anyhow::Result<()> {
-        let proxy_address = cluster.load_node_config(node)?.peer_listen_address;
+        let config = cluster.load_node_config(node)?;
+        let proxy_address = config.peer_listen_address;
         let node_address = self.get_reserved_address(node);
         set_listen_address(cluster, node, "peer_listen_address", &node_address)?;
-        self.shared.identities.write().insert(node, load_node_tls(cluster, node)?);
+        let directories = fs::read_dir(cluster.node_directory(node).join(IDENTITIES_DIRECTORY));
+        let later_files =
+            directories.into_iter().flatten().flatten().map(|it| it.path().join(TLS_IDENTITY_FILE));
+        for path in later_files.chain([config.tls_identity_file]).filter(|path| path.exists()) {
+            let identity = TlsIdentity::load(&path)?;
+            let tls = NodeTls::new(&cluster.root_key(), &identity)?;
+            self.shared.identities.write().insert(identity.node(), (tls, path));
+        }
         let listener = self.runtime.block_on(TcpListener::bind(proxy_address))?;
         let shared = Arc::clone(&self.shared);
         let task = self.runtime.spawn(async move {
@@ -128,7 +136,7 @@ impl Network {
     }
 
     fn get_reserved_address(&self, node: NodeId) -> String {
-        format!("127.0.0.1:{}", u32::from(self.ports.base_port()) + node.0)
+        format!("127.0.0.1:{}", u32::from(self.ports.base_port()) + node.to_host().0)
     }
 
     /// Puts a proxy in front of the client port of the stopped `node`, for its links with [`CLIENTS`].
@@ -175,7 +183,9 @@ impl Network {
     pub(crate) fn set_links(&self, senders: &[NodeId], receivers: &[NodeId], link: Link) {
         self.shared.faulty_links.send_modify(|links| {
             for sender in senders {
-                links.extend(receivers.iter().map(|receiver| ((*sender, *receiver), link)));
+                links.extend(
+                    receivers.iter().map(|receiver| ((sender.to_host(), receiver.to_host()), link)),
+                );
             }
         });
     }
@@ -213,6 +223,12 @@ impl Network {
 }
 
 impl Shared {
+    fn find_current_id(&self, host: NodeId) -> Option<NodeId> {
+        let identities = self.identities.read();
+        let mut own = identities.iter().filter(|(id, _)| id.to_host() == host);
+        own.find(|(_, (_, path))| path.exists()).map(|(id, _)| *id)
+    }
+
     async fn relay_connection(
         self: Arc<Self>,
         stream: TcpStream,
@@ -221,15 +237,16 @@ impl Shared {
     ) -> io::Result<()> {
         // Created first, so that a reset also closes a connection that is in its handshake.
         let reset = self.reset.notified();
-        let get_identity = |node| self.identities.read()[&node].clone();
-        let (source, inbound) = get_identity(target).accept_peer(stream).await?;
+        let get_identity = |node| self.identities.read()[&node].0.clone();
+        let target_id = self.find_current_id(target).ok_or(io::ErrorKind::ConnectionRefused)?;
+        let (source, inbound) = get_identity(target_id).accept_peer(stream).await?;
         let redirect = self.redirect.read().filter(|(node, _)| *node == target);
         let target_address = redirect.map_or(target_address, |(_, address)| address.to_string());
-        let outbound = get_identity(source).connect_peer(&target_address, Some(target)).await?;
+        let outbound = get_identity(source).connect_peer(&target_address, Some(target_id)).await?;
         tokio::select! {
             biased;
             () = reset => Ok(()),
-            result = self.relay_streams((source, target), inbound, outbound) => result,
+            result = self.relay_streams((source.to_host(), target), inbound, outbound) => result,
         }
     }
 

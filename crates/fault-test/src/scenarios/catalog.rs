@@ -5,8 +5,8 @@ use super::membership::{Interruption, replace_member};
 use super::proxy::tamper_with_responses;
 use super::slow_nodes::{Slowdown, slow_down_leader};
 use super::{
-    altered_frames, check_races, clocks, disk, duplicate, folders, freshness, growth, late_writes,
-    learners, load, mixed, network, process, proxy, stalled_reads, write_races,
+    altered_frames, check_races, clocks, disk, duplicate, folders, freshness, growth, healing,
+    late_writes, learners, load, mixed, network, process, proxy, stalled_reads, write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -145,6 +145,12 @@ pub enum Scenario {
     StalledRead,
     /// Pause a leader with both of its clocks across a grant's expiry and a revocation
     StoppedClocks,
+    /// With warm spares, lose a zone, reboot a third node, return the zone and lose another; runs late
+    HealZones,
+    /// With a warm spare, pause and restart members and flap a link; runs late
+    HealDisturbances,
+    /// Kill a voter, and cut the power of the empty spare that replaces it; runs late
+    HealWithEmptySpare,
 }
 
 impl Scenario {
@@ -154,6 +160,7 @@ impl Scenario {
     }
 
     /// Runs the scenario. The caller heals what it leaves behind.
+    #[expect(clippy::too_many_lines, reason = "it has one line for each scenario")]
     pub(super) fn inject_fault(self, harness: &mut Harness) -> anyhow::Result<()> {
         match self {
             Self::KillTwo => process::kill_two(harness),
@@ -192,6 +199,9 @@ impl Scenario {
             Self::ReplaceWithCrash => replace_member(harness, Interruption::Crash),
             Self::ReplaceWithLearner => learners::promote_learner(harness),
             Self::AddCell => growth::add_cells(harness),
+            Self::HealZones => healing::lose_zones(harness),
+            Self::HealDisturbances => healing::disturb_members(harness),
+            Self::HealWithEmptySpare => healing::claim_empty_spare(harness),
             Self::Learners => learners::fail_learners(harness),
             Self::Mixed => mixed::mix_faults(harness),
             Self::UnacknowledgedWrite => freshness::kill_coordinator_before_certificate(harness),

@@ -141,8 +141,9 @@ impl Harness {
         Ok(())
     }
 
+    /// Lists the hosts of the members.
     pub(super) fn list_members(&self) -> Vec<NodeId> {
-        self.parts.heads.manifest().members().map(|member| member.id).collect()
+        self.parts.heads.manifest().members().map(|member| member.id.to_host()).collect()
     }
 
     pub(super) fn shuffle_members(&mut self) -> Vec<NodeId> {
@@ -301,13 +302,22 @@ impl Harness {
 }
 
 /// Repeats `poll` until it returns a value. `event` describes that in the error of a timeout.
-pub(super) fn wait_until<T>(event: &str, mut poll: impl FnMut() -> Result<Option<T>>) -> Result<T> {
-    let deadline = Instant::now() + PROGRESS_TIMEOUT;
+pub(super) fn wait_until<T>(event: &str, poll: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    wait_with_timeout(event, PROGRESS_TIMEOUT, poll)
+}
+
+/// Like [`wait_until`], for an event that a timer of the nodes delays.
+pub(super) fn wait_with_timeout<T>(
+    event: &str,
+    timeout: Duration,
+    mut poll: impl FnMut() -> Result<Option<T>>,
+) -> Result<T> {
+    let deadline = Instant::now() + timeout;
     loop {
         if let Some(value) = poll()? {
             return Ok(value);
         }
-        ensure!(Instant::now() < deadline, "timeout of {PROGRESS_TIMEOUT:?} waiting until {event}");
+        ensure!(Instant::now() < deadline, "timeout of {timeout:?} waiting until {event}");
         sleep(POLL_INTERVAL);
     }
 }

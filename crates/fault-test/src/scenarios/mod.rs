@@ -10,6 +10,7 @@ mod folders;
 mod freshness;
 mod growth;
 mod harness;
+mod healing;
 mod late_writes;
 mod learners;
 mod load;
@@ -132,8 +133,16 @@ fn inject_faults(harness: &mut Harness) -> Result<()> {
     if scenarios.is_empty() {
         scenarios = Scenario::value_variants().to_vec();
     }
-    // The other scenarios need a cluster of one cell.
-    let has_growth = scenarios.extract_if(.., |it| *it == Scenario::AddCell).count() > 0;
+    // The other scenarios need one cell, whose members have their hosts' ids. A cell has few tokens.
+    let final_scenarios = [
+        Scenario::HealZones,
+        Scenario::HealDisturbances,
+        Scenario::HealWithEmptySpare,
+        Scenario::AddCell,
+    ];
+    let final_scenarios =
+        Vec::from_iter(final_scenarios.into_iter().filter(|it| scenarios.contains(it)));
+    scenarios.retain(|scenario| !final_scenarios.contains(scenario));
     let schedule_rng = &mut SmallRng::seed_from_u64(seed);
     let start = Instant::now();
     let is_expired = || duration.is_some_and(|duration| start.elapsed() >= duration);
@@ -146,9 +155,9 @@ fn inject_faults(harness: &mut Harness) -> Result<()> {
             run_scenario(harness, *scenario)?;
         }
         if duration.is_none() || is_expired() || scenarios.is_empty() {
-            if has_growth {
+            for scenario in final_scenarios {
                 sleep(HEALTHY_INTERVAL);
-                run_scenario(harness, Scenario::AddCell)?;
+                run_scenario(harness, scenario)?;
             }
             sleep(HEALTHY_INTERVAL);
             return harness.expect_service(&harness.list_members());

@@ -26,7 +26,12 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 impl Harness {
     /// Creates a client without heads, so that nothing but the certificate rejects a stale answer.
     pub(super) fn create_client(&self, coordinator: Option<NodeId>) -> RecordingClient {
-        let options = ClientOptions { coordinator, ..ClientOptions::default() };
+        let find_id = |host: NodeId| {
+            let mut members = self.parts.heads.manifest().members().map(|member| member.id);
+            members.find(|id| id.to_host() == host).unwrap_or(host)
+        };
+        let options =
+            ClientOptions { coordinator: coordinator.map(find_id), ..ClientOptions::default() };
         let mut learners =
             self.cluster.load_learners().expect("the harness wrote the list").learners;
         learners.retain(|learner| Some(learner.id) == coordinator);
@@ -141,14 +146,18 @@ impl Harness {
         self.runtime.block_on(client.inner.get_node_status(node)).ok()
     }
 
-    /// Returns the sum over `nodes` of the metric `name`, which has no labels.
-    pub(super) fn sum_metric(&self, nodes: &[NodeId], name: &str) -> Result<u64> {
+    /// Returns the page at `path` of the monitoring port of `node`. An error status fails.
+    pub(super) fn fetch_page(&self, node: NodeId, path: &str) -> Result<String> {
         let config = ureq::Agent::config_builder().proxy(None);
         let agent = config.timeout_global(Some(PROGRESS_TIMEOUT)).build().new_agent();
+        let address = self.cluster.load_node_config(node)?.metrics_listen_address;
+        Ok(agent.get(format!("http://{address}/{path}")).call()?.body_mut().read_to_string()?)
+    }
+
+    /// Returns the sum over `nodes` of the metric `name`, which has no labels.
+    pub(super) fn sum_metric(&self, nodes: &[NodeId], name: &str) -> Result<u64> {
         let fetch_value = |node: &NodeId| {
-            let address = self.cluster.load_node_config(*node)?.metrics_listen_address;
-            let mut response = agent.get(format!("http://{address}/metrics")).call()?;
-            let page = response.body_mut().read_to_string()?;
+            let page = self.fetch_page(*node, "metrics")?;
             let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
             Ok(value
                 .with_context(|| format!("node {node} has no metric {name}"))?

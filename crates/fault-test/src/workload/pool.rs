@@ -104,7 +104,7 @@ impl ClientPool {
     pub(super) fn save_backup(&self, rng: &mut SmallRng) {
         let heads = self.clients.read()[0].client.inner.trusted_heads();
         let mut backups = self.backups.write();
-        if backups.last().is_some_and(|it| it.manifest().version < heads.manifest().version) {
+        if backups.last().is_some_and(|it| it.manifest().cells != heads.manifest().cells) {
             self.replace_pinned_clients(&heads);
         }
         if backups.len() == BACKUP_COUNT_MAX {

@@ -20,19 +20,19 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// One task for each member. Dropping it stops them.
 #[derive(Default)]
 pub(super) struct PositionSampler {
-    manifest_version: Option<u64>,
+    members: Vec<NodeId>,
     tasks: JoinSet<()>,
 }
 
 impl PositionSampler {
     /// Samples the members in the manifest of `parts` from now on.
     pub(super) fn update_members(&mut self, recorder: &Arc<Recorder>, parts: &ClientParts) {
-        let manifest = parts.heads.manifest();
-        if self.manifest_version.replace(manifest.version) == Some(manifest.version) {
+        let members = Vec::from_iter(parts.heads.manifest().members().map(|member| member.id));
+        if members == self.members {
             return;
         }
-        self.tasks = JoinSet::new();
-        for node in manifest.members().map(|member| member.id) {
+        (self.members, self.tasks) = (members, JoinSet::new());
+        for &node in &self.members {
             let (recorder, parts) = (Arc::clone(recorder), parts.clone());
             self.tasks.spawn(async move {
                 while sample_node(&recorder, &parts, node).await.is_err() {

@@ -10,7 +10,9 @@ mod script;
 
 use std::time::Duration;
 
-use freshledger_fault_test::checker::Property::{Linearizability, P1, P2, P3, P4, P5, R4, R7};
+use freshledger_fault_test::checker::Property::{
+    Availability, Linearizability, P1, P2, P3, P4, P5, R4, R7,
+};
 use freshledger_fault_test::history::{Call, Condition, Effect, Failure, Fault, ReadValue, Reply};
 use freshledger_fault_test::model::{
     Change, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId, ObjectState, WriteCall,
@@ -217,6 +219,20 @@ fn answer_without_a_majority_is_reported() {
         let mut script = build_granted().add_check(1, Some(0), EDITOR);
         script.history.operations[1].coordinator = Some(NodeId(2));
         script.history.conditions.push(Condition { effect, start_ns, end_ns });
+        script.assert_violations(expected);
+    }
+}
+
+#[test]
+fn timeout_of_an_unpinned_client_is_reported_while_availability_is_required() {
+    for (coordinator, start_ns, expected) in
+        [(None, 0, &[Availability][..]), (None, 1, &[]), (Some(NodeId(1)), 0, &[])]
+    {
+        let reply = Reply::Failed(Failure::Unavailable);
+        let mut script = Script::new().add_operation(Call::FetchHeads, reply);
+        script.history.operations[0].coordinator = coordinator;
+        let effect = Effect::Availability;
+        script.history.conditions.push(Condition { effect, start_ns, end_ns: 9 });
         script.assert_violations(expected);
     }
 }
