@@ -22,6 +22,8 @@ pub(crate) struct CallContext<'a> {
     pub(crate) runtime: &'a dyn Runtime,
     pub(crate) deadline: Instant,
     pub(crate) class: Class,
+    /// Whether its jobs go to their cells, and not to a gateway.
+    pub(crate) is_direct: bool,
     /// Whether a node has already worked for the call, so that it waits behind no new one.
     pub(crate) has_started: bool,
     /// The least cost of a restore in all cells together, which their nodes reserve when they admit it.
@@ -110,8 +112,9 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
         tag: Tag,
         build_work: impl FnOnce(Reply<T>) -> Work,
     ) {
-        let CallContext { class, deadline, trace, .. } = self.context;
-        let mut job = Job::new(shard, class, deadline, build_work(Reply::new(&self.inbox)));
+        let CallContext { class, deadline, trace, is_direct, .. } = self.context;
+        let work = build_work(Reply::new(&self.inbox));
+        let mut job = Job::new(shard, class, deadline, work).with_route(is_direct);
         job.trace = trace.cloned();
         self.unsubmitted.push(job);
         self.tags.push(Some((shard, tag)));

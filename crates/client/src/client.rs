@@ -5,7 +5,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{
-    InputError, NodeId, NodeLocation, Principal, ShardId, SignedCredential, SignedManifest,
+    Endpoint, InputError, NodeId, NodeLocation, Principal, ShardId, SignedCredential,
+    SignedManifest,
 };
 use freshledger_transport::{ClientTls, TextFile};
 use freshledger_verifier::{SavedHeads, TrustedManifest};
@@ -16,9 +17,11 @@ use crate::clock_reading::ClockReading;
 use crate::credential_reload::reload_periodically;
 use crate::engine::{Engine, Runtime, Step};
 use crate::frontier_file::load_frontiers;
+use crate::gateway_file::load_gateways;
 use crate::head_store::HeadStore;
 use crate::job::{Job, Work};
 use crate::relay::{Relay, RelayedRequest};
+use crate::route::{Gateways, Route};
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, report_recorded_forks, resolve_names};
 use crate::{
@@ -68,9 +71,12 @@ impl Client {
         let parts = ClientParts { credential, heads, seeds: config.seeds.clone() };
         let mut client = Self::on_tokio(parts, options);
         client.add_learners(&config.load_learners());
-        client.add_hosts(&config.load_hosts());
+        let hosts = config.load_hosts();
+        client.add_hosts(&hosts);
         config.load_learner_list().into_iter().for_each(|it| client.state.update_learner_list(it));
         client.add_frontiers(load_frontiers(&config.head_file));
+        let enrolled = Some(hosts.list_gateways()).filter(|gateways| !gateways.is_empty());
+        load_gateways(&config.head_file).or(enrolled).inspect(|it| client.add_gateways(it));
         if client.validate_coordinator().is_err() {
             // The coordinator may have joined after the stored manifest was written.
             discover_manifest(&client.state, usize::MAX, || client.validate_coordinator().is_ok())
@@ -108,6 +114,7 @@ impl Client {
     pub fn for_gateway(parts: ClientParts, tls: ClientTls) -> Self {
         let state = Arc::new(ClientState::new(parts, None));
         let runtime = Arc::new(TokioRuntime::new(Arc::clone(&state), Some(tls)));
+        state.routes.update_inputs(|inputs| inputs.route = Route::Direct);
         Self::new(state, ClientOptions::default(), runtime)
     }
 
@@ -121,8 +128,16 @@ impl Client {
         let state = Arc::new(ClientState::new(parts, options.coordinator));
         let client = Self::new(Arc::clone(&state), options, Arc::clone(&runtime));
         client.validate_coordinator()?;
-        let now = runtime.get_time();
-        Ok((client, Engine::new(state, now, Box::new(move || runtime.generate_seed()))))
+        let (now, clock) = (runtime.get_time(), Arc::clone(&runtime));
+        Ok((
+            client,
+            Engine::new(
+                state,
+                now,
+                Box::new(move || runtime.generate_seed()),
+                Box::new(move || clock.get_unix_time()),
+            ),
+        ))
     }
 
     /// Waits for the first DNS lookup of the members' names, so that it uses up no call's timeout.
@@ -143,6 +158,27 @@ impl Client {
     /// Lets an operator's requests reach `hosts`, and keeps the credential from the removed ones.
     pub fn add_hosts(&self, hosts: &HostList) {
         self.state.hosts.lock().merge_hosts(hosts);
+    }
+
+    /// Lets the first call go to the serving set that has these dedicated `gateways`, which may be none.
+    /// [`Self::open`] takes them from a file beside the head file. It has no effect after a greeting.
+    pub fn add_gateways(&self, gateways: &[Endpoint]) {
+        self.state.routes.update_inputs(|inputs| {
+            if inputs.gateways == Gateways::Unknown {
+                inputs.gateways = Gateways::Dedicated(gateways.into());
+            }
+        });
+    }
+
+    /// Returns the dedicated gateways, or `None` unless the nodes are known to serve as gateways.
+    pub fn find_gateways(&self) -> Option<Vec<Endpoint>> {
+        self.state.routes.find_gateways().map(|gateways| gateways.to_vec())
+    }
+
+    /// Overrides the choice between gateways and direct connections, for the later calls of all clones.
+    /// It is for measurements. A client with a fixed coordinator uses no gateway.
+    pub fn set_route(&self, route: Route) {
+        self.state.routes.update_inputs(|inputs| inputs.route = route);
     }
 
     fn on_tokio(parts: ClientParts, options: ClientOptions) -> Self {
@@ -267,7 +303,7 @@ impl Client {
         Self { trace: Some(trace.clone()), ..self.clone() }
     }
 
-    /// Begins to connect to every cell, so that the first call need not wait for a handshake.
+    /// Begins to connect to a gateway or to every cell, so that the first call need not wait for a handshake.
     pub fn open_connections(&self) {
         self.runtime.submit_step(Step { jobs: Vec::new(), is_first: false });
     }
@@ -399,6 +435,7 @@ impl Client {
             runtime: &*self.runtime,
             deadline,
             class: self.class,
+            is_direct: self.state.routes.is_direct(),
             has_started: false,
             announced_cost: 0,
             trace: self.trace.as_ref(),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    ClusterId, Enrollment, HostRole, LearnerList, NodeId, NodeLocation, PublicKey, Removal, Roster,
-    Signed,
+    ClusterId, Endpoint, Enrollment, HostRole, LearnerList, NodeId, NodeLocation, PublicKey,
+    Removal, Roster, Signed,
 };
 use freshledger_transport::{FileAccess, TextFile};
 
@@ -54,6 +54,17 @@ impl HostList {
             Some(NodeLocation { id, cell: cell as usize, zone, address, peer_address })
         });
         old.cloned().chain(enrolled).collect()
+    }
+
+    /// Lists the dedicated gateways and the spares, which serve as gateways too.
+    pub fn list_gateways(&self) -> Vec<Endpoint> {
+        let hosts = self
+            .list_hosts()
+            .filter(|it| matches!(it.role, HostRole::Gateway | HostRole::Spare(_)));
+        hosts
+            .cloned()
+            .map(|Enrollment { host: id, zone, address, .. }| Endpoint { id, zone, address })
+            .collect()
     }
 
     /// Adds `enrollment`, unless its host already has as many identities.

@@ -5,11 +5,13 @@ use std::task::Waker;
 use std::time::Instant;
 
 use freshledger_proof::Hash;
-use freshledger_protocol::schedule::{Class, HEAD_COST};
+use freshledger_protocol::call::CheckItem;
+use freshledger_protocol::schedule::{Class, HEAD_COST, ITEM_COST};
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
 use freshledger_protocol::{FormatVersion, Nonce, Read, ShardId, Write};
 use freshledger_verifier::{
-    CertifiedHead, CertifiedState, HeadPair, PendingRequest, ProvenLeaf, ProvenRead, WriteReceipt,
+    CertifiedHead, CertifiedState, HeadPair, PendingRequest, ProvenLeaf, ProvenRead, ResultSet,
+    WriteReceipt,
 };
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
@@ -43,6 +45,9 @@ impl WriteKind {
 pub(crate) enum Work {
     /// A fresh head, with any reads and writes. It is within the limits of one shard's request.
     Certify(ShardRequest, Reply<ShardResults>),
+    /// The reads that a gateway has proven for this check, among those for other checks. They may not
+    /// decide it, and are none if no gateway serves the client.
+    Check(CheckItem, Reply<Arc<ResultSet>>),
     /// The unverified state proof of further reads at the head that is certified for this nonce.
     /// Only the node that got the nonce can answer, so the job is never retried.
     FollowUp(Nonce, ShardRequest, Reply<Vec<u8>>),
@@ -95,6 +100,10 @@ pub(crate) struct Job {
     pub(crate) failure_count: u32,
     /// Whether a refusal may have been for another job, so that it joins only those of its kind.
     pub(crate) is_isolated: bool,
+    /// Whether it goes to a node of its cell, and not to a gateway.
+    pub(crate) is_direct: bool,
+    /// Its index among the items of the call to a gateway that holds it.
+    pub(crate) item_index: u32,
     pub(crate) work: Work,
     pub(crate) hint_sender: Option<HintSender>,
     pub(crate) trace: Option<CallTrace>,
@@ -106,6 +115,8 @@ impl Job {
             Work::Certify(request, _) | Work::FollowUp(_, request, _) => request.estimate_cost(),
             Work::Record(pending, _) => pending.request().shards[0].estimate_cost(),
             Work::ProveConsistency(..) | Work::FetchLogRoot(..) => HEAD_COST,
+            // The document and the account.
+            Work::Check(..) => 2 * ITEM_COST,
             Work::Connect(_) => 0,
             Work::Relay(relay) => relay.estimate_cost(),
         };
@@ -117,15 +128,24 @@ impl Job {
             announced_cost: None,
             failure_count: 0,
             is_isolated: false,
+            is_direct: true,
+            item_index: 0,
             work,
             hint_sender: None,
             trace: None,
         }
     }
 
+    /// Lets the job go to a gateway unless `is_direct`. A saved proof needs the nonce that its caller chose.
+    pub(crate) fn with_route(self, is_direct: bool) -> Self {
+        let is_direct = is_direct || matches!(self.work, Work::Record(..) | Work::FollowUp(..));
+        Self { is_direct, ..self }
+    }
+
     pub(crate) fn caller(&self) -> &dyn Caller {
         match &self.work {
             Work::Certify(_, reply) => reply,
+            Work::Check(_, reply) => reply,
             Work::FollowUp(.., reply) => reply,
             Work::Record(_, reply) => reply,
             Work::ProveConsistency(_, reply) => reply,

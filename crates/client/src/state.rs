@@ -10,7 +10,7 @@ use freshledger_protocol::{
     SignedCredential, SignedManifest,
 };
 use freshledger_verifier::{
-    ForkEvidence, HeadTracker, SavedHeads, SignatureCache, TrustedManifest,
+    ForkEvidence, HeadTracker, SavedHeads, SignatureCache, SignatureCaches, TrustedManifest,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -19,6 +19,7 @@ use crate::api::ReceiptTime;
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::fork_report_state::{ForkReports, ReportedHeads};
+use crate::route::RouteChoice;
 use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, HostList, Statistics, Unavailable};
 
@@ -51,6 +52,9 @@ pub(crate) struct ClientState {
     pub(crate) cells: Vec<CellState>,
     /// The index in `cells` of each shard, in the manifest by which the engine routes.
     cell_indexes: Vec<AtomicU8>,
+    pub(crate) routes: RouteChoice,
+    /// Why the client has no connection to a gateway, while it has none.
+    pub(crate) gateway_failure: Mutex<Option<ConnectionFailure>>,
     pub(crate) trust: Mutex<Trust>,
     /// The last manifest from a node that may have abandoned a replacement in the tracker's.
     pub(crate) disputed_manifest: watch::Sender<Option<TrustedManifest>>,
@@ -106,6 +110,8 @@ impl ClientState {
             hosts: Mutex::default(),
             cells: (0..manifest.shard_count).map(|_| CellState::default()).collect(),
             cell_indexes: list_cell_indexes(manifest).map(AtomicU8::new).collect(),
+            routes: RouteChoice::new(manifest.cells.len(), fixed_coordinator.is_some()),
+            gateway_failure: Mutex::default(),
             trust: Mutex::new(trust),
             disputed_manifest: watch::Sender::default(),
             manifest_revision: AtomicU64::new(0),
@@ -130,7 +136,10 @@ impl ClientState {
     }
 
     pub(crate) fn describe_timeout(&self, shard: ShardId, was_sent: bool) -> Error {
-        let failure = self.cells[self.get_cell_index(shard)].connect_failure.lock().clone();
+        let gateway_failure =
+            self.gateway_failure.lock().clone().filter(|_| !self.routes.is_direct());
+        let failure = gateway_failure
+            .or_else(|| self.cells[self.get_cell_index(shard)].connect_failure.lock().clone());
         // No node gives a revoked credential the manifest that names the members' successors.
         if failure.is_some()
             && let Some(reason) = self.get_credential().search_refusal.lock().clone()
@@ -225,6 +234,12 @@ impl ClientState {
             Some(role) => format!("its role is {role}; this call needs {required}"),
             None => "the cluster's root key did not sign it".to_owned(),
         }))
+    }
+}
+
+impl SignatureCaches for ClientState {
+    fn get_cache(&self, cell_index: usize) -> &SignatureCache {
+        &self.cells[cell_index].signatures
     }
 }
 

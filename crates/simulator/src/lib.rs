@@ -23,6 +23,7 @@
 //! - Some recovery rules matter only in schedules that random search has not reached. Scripts alone
 //!   cover those.
 
+pub mod anchor_model;
 mod application;
 pub mod chain_model;
 mod clock_race;

@@ -8,6 +8,7 @@ use std::time::Instant;
 use clap::{Parser, Subcommand};
 #[cfg(feature = "broken-variants")]
 use freshledger_simulator::Variant;
+use freshledger_simulator::anchor_model::{AnchorModel, AnchorVariant};
 use freshledger_simulator::chain_model::{ChainModel, ChainVariant};
 use freshledger_simulator::greeting_model::{GreetingModel, GreetingRule};
 use freshledger_simulator::membership_model::MembershipModel;
@@ -53,6 +54,12 @@ enum Command {
         /// The number of writes that may commit
         #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=3))]
         writes: u8,
+    },
+    /// Visits every state of the model of a gateway's rounds and anchors
+    AnchorModel {
+        /// Removes one rule from the model
+        #[arg(long)]
+        broken: Option<AnchorVariant>,
     },
     /// Visits every state of the model of a restore's greeting
     GreetingModel {
@@ -140,6 +147,10 @@ fn main() -> ExitCode {
                 is_loss_detected: detected,
                 broken_rule: without,
             };
+            print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
+        }
+        Command::AnchorModel { broken } => {
+            let model = AnchorModel { variant: broken };
             print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
         }
         Command::GreetingModel { recovering, without } => {

@@ -55,6 +55,12 @@ pub enum BrokenVariant {
     IgnoredResumption,
     /// A write is sent without its caller's actor.
     OmittedActor,
+    /// A gateway's heads verify for any nonce.
+    UnboundRoundNonce,
+    /// An anchor outside its round's tree counts.
+    UncommittedAnchor,
+    /// No read of a gateway's round is early.
+    TrustedDecidedList,
     /// A subgroup's interval starts before the leaf that added it.
     IgnoredEdgeStart,
     /// The absence of a block starts before the leaf that lifted it.
@@ -100,6 +106,9 @@ impl BrokenVariant {
         Self::IgnoredSuspension,
         Self::IgnoredResumption,
         Self::OmittedActor,
+        Self::UnboundRoundNonce,
+        Self::UncommittedAnchor,
+        Self::TrustedDecidedList,
         Self::IgnoredEdgeStart,
         Self::IgnoredUnblockStart,
         Self::IgnoredRestriction,
@@ -134,6 +143,9 @@ impl BrokenVariant {
             Self::IgnoredSuspension => "IgnoredSuspension",
             Self::IgnoredResumption => "IgnoredResumption",
             Self::OmittedActor => "OmittedActor",
+            Self::UnboundRoundNonce => "UnboundRoundNonce",
+            Self::UncommittedAnchor => "UncommittedAnchor",
+            Self::TrustedDecidedList => "TrustedDecidedList",
             Self::IgnoredEdgeStart => "IgnoredEdgeStart",
             Self::IgnoredUnblockStart => "IgnoredUnblockStart",
             Self::IgnoredRestriction => "IgnoredRestriction",

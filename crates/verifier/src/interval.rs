@@ -9,6 +9,7 @@
 //! That interval starts before another read's instant if its start leaf is
 //!
 //! - below a head that the client had accepted before it sent that read's nonce, or
+//! - below an anchor of that read's round, as [`crate::anchor`] proves, or
 //! - below a quorum size that it had received by then, as [`crate::attested_sizes`] proves, or
 //! - on that read's shard, and below that read's head.
 //!

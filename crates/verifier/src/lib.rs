@@ -7,15 +7,20 @@
 //! 2. [`PendingRequest::verify_response`] checks signatures and proofs. Its result is unreadable.
 //! 3. [`HeadTracker::accept_answer`] advances the head and returns the [`CertifiedAnswer`].
 //!
+//! A call to a gateway takes the same steps, with [`HeadTracker::begin_call`] and
+//! [`PendingCall::verify_part`].
+//!
 //! A decision that takes several requests is a step machine, which states its next request and takes
 //! the proven results: [`CheckDriver`], [`ListingScan`], [`PendingWrite`],
 //! [`HistorySearch`] and [`UnlinkedHeads`]. All access rules are in [`evaluate_check`].
 
 #![forbid(unsafe_code)]
 
+mod anchor;
 mod answer;
 mod attested_sizes;
 mod broken_variant;
+mod call;
 mod certified_head;
 mod certified_state;
 mod clocks;
@@ -49,6 +54,7 @@ mod write_request;
 
 pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
 pub use broken_variant::BrokenVariant;
+pub use call::{PendingCall, RemainingProofs, SignatureCaches, VerifiedPart};
 pub use certified_head::CertifiedHead;
 pub use certified_state::CertifiedState;
 pub use conclusion::Conclusion;

@@ -13,8 +13,8 @@ use crate::leaves::verify_leaves;
 use crate::reads::verify_reads;
 use crate::request_start::RequestStart;
 use crate::{
-    CertifiedAnswer, CertifiedHead, HeadPair, InvalidProof, ProvenResults, SignatureCache,
-    TrustedHead, TrustedManifest, VerifiedAnswer, VerifyError,
+    BrokenVariant, CertifiedAnswer, CertifiedHead, HeadPair, InvalidProof, ProvenResults,
+    SignatureCache, TrustedHead, TrustedManifest, VerifiedAnswer, VerifyError,
 };
 
 /// A request with the manifest and the heads that its responses are checked against.
@@ -70,6 +70,9 @@ impl PendingRequest {
     }
 
     fn verify_nonce(&self, response: &CertifiedResponse) -> Result<NonceIncluded, InvalidProof> {
+        if BrokenVariant::UnboundRoundNonce.is_enabled() {
+            return Ok(NonceIncluded);
+        }
         log::verify_inclusion(
             &self.request.nonce.hash_leaf(),
             response.nonce_index.into(),

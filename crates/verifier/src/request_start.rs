@@ -11,9 +11,12 @@ use crate::attested_sizes::AttestedSizes;
 pub(crate) type KnownSizes = [u64; SHARD_COUNT_MAX as usize];
 
 /// A nonce, and what the client knew of all shards before it sent that nonce.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct RequestStart {
     pub(crate) nonce: Nonce,
+    /// The nonce that the certificates cover: `nonce`, or the root of a gateway's round that includes it.
+    pub(crate) round_nonce: Nonce,
+    /// Each leaf below them took effect before `round_nonce` existed, as a head or an anchor proves.
     pub(crate) known_sizes: KnownSizes,
     /// The shards whose size comes from an answer to this client, and not from a saved head.
     pub(crate) answered_shards: ShardMask,

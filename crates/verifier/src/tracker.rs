@@ -15,8 +15,8 @@ use crate::attested_sizes::AttestedSizes;
 use crate::fork::check_conflict;
 use crate::request_start::{KnownSizes, RequestStart};
 use crate::{
-    CertifiedAnswer, ForkEvidence, HeadPair, InvalidProof, PendingRequest, PinnedHead, SavedHeads,
-    TrustedHead, TrustedManifest, VerifiedAnswer, VerifyError,
+    CertifiedAnswer, ForkEvidence, HeadPair, InvalidProof, PendingCall, PendingRequest, PinnedHead,
+    SavedHeads, TrustedHead, TrustedManifest, VerifiedAnswer, VerifyError,
 };
 
 /// What the tracker decided for a [`VerifiedAnswer`].
@@ -242,26 +242,43 @@ impl HeadTracker {
         is_bulk: bool,
         mut shards: Vec<ShardRequest>,
     ) -> PendingRequest {
-        shards.sort_unstable_by_key(|request| request.shard);
-        for ShardRequest { shard, known_size, reads, .. } in &mut shards {
-            *known_size = self.sizes[shard.index()];
-            let is_on_shard =
-                reads.iter().all(|read| self.manifest.is_on_shard(read.object(), *shard));
-            assert!(is_on_shard, "a read for shard {shard} names an object of another shard");
-        }
+        self.prepare_shards(&mut shards);
         let known_heads = shards.iter().map(|request| self.get_head(request.shard).cloned());
         let manifest_version = self.manifest.version;
         PendingRequest {
             known_heads: known_heads.collect(),
             request: CertifiedRequest { nonce, manifest_version, is_bulk, shards },
             manifest: self.manifest.clone(),
-            start: Arc::new(RequestStart {
-                nonce,
-                known_sizes: self.sizes,
-                attested_sizes: Arc::clone(&self.attested_sizes),
-                answered_shards: self.answered_shards,
-                shard_count: self.manifest.shard_count,
-            }),
+            start: Arc::new(self.build_start(nonce)),
+        }
+    }
+
+    /// Like [`Self::begin_request`], for a call to a gateway. `shards` may be in any cells, and is
+    /// empty for a call of checks.
+    pub fn begin_call(&self, nonce: Nonce, mut shards: Vec<ShardRequest>) -> PendingCall {
+        self.prepare_shards(&mut shards);
+        let (manifest, known_heads) = (self.manifest.clone(), self.heads.clone());
+        PendingCall { manifest, known_heads, start: self.build_start(nonce), shards }
+    }
+
+    fn prepare_shards(&self, shards: &mut [ShardRequest]) {
+        shards.sort_unstable_by_key(|request| request.shard);
+        for ShardRequest { shard, known_size, reads, .. } in shards {
+            *known_size = self.sizes[shard.index()];
+            let is_on_shard =
+                reads.iter().all(|read| self.manifest.is_on_shard(read.object(), *shard));
+            assert!(is_on_shard, "a read for shard {shard} names an object of another shard");
+        }
+    }
+
+    fn build_start(&self, nonce: Nonce) -> RequestStart {
+        RequestStart {
+            nonce,
+            round_nonce: nonce,
+            known_sizes: self.sizes,
+            attested_sizes: Arc::clone(&self.attested_sizes),
+            answered_shards: self.answered_shards,
+            shard_count: self.manifest.shard_count,
         }
     }
 

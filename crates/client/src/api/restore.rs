@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::schedule::{Class, HEAD_COST, ITEM_COST};
-use freshledger_protocol::{Identifier, Principal, Read};
+use freshledger_protocol::{Identifier, Principal, Read, ShardId};
 use freshledger_verifier::{CertifiedHead, CheckResult, ProvenRead, SavedHeads};
 
 use super::check_budget::{BudgetedClient, CheckBudget, estimate_record_bytes};
@@ -53,8 +53,20 @@ impl<'a> Restore<'a> {
     ) -> Self {
         let checks = CheckCall::with_budget(context, budget, None, checks);
         let mut restore = Self { checks, head_call: context.build_head_call(), heads: Vec::new() };
-        restore.run_first_step(budget, hold_deadline).await;
+        match context.is_direct {
+            true => restore.run_first_step(budget, hold_deadline).await,
+            false => restore.run_gateway_step(hold_deadline).await,
+        }
         restore
+    }
+
+    /// Sends the heads and the checks as one call, and waits for the heads at most until `hold_deadline`.
+    async fn run_gateway_step(&mut self, hold_deadline: Instant) {
+        self.checks.run_gateway_step(self.head_call.take_step().jobs).await;
+        self.checks.reads.call.submit_jobs();
+        while let Some(((), result)) = self.head_call.receive_result_until(hold_deadline).await {
+            self.heads.push(result.map(|results| results.head));
+        }
     }
 
     /// Runs the first step of the checks with its follow-ups, at most until `hold_deadline`.
@@ -160,14 +172,20 @@ impl<'a> Restore<'a> {
     }
 }
 
-/// Begins a restore of `check_count` checks. It returns once the cells are connected, and so have
+/// Begins a restore of `check_count` checks. It returns once a gateway or the cells are connected, and so have
 /// admitted the call and greeted the client, or once they no longer wait for an unreachable one.
 async fn begin_restore(client: &Client, check_count: usize) -> CallContext<'_> {
     let mut context = client.begin_call().with_class(Class::Restore);
     // Each check reads a document and an account.
     context.announced_cost =
         2 * check_count * ITEM_COST + usize::from(context.state.shard_count) * HEAD_COST;
-    if context.class == Class::Restore {
+    context.is_direct = context.state.routes.is_restore_direct();
+    if context.class == Class::Restore && !context.is_direct {
+        drop(context.run_job(ShardId(0), Work::Connect).await);
+        // The greeting may have shown that no node serves as a gateway.
+        context.is_direct = context.state.routes.is_unsupported();
+    }
+    if context.class == Class::Restore && context.is_direct {
         let mut call = Call::new(context);
         let manifest = context.state.get_manifest();
         for shard in manifest.cells.iter().filter_map(|cell| cell.shards.iter().next()) {

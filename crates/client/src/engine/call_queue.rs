@@ -23,6 +23,8 @@ struct WaitingCall {
 impl WaitingCall {
     /// Returns the shards of the cells that the call needs and that have no credit.
     fn find_blocking_shards(&self, context: &mut Context, cells: &[CellClient]) -> ShardMask {
+        let (gateway, cells) = cells.split_last().expect("the gateways' client is last");
+        let cells = if self.jobs[0].is_direct { cells } else { std::slice::from_ref(gateway) };
         cells.iter().fold(ShardMask::EMPTY, |blocking_shards, cell| {
             let shards = cell.shards;
             let may_start =
@@ -103,6 +105,9 @@ impl CallQueue {
 }
 
 pub(super) fn start_jobs(context: &mut Context, cells: &mut [CellClient], jobs: Vec<Job>) {
-    jobs.into_iter()
-        .for_each(|job| cells[context.state.get_cell_index(job.shard)].queue_job(context, job));
+    for job in jobs {
+        let index =
+            if job.is_direct { context.state.get_cell_index(job.shard) } else { cells.len() - 1 };
+        cells[index].queue_job(context, job);
+    }
 }

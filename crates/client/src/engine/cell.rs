@@ -1,5 +1,7 @@
 //! One cell's jobs on their way to a node: queued, sent within the node's credit, and retried.
 //!
+//! The gateways count as one further cell, which has every shard.
+//!
 //! A job is never in two requests at once, so a client adds no load to a cell that is slow.
 
 use std::sync::Arc;
@@ -9,12 +11,13 @@ use freshledger_protocol::schedule::{
     CallHeader, Class, NOTICE_INTERVAL_MAX, PerClass, SILENCE_MAX,
 };
 use freshledger_protocol::wire::{Refusal, Request, RequestFrame};
-use freshledger_protocol::{NodeId, ShardMask, encode};
+use freshledger_protocol::{NodeId, ShardId, ShardMask, encode};
 use freshledger_verifier::VerifyError;
 use smallvec::SmallVec;
 
 use super::call_headers::build_call_header;
 use super::context::{Action, Context};
+use super::gateway_failover::Switches;
 use super::hedge_policy::HedgePolicy;
 use super::pool::Pool;
 use super::probe_results::Probes;
@@ -23,8 +26,9 @@ use super::relays::Relays;
 use super::requests::{SentRequest, SentRequests};
 use super::timers::Timer;
 use super::tuning::{
-    BATCH_COST_MAX, BATCH_DELAY, FENCED_RETRIES_MAX, INITIAL_BULK_CREDIT, INITIAL_CREDIT,
-    QUEUED_JOBS_MAX, RETRY_BACKOFF, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF, UNADMITTED_COST_MAX,
+    BATCH_COST_MAX, BATCH_DELAY, DIRECT_IDLE_TIMEOUT, FENCED_RETRIES_MAX, INITIAL_BULK_CREDIT,
+    INITIAL_CREDIT, QUEUED_JOBS_MAX, RETRY_BACKOFF, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
+    UNADMITTED_COST_MAX,
 };
 use crate::fork_report_state::ReportedHeads;
 use crate::job::{Job, Work};
@@ -41,6 +45,8 @@ pub(super) struct CellClient {
     pub(super) hedges: HedgePolicy,
     pub(super) probes: Probes,
     pub(super) relays: Relays,
+    pub(super) switches: Switches,
+    last_queued_at: Instant,
     queues: PerClass<JobQueue>,
     /// Failed jobs, with the time of their retry.
     delayed: Vec<(Instant, Vec<Job>)>,
@@ -49,10 +55,10 @@ pub(super) struct CellClient {
 }
 
 impl CellClient {
-    pub(super) fn new(now: Instant) -> Self {
+    pub(super) fn new(now: Instant, is_gateway: bool) -> Self {
         Self {
             shards: ShardMask::EMPTY,
-            pool: Pool::new(now),
+            pool: Pool::new(now, is_gateway),
             requests: SentRequests::default(),
             credits: PerClass(Class::ALL.map(|class| match class {
                 Class::Bulk => INITIAL_BULK_CREDIT,
@@ -62,6 +68,8 @@ impl CellClient {
             hedges: HedgePolicy::new(now),
             probes: Probes::default(),
             relays: Relays::default(),
+            switches: Switches::default(),
+            last_queued_at: now,
             queues: PerClass::default(),
             delayed: Vec::new(),
             scan_at: now,
@@ -86,8 +94,14 @@ impl CellClient {
 
     pub(super) fn queue_job(&mut self, context: &mut Context, job: Job) {
         if !self.shards.contains(job.shard) {
-            return context.moved_jobs.push(job);
+            if let Work::Check(_, reply) = &job.work {
+                // No node serves as a gateway, so the caller takes its own steps.
+                return context.wakers.extend(reply.send_result(Arc::default()));
+            }
+            return context.moved_jobs.push(job.with_route(true));
         }
+        context.has_direct_work |= !self.pool.is_gateway;
+        self.last_queued_at = context.now;
         if matches!(job.work, Work::Relay(_)) {
             return self.relays.jobs.push(job);
         }
@@ -111,6 +125,31 @@ impl CellClient {
         due.into_iter().flat_map(|(_, jobs)| jobs).for_each(|job| self.queue_job(context, job));
     }
 
+    fn has_jobs(&self) -> bool {
+        !self.requests.is_empty()
+            || !self.relays.jobs.is_empty()
+            || self.queues.0.iter().any(|queue| queue.len() > 0)
+    }
+
+    /// Returns whether a flush has nothing to do for it.
+    pub(super) fn is_idle(&self) -> bool {
+        self.pool.is_closed() && !self.has_jobs() && self.delayed.is_empty()
+    }
+
+    /// Closes the connections if they have been unused for a while.
+    pub(super) fn close_if_unused(&mut self, context: &mut Context) {
+        if !self.has_jobs() && context.now >= self.last_queued_at + DIRECT_IDLE_TIMEOUT {
+            self.close_connections(context);
+        }
+    }
+
+    pub(super) fn close_connections(&mut self, context: &mut Context) {
+        self.pool.stop_connector(context);
+        for node in Vec::from_iter(self.pool.list_connected_nodes()) {
+            self.close_connection(context, node, Unavailable::ReplacedNode(node).into());
+        }
+    }
+
     /// Returns the deadline of the newest queued job of `class`.
     pub(super) fn find_queued_deadline(&self, class: Class) -> Option<Instant> {
         self.queues[class].find_last_deadline()
@@ -127,6 +166,9 @@ impl CellClient {
             self.queues[Class::Restore].remove_finished(context.now);
             self.pool.stop_connector(context);
         }
+        if self.pool.is_gateway {
+            self.watch_gateways(context);
+        }
         self.move_late_requests(context);
         loop {
             self.send_relays(context);
@@ -136,7 +178,10 @@ impl CellClient {
             let Some(node) = self.pool.find_silent_node(context) else { break };
             self.close_connection(context, node, Unavailable::SilentNode(node).into());
         }
-        self.advance_pings(context);
+        match self.pool.is_gateway {
+            true => self.set_gateway_timers(context),
+            false => self.advance_pings(context),
+        }
         let header = self.find_call_header(context);
         self.pool.advance_connections(context, header);
         // Sets the timer for the requests that were just sent.
@@ -144,10 +189,7 @@ impl CellClient {
         self.delayed
             .iter()
             .for_each(|(retry_at, _)| _ = context.has_reached(Timer::Backoff, *retry_at));
-        if !self.requests.is_empty()
-            || !self.relays.jobs.is_empty()
-            || self.queues.0.iter().any(|queue| queue.len() > 0)
-        {
+        if self.has_jobs() {
             context.has_reached(Timer::Expiry, self.scan_at);
         } else {
             self.waiting_since = None;
@@ -171,7 +213,11 @@ impl CellClient {
 
     fn send_class(&mut self, context: &mut Context, class: Class, is_held: bool) {
         let mut routes = SmallVec::<[(NodeId, ShardMask); 2]>::new();
-        for shard in self.queues[class].shards().iter() {
+        let mut shards = self.queues[class].shards();
+        if self.pool.is_gateway && !std::mem::take(&mut shards).is_empty() {
+            routes.extend(self.pool.route_shard(context, ShardId(0)).map(|it| (it, self.shards)));
+        }
+        for shard in shards.iter() {
             let Some(node) = self.pool.route_shard(context, shard) else { continue };
             match routes.iter_mut().find(|(other, _)| *other == node) {
                 Some((_, shards)) => shards.insert(shard),
@@ -276,17 +322,30 @@ impl CellClient {
     pub(super) fn handle_refusal(
         &mut self,
         context: &mut Context,
-        mut request: SentRequest,
+        request: SentRequest,
         refusal: Refusal,
     ) {
+        let (node, shards, is_lagging) =
+            (request.node, request.list_shards(), refusal == Refusal::Lagging);
+        if self.retry_refused_jobs(context, request, refusal) {
+            self.pool.record_refusal(context, node, shards, is_lagging);
+        }
+    }
+
+    /// Returns whether another node might answer.
+    pub(super) fn retry_refused_jobs(
+        &mut self,
+        context: &mut Context,
+        mut request: SentRequest,
+        refusal: Refusal,
+    ) -> bool {
         if matches!(refusal, Refusal::Storage(_) | Refusal::Invalid(_)) {
             isolate_write_kinds(&mut request.jobs);
         }
         let mut error = Error::from_refusal(request.node, &refusal);
         let is_repeated = request.jobs.iter().any(|job| job.failure_count >= SAME_NODE_RETRIES_MAX);
         let mut delay_min = Duration::ZERO;
-        let is_lagging = matches!(refusal, Refusal::Lagging);
-        let must_leave = match (refusal, &request.pending) {
+        let must_leave = match (refusal, request.find_manifest_version()) {
             // The request that it follows, or the one that replaces it, shows a faulty node.
             _ if matches!(request.jobs[0].work, Work::FollowUp(..)) => false,
             // An overload reaches all nodes alike, and moving costs a handshake.
@@ -301,27 +360,25 @@ impl CellClient {
                 delay_min = SILENCE_BACKOFF.initial;
                 false
             }
-            (Refusal::ManifestOutdated(signed), Some(pending)) => {
+            (Refusal::ManifestOutdated(signed), Some(version)) => {
                 let manifest =
                     context.state.update_manifest(*signed).map_err(|cause| error = cause);
-                !manifest
-                    .is_ok_and(|manifest| manifest.version > pending.request().manifest_version)
+                !manifest.is_ok_and(|manifest| manifest.version > version)
             }
             // A node proves consistency only up to a head that it has certified itself.
             (Refusal::Lagging, None) => {
                 let Job { shard, class, deadline, .. } = request.jobs[0];
                 self.queue_job(
                     context,
-                    Job::new(shard, class, deadline, Work::for_unawaited_head(shard)),
+                    Job::new(shard, class, deadline, Work::for_unawaited_head(shard))
+                        .with_route(!self.pool.is_gateway),
                 );
                 is_repeated
             }
             _ => true,
         };
-        if must_leave {
-            self.pool.record_refusal(context, request.node, request.list_shards(), is_lagging);
-        }
         self.retry_jobs(context, request.jobs, error, delay_min);
+        must_leave
     }
 
     /// Handles a response from `node` for `jobs` that the verifier did not accept.
@@ -345,13 +402,18 @@ impl CellClient {
                 tracing::error!(%evidence, "certified heads conflict");
                 let shard = evidence.heads().smaller().shard;
                 // The heads of a link can both be old, and one node's proof does not speak for its cell.
-                let heads = match jobs[0].work {
-                    Work::ProveConsistency(..) => ReportedHeads::Both,
+                let heads = match jobs.first().map(|job| &job.work) {
+                    Some(Work::ProveConsistency(..)) => ReportedHeads::Both,
                     _ => ReportedHeads::Missing,
                 };
                 context.state.schedule_fork_report(evidence, heads);
                 jobs.extract_if(.., |job| job.shard == shard)
                     .for_each(|job| context.fail_job(&job, error.clone()));
+                // A check may need the shard for any other record. Its caller's own steps find that out.
+                for job in jobs.extract_if(.., |job| matches!(job.work, Work::Check(..))) {
+                    let Work::Check(_, reply) = job.work else { continue };
+                    context.wakers.extend(reply.send_result(Arc::default()));
+                }
                 // Other shards of the response may be intact. If they are not, each retry finds a fork.
                 return jobs.into_iter().for_each(|job| self.queue_job(context, job));
             }

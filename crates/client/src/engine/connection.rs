@@ -9,6 +9,8 @@ use freshledger_protocol::{NodeId, ShardMask, encode};
 use rand::RngExt;
 
 use super::context::{Action, Context};
+use super::gateway_calls::StatedHeads;
+use super::timers::Timer;
 use super::tuning::{
     CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_COUNT_MAX, CONNECTION_LIFETIME,
     HEDGE_DELAY_MIN, LATE_ANSWER_COUNT_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
@@ -33,6 +35,7 @@ pub(super) enum DueFrame {
 pub(super) enum Ping {
     Unsent,
     /// They leave at this time, unless an [`Action::CheckDelivery`] makes them unnecessary.
+    /// A gateway has had its ping, and must answer by then.
     Due(Instant),
     Sent,
     Answered,
@@ -88,6 +91,8 @@ pub(super) struct Connection {
     /// Whether the node tells a slow member from one that is down.
     pub(super) reports_speed: bool,
     pub(super) decoder: ResponseDecoder,
+    /// Present if the node is the client's gateway.
+    pub(super) stated_heads: Option<Box<StatedHeads>>,
 }
 
 /// The node's measurement of an idle period begins a little later on a new connection.
@@ -122,6 +127,7 @@ impl Connection {
             refused_at: None,
             is_unreliable: false,
             watch: None,
+            stated_heads: None,
             decoder: ResponseDecoder::new(
                 context.state.shard_count,
                 context.state.dictionary.clone(),
@@ -156,7 +162,10 @@ impl Connection {
     /// Notes an answer to the watch. It needs no quorum, so the silence after a request continues.
     pub(super) fn record_pong(&mut self, now: Instant, has_unanswered_request: bool) {
         let Some(silence) = &mut self.silence else { return };
-        if silence.due_frame == DueFrame::Pong {
+        if self.stated_heads.is_some() {
+            // A gateway's pong shows that it lives, so the next ping is due as after a notice.
+            self.record_response(now, true, has_unanswered_request);
+        } else if silence.due_frame == DueFrame::Pong {
             self.record_response(now, false, has_unanswered_request);
         } else if silence.ping == Ping::Sent {
             silence.ping = Ping::Answered;
@@ -245,6 +254,22 @@ impl Connection {
             None => self.silence = Some(Silence::new(context.now, DueFrame::Pong)),
         }
         self.watch_member(context, member);
+    }
+
+    /// Pings a gateway whose silence suggests that it has failed. Returns whether that ping is late too.
+    pub(super) fn is_ping_late(&mut self, context: &mut Context) -> bool {
+        let Some(suspicion_time) = self.find_suspicion_time() else { return false };
+        match self.silence.filter(|it| !it.is_unresponsive).map(|silence| silence.ping) {
+            Some(Ping::Due(time)) => context.has_reached(Timer::Silence, time),
+            Some(_) if context.has_reached(Timer::Silence, suspicion_time) => {
+                let time = context.now + self.suspicion_delay;
+                self.watch = None;
+                self.watch_member(context, self.node);
+                self.set_ping(Ping::Due(time));
+                context.has_reached(Timer::Silence, time)
+            }
+            _ => false,
+        }
     }
 
     pub(super) fn is_awaiting_frame(&self) -> bool {

@@ -5,6 +5,8 @@
 //! winner gets a TLS handshake, which costs CPU. Another live node is connected meanwhile, in case the
 //! greeting is late or redirects the client. The race always keeps one attempt, however slow it is.
 //!
+//! Among gateways, the nearest wins instead, so that a client's traffic stays in its zone.
+//!
 //! A node that queues a restore's handshake says so, which suspends the race.
 
 use std::time::{Duration, Instant};
@@ -22,6 +24,9 @@ use super::tuning::{
     CALL_HANDSHAKE_DELAY, CONNECT_BACKOFF, CONNECT_TIME_FACTOR, HANDSHAKE_DELAY,
     IDLE_CONNECT_TIME_MAX, LOCAL_CONNECT_TIME_MAX, NOTICE_DELAY_MAX,
 };
+
+/// The zones of a deployment.
+const ZONE_COUNT: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -65,6 +70,8 @@ pub(super) struct Connector {
     handshake_at: Instant,
     /// When a third connect starts, unless a connection is then ready for a further handshake.
     third_connect_at: Option<Instant>,
+    /// Whether the first completed connect wins, which is probably in the client's zone.
+    pub(super) prefers_nearest: bool,
     /// Whether a greeting has made it go on. A second one does not.
     is_redirected: bool,
     /// Whether a notice has named another node.
@@ -78,14 +85,10 @@ pub(super) struct Connector {
 }
 
 impl Connector {
-    /// Creates a connector that tries `postponed_node` only after all other `members`.
-    pub(super) fn new(
-        members: Vec<Endpoint>,
-        postponed_node: Option<NodeId>,
-        now: Instant,
-    ) -> Self {
+    /// Creates a connector that tries `postponed_nodes` only after all other `members`.
+    pub(super) fn new(members: Vec<Endpoint>, postponed_nodes: &[NodeId], now: Instant) -> Self {
         let build_candidate = |member: Endpoint| {
-            let is_postponed = Some(member.id) == postponed_node;
+            let is_postponed = postponed_nodes.contains(&member.id);
             (member, if is_postponed { Stage::Failed } else { Stage::Untried })
         };
         Self {
@@ -95,6 +98,7 @@ impl Connector {
             race_count: 0,
             handshake_at: now,
             third_connect_at: None,
+            prefers_nearest: false,
             is_redirected: false,
             has_moved_call: false,
             admission_time: None,
@@ -107,7 +111,7 @@ impl Connector {
         self.candidates.iter_mut().find(|(member, _)| member.id == node).map(|(_, stage)| stage)
     }
 
-    fn list_open_candidates(&self) -> impl Iterator<Item = &Endpoint> {
+    pub(super) fn list_open_candidates(&self) -> impl Iterator<Item = &Endpoint> {
         self.candidates.iter().filter(|(_, stage)| stage.is_open()).map(|(member, _)| member)
     }
 
@@ -169,7 +173,7 @@ impl Connector {
     /// Lets the race begin anew at `time`.
     fn suspend_race(&mut self, time: Instant) {
         (self.admission_time, self.race_at, self.handshake_at) = (Some(time), time, time);
-        (self.race_count, self.third_connect_at) = (0, None);
+        (self.race_count, self.third_connect_at, self.prefers_nearest) = (0, None, false);
     }
 
     /// Takes the connection to `node` out of the race, and returns the time that it took.
@@ -260,8 +264,9 @@ impl Connector {
         if self.race_count == 1 {
             self.cancel_preferred_connect(context);
         }
-        self.start_connect(context);
-        self.start_connect(context);
+        let connect_count =
+            if self.prefers_nearest && self.race_count == 0 { ZONE_COUNT } else { 2 };
+        (0..connect_count).for_each(|_| self.start_connect(context));
         self.race_at =
             context.now + CONNECT_BACKOFF.compute_delay(self.race_count, &mut context.rng);
         self.race_count += 1;
@@ -286,6 +291,11 @@ impl Connector {
 
     /// Starts the first untried candidate, preferably in a zone without an attempt.
     fn start_connect(&mut self, context: &mut Context) {
+        for (member, stage) in &mut self.candidates {
+            if *stage == Stage::Untried && context.reserved_nodes.contains(&member.id) {
+                *stage = Stage::Failed;
+            }
+        }
         let untried =
             self.candidates.iter().enumerate().filter(|(_, (_, stage))| *stage == Stage::Untried);
         let best = untried.min_by_key(|(_, (member, _))| {
@@ -314,7 +324,9 @@ impl Connector {
             return false;
         };
         let mut preferred = self.candidates[..index].iter();
-        if !preferred.any(|(_, stage)| matches!(stage, Stage::Connecting { .. })) {
+        if self.prefers_nearest
+            || !preferred.any(|(_, stage)| matches!(stage, Stage::Connecting { .. }))
+        {
             return false;
         }
         let remote_connect = self.list_connected().find(|(other, _, connect_time)| {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
 
-use freshledger_protocol::NodeId;
 use freshledger_protocol::schedule::CallHeader;
+use freshledger_protocol::{NodeId, UnixTime};
 use rand::rngs::SmallRng;
 
 use super::call_headers::CallRanks;
@@ -38,12 +38,18 @@ pub(super) struct Context {
     pub(super) state: Arc<ClientState>,
     pub(super) now: Instant,
     pub(super) generate_seed: Box<dyn FnMut() -> [u8; 32] + Send>,
+    pub(super) get_unix_time: Box<dyn Fn() -> UnixTime + Send>,
     /// For delays and the choice of nodes, never for nonces.
     pub(super) rng: SmallRng,
     pub(super) ranks: CallRanks,
     pub(super) actions: VecDeque<Action>,
     /// Jobs that a cell has returned, because their shards have moved to another.
     pub(super) moved_jobs: Vec<Job>,
+    /// Whether any cell has a job or a socket. A client of a gateway otherwise visits no cell in a flush.
+    pub(super) has_direct_work: bool,
+    /// The nodes to which the pool in turn must not connect. A socket is named by its node, which may
+    /// serve as a gateway and as a member of its cell.
+    pub(super) reserved_nodes: Vec<NodeId>,
     /// Callers are woken together, so a call whose jobs finish together is woken once.
     pub(super) wakers: Vec<Waker>,
     /// The counts since the last flush.

@@ -4,18 +4,21 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_proof::Hash;
-use freshledger_protocol::NodeId;
+use freshledger_protocol::call::CallPart;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::CertifiedResponse;
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
 use freshledger_verifier::{
-    AnswerSequencer, CertifiedAnswer, InvalidProof, LinkId, PendingRequest, Sequenced,
-    VerifiedAnswer, VerifyError,
+    AnswerSequencer, CertifiedAnswer, InvalidProof, LinkId, PendingRequest, RemainingProofs,
+    Sequenced, VerifiedAnswer, VerifyError,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::cell::CellClient;
 use super::context::Context;
+use super::gateway_calls::SentCall;
+use super::part_delivery::{PartId, Parts};
 use super::requests::SentRequest;
 use super::timers::Timer;
 use super::tuning::BACKGROUND_TIMEOUT;
@@ -27,8 +30,12 @@ use crate::state::ClientState;
 pub struct UnverifiedResponse {
     pub(super) state: Arc<ClientState>,
     pub(super) request: SentRequest,
-    pub(super) pending: Arc<PendingRequest>,
-    pub(super) response: CertifiedResponse,
+    pub(super) body: UnverifiedBody,
+}
+
+pub(super) enum UnverifiedBody {
+    Certified(Arc<PendingRequest>, Box<CertifiedResponse>),
+    Part(Arc<SentCall>, Box<CallPart>),
 }
 
 /// The input of [`Engine::handle_verified`](super::Engine::handle_verified).
@@ -36,12 +43,17 @@ pub struct VerifiedResponse {
     request: SentRequest,
     answers: Result<Vec<VerifiedAnswer>, VerifyError>,
     recorded: Option<Box<CertifiedResponse>>,
+    remaining_proofs: Option<RemainingProofs>,
 }
 
 impl UnverifiedResponse {
     /// Checks the signatures and the proofs.
     pub fn verify(self) -> VerifiedResponse {
-        let Self { state, request, pending, response } = self;
+        let Self { state, request, body } = self;
+        let (pending, response) = match body {
+            UnverifiedBody::Certified(pending, response) => (pending, *response),
+            UnverifiedBody::Part(call, part) => return verify_part(&state, request, &call, *part),
+        };
         let first_job = &request.jobs[0];
         let recorded =
             matches!(first_job.work, Work::Record(..)).then(|| Box::new(response.clone()));
@@ -58,14 +70,45 @@ impl UnverifiedResponse {
                 Err(InvalidProof::UnrequestedData(first_job.shard).into())
             }
         });
-        VerifiedResponse { request, answers, recorded }
+        VerifiedResponse { request, answers, recorded, remaining_proofs: None }
     }
+}
+
+fn verify_part(
+    state: &ClientState,
+    request: SentRequest,
+    call: &SentCall,
+    part: CallPart,
+) -> VerifiedResponse {
+    let mut remaining_proofs = None;
+    let answers = call.pending.verify_part(part, state, || state.get_manifest()).and_then(|part| {
+        remaining_proofs = part.remaining_proofs;
+        if call.has_checks() {
+            return Ok(part.answers);
+        }
+        // A job takes the first answer of its shard, so there must be exactly one.
+        let mut shards = ShardMask::EMPTY;
+        let repeated = part.answers.iter().map(VerifiedAnswer::shard).find(|shard| {
+            let is_repeated = shards.contains(*shard);
+            shards.insert(*shard);
+            is_repeated
+        });
+        match repeated.or((request.list_shards() - shards).iter().next()) {
+            Some(shard) => Err(InvalidProof::UnexpectedShard(shard).into()),
+            None => Ok(part.answers),
+        }
+    });
+    VerifiedResponse { request, answers, recorded: None, remaining_proofs }
 }
 
 /// The jobs that one shard's answer is for.
 struct Recipient {
     node: NodeId,
+    shard: ShardId,
+    is_direct: bool,
     sent_at: Instant,
+    /// The part that holds the answer, in a call of checks. It has the jobs then.
+    part: Option<PartId>,
     jobs: SmallVec<[Job; 1]>,
     /// The whole response, for a [`Work::Record`].
     recorded: Option<Box<CertifiedResponse>>,
@@ -82,6 +125,7 @@ struct LinkJob {
 pub(super) struct Deliveries {
     sequencer: AnswerSequencer<Recipient>,
     links: Vec<LinkJob>,
+    parts: Parts,
 }
 
 impl Deliveries {
@@ -92,25 +136,44 @@ impl Deliveries {
         response: VerifiedResponse,
     ) {
         let VerifiedResponse {
-            request: SentRequest { node, sent_at, jobs, .. },
+            request: SentRequest { node, sent_at, mut jobs, call, .. },
             answers,
             mut recorded,
+            remaining_proofs,
         } = response;
         let answers = context.state.trust.lock().tracker.record_fork(answers);
         let answers = match answers {
             Ok(answers) => answers,
             Err(error) => {
                 // The shard may have moved since, but the connection to close has not.
-                let index = super::find_node_cell(cells, node);
-                return cells[index.unwrap_or_else(|| context.state.get_cell_index(jobs[0].shard))]
-                    .handle_verify_error(context, node, jobs, error);
+                let index = match call {
+                    Some(_) => cells.len() - 1,
+                    None => super::find_node_cell(cells, node)
+                        .filter(|index| index + 1 < cells.len())
+                        .unwrap_or_else(|| context.state.get_cell_index(jobs[0].shard)),
+                };
+                return cells[index].handle_verify_error(context, node, jobs, error);
             }
         };
-        let mut jobs = jobs.into_iter().peekable();
+        let is_direct = call.is_none();
+        let part = call.filter(|call| call.has_checks()).map(|call| {
+            let jobs = std::mem::take(&mut jobs);
+            self.parts.add_part(node, call, jobs, answers.len(), remaining_proofs)
+        });
         for answer in answers {
-            let jobs =
-                std::iter::from_fn(|| jobs.next_if(|job| job.shard == answer.shard())).collect();
-            let recipient = Recipient { node, sent_at, jobs, recorded: recorded.take() };
+            let shard = answer.shard();
+            let start_index = jobs.partition_point(|job| job.shard < shard);
+            let end_index = jobs.partition_point(|job| job.shard <= shard);
+            let jobs = jobs.drain(start_index..end_index).collect();
+            let recipient = Recipient {
+                node,
+                shard,
+                is_direct,
+                sent_at,
+                part,
+                jobs,
+                recorded: recorded.take(),
+            };
             self.sequencer.handle_answer(
                 &mut context.state.trust.lock().tracker,
                 recipient,
@@ -118,6 +181,7 @@ impl Deliveries {
             );
             self.handle_outputs(context, cells);
         }
+        self.parts.finish_parts(context, cells);
     }
 
     /// Passes the links that have arrived or timed out to the sequencer.
@@ -134,22 +198,39 @@ impl Deliveries {
                 proof.as_deref(),
             );
             self.handle_outputs(context, cells);
+            self.parts.finish_parts(context, cells);
         }
     }
 
     fn handle_outputs(&mut self, context: &mut Context, cells: &mut [CellClient]) {
         while let Some(output) = self.sequencer.poll_output() {
-            let shard = match &output {
+            let (shard, is_direct) = match &output {
                 Sequenced::Delivered(recipient, _)
                 | Sequenced::Superseded(recipient)
-                | Sequenced::Failed(recipient, _) => recipient.jobs[0].shard,
-                Sequenced::NeedsLink(_, heads) => heads.smaller().shard,
+                | Sequenced::Failed(recipient, _) => {
+                    recipient.part.inspect(|id| self.parts.count_answer(*id));
+                    (recipient.shard, recipient.is_direct)
+                }
+                Sequenced::NeedsLink(_, heads) => {
+                    (heads.smaller().shard, !cells[cells.len() - 1].pool.is_connected())
+                }
             };
-            let cell = &mut cells[context.state.get_cell_index(shard)];
+            let index =
+                if is_direct { context.state.get_cell_index(shard) } else { cells.len() - 1 };
+            let cell = &mut cells[index];
             match output {
                 Sequenced::Delivered(recipient, answer) => {
                     cell.pool.record_answer(recipient.node, shard);
-                    deliver_answer(context, recipient, answer);
+                    let head = answer.head();
+                    context.state.trust.lock().growth.record_head(
+                        shard,
+                        recipient.sent_at,
+                        head.size,
+                    );
+                    match recipient.part {
+                        Some(id) => self.parts.record_answer(id, answer),
+                        None => deliver_answer(context, recipient, answer),
+                    }
                 }
                 Sequenced::Superseded(Recipient { jobs, .. }) => {
                     cell.retry_jobs(
@@ -170,7 +251,8 @@ impl Deliveries {
                     };
                     let work = Work::ProveConsistency(heads, Reply::new(&link.inbox));
                     // Answers of every class wait for the link.
-                    cell.queue_job(context, Job::new(shard, Class::Narrowing, link.deadline, work));
+                    let job = Job::new(shard, Class::Narrowing, link.deadline, work);
+                    cell.queue_job(context, job.with_route(is_direct));
                     self.links.push(link);
                 }
             }
@@ -179,10 +261,9 @@ impl Deliveries {
 }
 
 fn deliver_answer(context: &mut Context, recipient: Recipient, answer: CertifiedAnswer) {
-    let Recipient { sent_at, jobs, mut recorded, .. } = recipient;
+    let Recipient { jobs, mut recorded, .. } = recipient;
     let head = answer.head().clone();
-    context.state.trust.lock().growth.record_head(head.shard, sent_at, head.size);
-    let state = (jobs[0].class == Class::Restore).then(|| answer.to_state());
+    let state = jobs.iter().any(|job| job.class == Class::Restore).then(|| answer.to_state());
     let mut results = answer.into_results();
     for job in jobs.into_iter().rev() {
         context.wakers.extend(match job.work {
@@ -196,7 +277,8 @@ fn deliver_answer(context: &mut Context, recipient: Recipient, answer: Certified
             Work::Record(_, reply) => {
                 recorded.take().and_then(|response| reply.send_result(*response))
             }
-            Work::FollowUp(..)
+            Work::Check(..)
+            | Work::FollowUp(..)
             | Work::ProveConsistency(..)
             | Work::FetchLogRoot(..)
             | Work::Connect(_)
@@ -225,6 +307,7 @@ pub(super) fn deliver_proof(
             reply.send_result(head.verify_prefix(*size, &proof)?.0)
         }
         Work::Certify(..)
+        | Work::Check(..)
         | Work::FollowUp(..)
         | Work::Record(..)
         | Work::Connect(_)

@@ -108,11 +108,12 @@ impl CellClient {
     }
 
     /// Finds a late read whose node has answered a much later request. A node that answers in order
-    /// only has a queue, and a write would wait for the same leader on any node.
+    /// only has a queue. A write would wait for the same leader on any node, and a gateway's item for the same cell.
     fn find_overtaken_read(&self, context: &mut Context) -> Option<(NodeId, u64)> {
         let has_reserve = self.hedges.budget >= HEDGE_COST + HEDGE_RESERVE;
-        let mut connections =
-            self.list_with_alternative().filter(|_| self.hedges.budget >= HEDGE_COST);
+        let mut connections = self
+            .list_with_alternative()
+            .filter(|_| self.hedges.budget >= HEDGE_COST && !self.pool.is_gateway);
         connections.find_map(|connection| {
             let (overtaking_count, delay_min) = match has_reserve {
                 true => (1, Duration::ZERO),

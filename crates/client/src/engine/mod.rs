@@ -10,9 +10,13 @@ mod connection;
 mod connector;
 mod context;
 mod delivery;
+mod gateway_calls;
+mod gateway_failover;
+mod gateway_routes;
 mod hedge_policy;
 mod hedges;
 mod node_choice;
+mod part_delivery;
 mod pings;
 mod pool;
 mod probe_results;
@@ -22,6 +26,7 @@ mod relays;
 mod requests;
 mod restore;
 mod roster;
+mod serving_set;
 mod timers;
 mod tuning;
 
@@ -33,7 +38,7 @@ use std::time::Instant;
 
 use freshledger_protocol::schedule::{CallNotice, Class, PerClass};
 use freshledger_protocol::wire::{Response, ResponseFrame};
-use freshledger_protocol::{Endpoint, Greeting, NodeId, ShardId, SignedManifest};
+use freshledger_protocol::{Endpoint, Greeting, NodeId, SignedManifest, UnixTime};
 use freshledger_verifier::InvalidProof;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -45,8 +50,9 @@ use self::connection::Health;
 use self::connection::Ping;
 pub use self::context::Action;
 use self::context::Context;
-use self::delivery::{Deliveries, deliver_proof};
+use self::delivery::{Deliveries, UnverifiedBody, deliver_proof};
 pub use self::delivery::{UnverifiedResponse, VerifiedResponse};
+use self::gateway_routes::{open_connections, reserve_nodes, send_jobs};
 use self::restore::{GreetingBarrier, deliver_hints, deliver_state_proofs};
 pub use self::timers::Timer;
 use self::timers::TimerTable;
@@ -69,7 +75,11 @@ pub struct Engine {
     link_senders: Vec<Endpoint>,
     /// No open connection has presented an older credential than this.
     credential: Arc<CurrentCredential>,
+    /// In the manifest's order, and then the client of the gateways.
     cells: Vec<CellClient>,
+    /// The dedicated gateways in that client's roster, or `None` if it must be built anew.
+    gateways: Option<Arc<[Endpoint]>>,
+    has_new_greeting: bool,
     steps: Vec<Step>,
     call_queues: PerClass<CallQueue>,
     greeting_barrier: GreetingBarrier,
@@ -81,13 +91,18 @@ impl Engine {
         state: Arc<ClientState>,
         now: Instant,
         mut generate_seed: Box<dyn FnMut() -> [u8; 32] + Send>,
+        get_unix_time: Box<dyn Fn() -> UnixTime + Send>,
     ) -> Self {
-        let seed = generate_seed();
+        let (seed, cell_count) = (generate_seed(), state.get_manifest().cells.len());
         Self {
             manifest_revision: None,
             link_senders: Vec::new(),
             credential: state.get_credential(),
-            cells: state.get_manifest().cells.iter().map(|_| CellClient::new(now)).collect(),
+            cells: (0..=cell_count)
+                .map(|index| CellClient::new(now, index == cell_count))
+                .collect(),
+            gateways: None,
+            has_new_greeting: false,
             steps: Vec::new(),
             call_queues: PerClass::default(),
             greeting_barrier: GreetingBarrier::default(),
@@ -98,6 +113,9 @@ impl Engine {
                 rng: SmallRng::from_seed(seed),
                 ranks: CallRanks::new(seed, now),
                 generate_seed,
+                get_unix_time,
+                has_direct_work: false,
+                reserved_nodes: Vec::new(),
                 actions: VecDeque::new(),
                 moved_jobs: Vec::new(),
                 wakers: Vec::new(),
@@ -141,6 +159,9 @@ impl Engine {
     /// Takes the `greeting` that came with the handshake of the authenticated `node`. Call it before
     /// [`Self::handle_handshake`].
     pub fn handle_greeting(&mut self, node: NodeId, mut greeting: Greeting) {
+        if self.record_gateways(node, greeting.gateways.take()) {
+            return;
+        }
         let voter_cell = self.context.state.get_manifest().find_node_cell(node);
         let Some(index) = voter_cell.or_else(|| self.find_cell_index(node)) else { return };
         let mut learners = greeting.learners.take().unwrap_or_default().to_vec();
@@ -158,8 +179,8 @@ impl Engine {
         for replaced in cell.pool.add_connection(context, node) {
             cell.close_connection(context, replaced, Unavailable::ReplacedNode(replaced).into());
         }
-        *context.state.cells[index].connect_failure.lock() = None;
         *context.state.get_credential().search_refusal.lock() = None;
+        *self.get_connect_failure(index).lock() = None;
     }
 
     /// Completes an [`Action::DiscoverManifest`]: verifies `manifest`, and adopts it if it is newer.
@@ -176,7 +197,7 @@ impl Engine {
         let index = self.find_cell_index(node)?;
         let pool = &self.cells[index].pool;
         let failure = ConnectionFailure::new(Some(node), &pool.find_member(node)?.address, reason);
-        *self.context.state.cells[index].connect_failure.lock() =
+        *self.get_connect_failure(index).lock() =
             Some(failure.clone()).filter(|_| !pool.is_connected());
         Some(failure)
     }
@@ -188,6 +209,7 @@ impl Engine {
         else {
             return;
         };
+        reserve_nodes(&mut self.context, &self.cells, index + 1 == self.cells.len());
         let (context, cell) = (&mut self.context, &mut self.cells[index]);
         if let Some(connector) = cell.pool.find_connector() {
             connector.handle_failure(context, node);
@@ -246,8 +268,8 @@ impl Engine {
 
     /// Notes that further bytes of an incomplete frame have arrived, so `node` is not silent.
     pub fn handle_partial_frame(&mut self, node: NodeId) {
-        let connections = self.cells.iter_mut().filter_map(|cell| cell.pool.find_connection(node));
-        connections.for_each(|connection| connection.record_partial_frame(self.context.now));
+        let connection = self.cells.iter_mut().rev().find_map(|it| it.pool.find_connection(node));
+        connection.into_iter().for_each(|it| it.record_partial_frame(self.context.now));
     }
 
     /// Takes the next verified result of [`Self::handle_frame`].
@@ -266,9 +288,11 @@ impl Engine {
                 .into_iter()
                 .for_each(|node| self.close_connection(node, "it sent an invalid proof"));
         }
+        self.adopt_gateways();
         let Self { context, cells, call_queues, .. } = self;
         self.deliveries.advance_links(context, cells);
-        cells.iter_mut().for_each(|cell| cell.handle_timers(context));
+        let first_index = if context.has_direct_work { 0 } else { cells.len() - 1 };
+        cells[first_index..].iter_mut().for_each(|cell| cell.handle_timers(context));
         queue_moved_jobs(context, cells);
         call_queues.0.iter_mut().for_each(|queue| _ = queue.release_calls(context, cells));
         for step in self.steps.drain(..) {
@@ -276,18 +300,18 @@ impl Engine {
                 // Its jobs would open connections that no call needs.
                 Some(job) if context.now >= job.deadline => {}
                 Some(job) => call_queues[job.class].admit_step(context, cells, step),
-                None => {
-                    cells.iter_mut().for_each(|cell| _ = cell.pool.route_shard(context, ShardId(0)))
-                }
+                None => open_connections(context, cells),
             }
         }
-        let held_class = self.greeting_barrier.is_closed(context, cells).then_some(Class::Restore);
-        cells.iter_mut().for_each(|cell| cell.send_jobs(context, held_class));
+        let cell_count = if context.has_direct_work { cells.len() - 1 } else { 0 };
+        let is_held = self.greeting_barrier.is_closed(context, &cells[..cell_count]);
+        let held_class = is_held.then_some(Class::Restore);
+        send_jobs(context, cells, held_class);
         // Sending drops canceled jobs, which frees credit without a further input.
         while queue_moved_jobs(context, cells)
             || call_queues.0.iter_mut().any(|queue| queue.release_calls(context, cells))
         {
-            cells.iter_mut().for_each(|cell| cell.send_jobs(context, held_class));
+            send_jobs(context, cells, held_class);
         }
         *context.state.statistics.lock() += std::mem::take(&mut context.statistics);
         context.wakers.drain(..).for_each(Waker::wake);
@@ -301,7 +325,11 @@ impl Engine {
             return;
         }
         let manifest = context.state.get_manifest();
-        self.cells.resize_with(manifest.cells.len(), || CellClient::new(context.now));
+        while self.cells.len() <= manifest.cells.len() {
+            self.cells.insert(self.cells.len() - 1, CellClient::new(context.now, false));
+        }
+        context.state.routes.update_inputs(|inputs| inputs.cell_count = manifest.cells.len());
+        self.gateways = None;
         context.state.assign_shards(&manifest);
         for (index, (client, cell)) in self.cells.iter_mut().zip(&manifest.cells).enumerate() {
             client.replace_shards(context, cell.shards);
@@ -354,7 +382,11 @@ impl Engine {
 }
 
 fn find_node_cell(cells: &[CellClient], node: NodeId) -> Option<usize> {
-    cells.iter().position(|cell| cell.pool.find_member(node).is_some())
+    let (gateway, cells) = cells.split_last()?;
+    match gateway.pool.list_open_nodes().any(|other| other == node) {
+        true => Some(cells.len()),
+        false => cells.iter().position(|cell| cell.pool.find_member(node).is_some()),
+    }
 }
 
 /// Returns whether there was any job.
@@ -417,6 +449,12 @@ fn handle_response(
             context.state.parent_hints.record_chains(&chains);
             return None;
         }
+        Response::CallPart(mut part) if cell.requests.find_request(node, id)?.call.is_some() => {
+            context.statistics.certificate_count += part.heads.len() as u64;
+            let request = cell.take_decided_jobs(context, node, id, &mut part)?;
+            let body = UnverifiedBody::Part(Arc::clone(request.call.as_ref()?), part);
+            return Some(UnverifiedResponse { state: Arc::clone(&context.state), request, body });
+        }
         _ => cell.requests.take_answered(node, id, &response)?,
     };
     cell.record_latency(context.now, id, &request, matches!(response, Response::Refused(..)));
@@ -427,12 +465,8 @@ fn handle_response(
         }
         Response::Certified(response) if let Some(pending) = request.pending.take() => {
             context.statistics.certificate_count += 1;
-            return Some(UnverifiedResponse {
-                state: Arc::clone(&context.state),
-                request,
-                pending,
-                response,
-            });
+            let body = UnverifiedBody::Certified(pending, Box::new(response));
+            return Some(UnverifiedResponse { state: Arc::clone(&context.state), request, body });
         }
         Response::StateProofs(proofs, _) => deliver_state_proofs(context, &request.jobs, proofs),
         Response::ConsistencyProof(proof) => deliver_proof(context, &request.jobs[0], proof),

@@ -36,7 +36,8 @@ impl CellClient {
         }
         let pair = nodes.map(|node| {
             let work = Work::for_unawaited_head(shard);
-            let mut job = Job::new(shard, Class::Read, now + PROBE_INTERVAL, work);
+            let mut job = Job::new(shard, Class::Read, now + PROBE_INTERVAL, work)
+                .with_route(!self.pool.is_gateway);
             // Only a first attempt is hedged.
             job.failure_count = 1;
             let mut batch = Batch::default();

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 use std::time::Instant;
 
+use freshledger_protocol::call::CheckItem;
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX};
 use freshledger_protocol::schedule::LIST_ENTRY_COST;
 use freshledger_protocol::wire::ShardRequest;
@@ -29,6 +30,9 @@ pub(super) struct Batch {
     /// Sorted by shard, and within one in the order of their reads and writes.
     pub(super) jobs: Vec<Job>,
     pub(super) shards: BTreeMap<ShardId, ShardRequest>,
+    /// Beside these, `shards` ask only for heads.
+    pub(super) checks: Vec<CheckItem>,
+    has_shard_work: bool,
     pub(super) cost: usize,
 }
 
@@ -134,6 +138,16 @@ fn find_shareable_request(job: &Job) -> Option<&ShardRequest> {
     }
 }
 
+/// Returns whether `job` can be an item of a call of checks.
+fn is_check_or_head(job: &Job) -> bool {
+    match &job.work {
+        Work::Certify(it, _) => {
+            it.reads.is_empty() && it.writes.is_empty() && it.leaf_read.is_none()
+        }
+        work => matches!(work, Work::Check(..)),
+    }
+}
+
 impl Batch {
     fn has_capacity(&self, job: &Job, cost_max: usize) -> bool {
         let Some(first) = self.jobs.first() else { return true };
@@ -141,6 +155,11 @@ impl Batch {
             return nonce == other
                 && self.cost + job.cost <= cost_max
                 && !self.shards.contains_key(&job.shard);
+        }
+        if !self.checks.is_empty() || matches!(job.work, Work::Check(..)) {
+            return !self.has_shard_work
+                && is_check_or_head(job)
+                && self.cost + job.cost <= cost_max;
         }
         let Some(request) = find_shareable_request(first).and(find_shareable_request(job)) else {
             return false;
@@ -154,7 +173,12 @@ impl Batch {
             })
     }
 
-    pub(super) fn add_job(&mut self, job: Job) {
+    pub(super) fn add_job(&mut self, mut job: Job) {
+        self.has_shard_work |= !is_check_or_head(&job);
+        if let Work::Check(item, _) = &job.work {
+            job.item_index = self.checks.len() as u32;
+            self.checks.push(item.clone());
+        }
         if let Work::Certify(request, _) | Work::FollowUp(_, request, _) = &job.work {
             let merged =
                 self.shards.entry(job.shard).or_insert_with(|| ShardRequest::new(job.shard, 0));

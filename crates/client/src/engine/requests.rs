@@ -13,7 +13,9 @@ use freshledger_verifier::PendingRequest;
 
 use super::connection::Connection;
 use super::context::{Action, Context};
+use super::gateway_calls::{SentCall, build_call};
 use super::queue::Batch;
+use super::tuning::STALLED_ITEM_DELAY;
 use crate::job::{Job, Work};
 use crate::trace::RequestTraces;
 
@@ -23,7 +25,11 @@ pub(super) struct SentRequest {
     pub(super) class: Class,
     /// `None` for a consistency proof.
     pub(super) pending: Option<Arc<PendingRequest>>,
-    /// Not empty, and sorted by shard.
+    /// Present for a call to a gateway.
+    pub(super) call: Option<Arc<SentCall>>,
+    /// Whether it no longer uses credit, because it waits for a stalled cell.
+    is_stalled: bool,
+    /// Sorted by shard. Only a part of a call may have none.
     pub(super) jobs: Vec<Job>,
     pub(super) sent_at: Instant,
     /// How long it may take, by the latencies before it was sent.
@@ -32,6 +38,21 @@ pub(super) struct SentRequest {
 }
 
 impl SentRequest {
+    /// Returns the version of the manifest that the request states.
+    pub(super) fn find_manifest_version(&self) -> Option<u64> {
+        let call_version = self.call.as_ref().map(|call| call.pending.manifest().version);
+        self.pending.as_ref().map(|pending| pending.request().manifest_version).or(call_version)
+    }
+
+    /// Moves the jobs that satisfy `predicate` into a request of their own.
+    fn split_jobs(&mut self, usage: &mut Usage, predicate: impl Fn(&Job) -> bool) -> Self {
+        let jobs: Vec<_> = self.jobs.extract_if(.., |job| predicate(job)).collect();
+        usage.cost -= if self.is_stalled { 0 } else { sum_costs(&jobs) };
+        let (pending, call, traces) =
+            (self.pending.clone(), self.call.clone(), self.traces.clone());
+        Self { jobs, pending, call, traces, ..*self }
+    }
+
     pub(super) fn is_first_attempt(&self) -> bool {
         self.jobs.iter().all(|job| job.failure_count == 0)
     }
@@ -72,6 +93,8 @@ pub(super) struct Usage {
     pub(super) last_sent_at: Option<Instant>,
     /// The requests since a node last stated the credit.
     pub(super) count_since_credit: usize,
+    /// No call below this id needs to be marked as stalled.
+    first_unmarked_id: u64,
 }
 
 #[derive(Default)]
@@ -125,51 +148,24 @@ impl SentRequests {
         batch: Batch,
         hedge_delay: Option<Duration>,
     ) {
-        let (Batch { jobs, shards, .. }, node) = (batch, connection.node);
-        let timeout = jobs.iter().map(|job| job.deadline - context.now).max().unwrap_or_default();
-        let timeout_ms = timeout.as_micros().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
-        let (id, schedule) = (context.generate_request_id(), Schedule { class, timeout_ms });
-        let encode_frame = |request| {
-            encode(&RequestFrame { id, request, schedule: Some(schedule), declaration: None })
-        };
-        let mut encode_certified = |pending: Arc<PendingRequest>| {
-            let declaration = connection.decoder.build_declaration(pending.request());
-            (encode_certified_frame(id, pending.request(), schedule, declaration), Some(pending))
-        };
-        let (payload, pending) = match &jobs[0].work {
-            Work::ProveConsistency(heads, _) => (encode_frame(heads.to_request()), None),
-            Work::FetchLogRoot(head, size, _) => {
-                (encode_frame(head.to_prefix_request(*size)), None)
+        let (mut batch, node) = (batch, connection.node);
+        let timeouts = batch.jobs.iter().map(|job| job.deadline - context.now);
+        let timeout_ms = timeouts.max().unwrap_or_default().as_micros().div_ceil(1_000);
+        let schedule = Schedule { class, timeout_ms: timeout_ms.try_into().unwrap_or(u32::MAX) };
+        let id = context.generate_request_id();
+        let (payload, pending, call) = match (&batch.jobs[0].work, &mut connection.stated_heads) {
+            (Work::Certify(..) | Work::Check(..), Some(stated)) => {
+                let (call, sent) = build_call(context, stated, &mut batch);
+                (encode(&(id, Request::Call(call), schedule)), None, Some(sent))
             }
-            &Work::FollowUp(nonce, ..) => {
-                context.statistics.follow_up_count += 1;
-                let reads = shards.into_values().map(|shard| (shard.shard, shard.reads)).collect();
-                (encode_frame(Request::FollowUp(FollowUpRequest { nonce, reads })), None)
-            }
-            Work::Connect(_) => unreachable!("a cell with a route finishes these jobs first"),
-            Work::Relay(relay) => {
-                let certified = relay.find_certified();
-                context.statistics.request_count += u64::from(certified.is_some());
-                context.statistics.follow_up_count += u64::from(relay.find_follow_up().is_some());
-                let declaration = certified.and_then(|it| connection.decoder.build_declaration(it));
-                let mut payload = encode(&(id, &relay.request, schedule));
-                payload.extend(declaration.iter().flat_map(encode));
-                (payload, None)
-            }
-            Work::Record(pending, _) => encode_certified(Arc::clone(pending)),
-            Work::Certify(..) => {
-                // The batch is closed, so the nonce is created after all of its calls began.
-                let nonce = Nonce((context.generate_seed)());
-                let shards = shards.into_values().collect();
-                let pending = context.state.trust.lock().tracker.begin_request(
-                    nonce,
-                    class == Class::Bulk,
-                    shards,
-                );
-                encode_certified(Arc::new(pending))
+            _ => {
+                let (payload, pending) =
+                    encode_batch(context, connection, id, schedule, &mut batch);
+                (payload, pending, None)
             }
         };
-        context.statistics.request_count += u64::from(pending.is_some());
+        let jobs = batch.jobs;
+        context.statistics.request_count += u64::from(pending.is_some() || call.is_some());
         context.actions.push_back(Action::Send(node, payload));
         let usage = &mut self.usage[class];
         usage.request_count += 1;
@@ -182,7 +178,17 @@ impl SentRequests {
         let traces = RequestTraces::record_request(job_traces, node, initial_node, sent_at);
         self.requests.insert(
             (node, id),
-            SentRequest { node, class, pending, jobs, sent_at, hedge_delay, traces },
+            SentRequest {
+                node,
+                class,
+                pending,
+                call,
+                is_stalled: false,
+                jobs,
+                sent_at,
+                hedge_delay,
+                traces,
+            },
         );
     }
 
@@ -195,14 +201,56 @@ impl SentRequests {
     ) -> Option<SentRequest> {
         let request = self.requests.get_mut(&(node, id))?;
         let unanswered = request.list_shards();
-        let named = list_named_shards(response, unanswered);
+        let named = match request.call {
+            Some(_) => unanswered,
+            None => list_named_shards(response, unanswered),
+        };
         if named == unanswered {
             return self.remove_request(node, id);
         }
-        let jobs: Vec<_> = request.jobs.extract_if(.., |job| named.contains(job.shard)).collect();
-        self.usage[request.class].cost -= sum_costs(&jobs);
-        let (pending, traces) = (request.pending.clone(), request.traces.clone());
-        Some(SentRequest { jobs, pending, traces, ..*request })
+        Some(request.split_jobs(&mut self.usage[request.class], |job| named.contains(job.shard)))
+    }
+
+    /// Removes the items of call `id` that have `indexes`, which it sorts.
+    pub(super) fn take_items(
+        &mut self,
+        node: NodeId,
+        id: u64,
+        indexes: &mut [u32],
+    ) -> Option<SentRequest> {
+        let request = self.requests.get_mut(&(node, id))?;
+        indexes.sort_unstable();
+        let is_named = |job: &Job| indexes.binary_search(&job.item_index).is_ok();
+        if request.jobs.iter().all(is_named) {
+            return self.remove_request(node, id);
+        }
+        Some(request.split_jobs(&mut self.usage[request.class], is_named))
+    }
+
+    /// Returns the oldest request to `node` whose id exceeds `id`.
+    pub(super) fn find_request_after(&self, node: NodeId, id: u64) -> Option<&SentRequest> {
+        self.requests.range((node, id + 1)..=(node, u64::MAX)).next().map(|(_, request)| request)
+    }
+
+    /// Frees the credit of the late calls of `class` up to `id`, of which `node` has decided items.
+    /// Otherwise the items of one stalled cell would soon hold all of it.
+    pub(super) fn release_stalled_requests(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        id: u64,
+        class: Class,
+    ) {
+        let usage = &mut self.usage[class];
+        let calls = self.requests.range_mut((node, usage.first_unmarked_id.min(id))..=(node, id));
+        for (&(_, id), request) in
+            calls.take_while(|(_, it)| now >= it.sent_at + STALLED_ITEM_DELAY)
+        {
+            if request.class == class {
+                release_usage(usage, request);
+                (request.is_stalled, usage.first_unmarked_id) = (true, id);
+            }
+        }
     }
 
     /// Removes the requests that satisfy `predicate`. Later responses to them are ignored.
@@ -217,8 +265,63 @@ impl SentRequests {
     }
 
     fn release_usage(&mut self, request: &SentRequest) {
-        let usage = &mut self.usage[request.class];
+        release_usage(&mut self.usage[request.class], request);
+    }
+}
+
+fn release_usage(usage: &mut Usage, request: &SentRequest) {
+    if !request.is_stalled {
         usage.request_count -= 1;
         usage.cost -= REQUEST_COST + sum_costs(&request.jobs);
+    }
+}
+
+/// Returns the frame of `batch`, which is no call to a gateway, with any request to verify its answers by.
+fn encode_batch(
+    context: &mut Context,
+    connection: &mut Connection,
+    id: u64,
+    schedule: Schedule,
+    batch: &mut Batch,
+) -> (Vec<u8>, Option<Arc<PendingRequest>>) {
+    let shards = std::mem::take(&mut batch.shards);
+    let encode_frame = |request| {
+        encode(&RequestFrame { id, request, schedule: Some(schedule), declaration: None })
+    };
+    let mut encode_certified = |pending: Arc<PendingRequest>| {
+        let declaration = connection.decoder.build_declaration(pending.request());
+        (encode_certified_frame(id, pending.request(), schedule, declaration), Some(pending))
+    };
+    match &batch.jobs[0].work {
+        Work::Check(..) => unreachable!("only a gateway's queue takes a check"),
+        Work::ProveConsistency(heads, _) => (encode_frame(heads.to_request()), None),
+        Work::FetchLogRoot(head, size, _) => (encode_frame(head.to_prefix_request(*size)), None),
+        &Work::FollowUp(nonce, ..) => {
+            context.statistics.follow_up_count += 1;
+            let reads = shards.into_values().map(|shard| (shard.shard, shard.reads)).collect();
+            (encode_frame(Request::FollowUp(FollowUpRequest { nonce, reads })), None)
+        }
+        Work::Connect(_) => unreachable!("a cell with a route finishes these jobs first"),
+        Work::Relay(relay) => {
+            let certified = relay.find_certified();
+            context.statistics.request_count += u64::from(certified.is_some());
+            context.statistics.follow_up_count += u64::from(relay.find_follow_up().is_some());
+            let declaration = certified.and_then(|it| connection.decoder.build_declaration(it));
+            let mut payload = encode(&(id, &relay.request, schedule));
+            payload.extend(declaration.iter().flat_map(encode));
+            (payload, None)
+        }
+        Work::Record(pending, _) => encode_certified(Arc::clone(pending)),
+        Work::Certify(..) => {
+            // The batch is closed, so the nonce is created after all of its calls began.
+            let nonce = Nonce((context.generate_seed)());
+            let shards = shards.into_values().collect();
+            let pending = context.state.trust.lock().tracker.begin_request(
+                nonce,
+                schedule.class == Class::Bulk,
+                shards,
+            );
+            encode_certified(Arc::new(pending))
+        }
     }
 }

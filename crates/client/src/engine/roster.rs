@@ -18,6 +18,8 @@ pub(super) struct Roster {
     pub(super) nodes: Vec<Endpoint>,
     voters: Vec<NodeId>,
     is_fixed: bool,
+    /// Of gateways, the nodes outside the serving set. They are tried after all others have failed.
+    pub(super) fallback_nodes: Vec<NodeId>,
 }
 
 impl Roster {
@@ -50,6 +52,22 @@ impl Roster {
 
     pub(super) fn has_voters(&self, members: &[Member]) -> bool {
         self.voters.iter().eq(members.iter().map(|member| &member.id))
+    }
+
+    /// Adopts the `serving` set and the `other` voters. A node that `is_connected` stays.
+    pub(super) fn replace_gateways(
+        &mut self,
+        (serving, other): (Vec<Endpoint>, Vec<Endpoint>),
+        is_connected: impl Fn(NodeId) -> bool,
+        rng: &mut SmallRng,
+    ) {
+        self.nodes.retain(|node| {
+            is_connected(node.id) && serving.iter().chain(&other).all(|it| it.id != node.id)
+        });
+        self.nodes.extend(other);
+        self.fallback_nodes = self.nodes.iter().map(|node| node.id).collect();
+        self.nodes.extend(serving);
+        self.nodes.shuffle(rng);
     }
 
     /// Replaces the learners by those that a greeting has `advertised`, and returns the new ones.

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::limits::REQUEST_BYTES_MAX;
-use freshledger_protocol::schedule::SILENCE_MAX;
+use freshledger_protocol::limits::{CALL_CHECKS_MAX, REQUEST_BYTES_MAX};
+use freshledger_protocol::schedule::{ITEM_COST, SILENCE_MAX};
 
 use crate::backoff::Backoff;
 
@@ -105,7 +105,17 @@ pub(super) const CONNECTION_LIFETIME: Duration = Duration::from_secs(600);
 /// The limit on work that no caller's timeout bounds: a link between heads, and a connection attempt.
 pub(super) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The time between two switches of a client's gateways.
+pub(super) const GATEWAY_SWITCH_BACKOFF: Backoff = Backoff::from_millis(500, 8_000);
+/// The failures of a job after which each refusal suggests another gateway, and no delay does.
+pub(super) const GATEWAY_REFUSAL_COUNT_MAX: u32 = 2;
+/// Items that a later call has overtaken stop using credit after this time, because their cell has stalled.
+pub(super) const STALLED_ITEM_DELAY: Duration = Duration::from_millis(100);
+/// A client of a gateway closes its connections to a cell that has had no job for this long.
+pub(super) const DIRECT_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
 const _: () = {
+    assert!(BATCH_COST_MAX / (2 * ITEM_COST) <= CALL_CHECKS_MAX);
     // A write costs twice its bytes.
     assert!(BATCH_COST_MAX / 2 < REQUEST_BYTES_MAX);
     // A notice that TCP must send again, after 200 ms, still arrives in time.

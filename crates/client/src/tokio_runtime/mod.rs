@@ -66,8 +66,12 @@ impl Runtime for TokioRuntime {
     fn submit_step(&self, step: Step) {
         let (steps, _) = self.driver.get_or_init(|| {
             let (sender, receiver) = unbounded_channel();
-            let engine =
-                Engine::new(Arc::clone(&self.state), self.get_time(), Box::new(generate_seed));
+            let engine = Engine::new(
+                Arc::clone(&self.state),
+                self.get_time(),
+                Box::new(generate_seed),
+                Box::new(|| SystemTime::now().into()),
+            );
             let tls = self.node_tls.clone().unwrap_or_else(|| ClientTls::new(&self.state.root_key));
             let driver = tokio::spawn(run_driver(Arc::clone(&self.state), tls, engine, receiver));
             let reporter = tokio::spawn(report_forks_persistently(Arc::clone(&self.state)));

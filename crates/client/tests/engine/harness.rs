@@ -14,8 +14,8 @@ use freshledger_protocol::wire::{
     Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
 };
 use freshledger_protocol::{
-    AvoidedShares, Cell, Chain, Credential, CredentialId, CredentialRole, Epoch, Greeting,
-    Manifest, Member, NodeId, ShardId, ShardMask, Signed, decode, encode,
+    AvoidedShares, Cell, Chain, Credential, CredentialId, CredentialRole, Endpoint, Epoch,
+    Greeting, Manifest, Member, NodeId, ShardId, ShardMask, Signed, decode, encode,
 };
 
 use crate::ledger::{Ledger, derive_node_key};
@@ -119,7 +119,7 @@ impl Received {
 }
 
 pub(crate) struct Connection {
-    sent_sizes: [u64; 64],
+    pub(crate) sent_sizes: [u64; 64],
     /// The id of the last `WatchMember` request, and its member.
     pub(crate) watch: Option<(u64, NodeId)>,
 }
@@ -132,6 +132,8 @@ pub(crate) struct Harness {
     pub(crate) zone_round_trip: Duration,
     /// What each greeting says. `None` gives the nodes of the previous release.
     pub(crate) shares: Option<AvoidedShares>,
+    /// The dedicated gateways in each greeting. With `None`, no node serves calls.
+    pub(crate) gateways: Option<Arc<[Endpoint]>>,
     pub(crate) is_tcp_acknowledged: bool,
     pub(crate) connections: BTreeMap<NodeId, Connection>,
     pub(crate) requests: VecDeque<Received>,
@@ -182,6 +184,7 @@ impl Harness {
             states: [NodeState::Live; _],
             zone_round_trip: Duration::ZERO,
             shares: None,
+            gateways: None,
             is_tcp_acknowledged: false,
             connections: BTreeMap::new(),
             requests: VecDeque::new(),
@@ -382,10 +385,9 @@ impl Harness {
             SocketEvent::Connected => self.engine.handle_connected(node),
             SocketEvent::Handshake => {
                 self.connections.insert(node, Connection { sent_sizes: [0; _], watch: None });
-                if self.shares.is_some() {
-                    let greeting = Greeting { shares: self.shares.clone(), ..Greeting::default() };
-                    self.engine.handle_greeting(node, greeting);
-                }
+                let (shares, gateways) = (self.shares.clone(), self.gateways.clone());
+                self.engine
+                    .handle_greeting(node, Greeting { shares, gateways, ..Greeting::default() });
                 self.engine.handle_handshake(node);
             }
             SocketEvent::Failed(reason) => {

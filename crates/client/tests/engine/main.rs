@@ -10,6 +10,7 @@ mod connections;
 mod credits;
 mod failover;
 mod final_deletions;
+mod gateways;
 mod harness;
 mod heads;
 #[path = "../mock/ledger.rs"]

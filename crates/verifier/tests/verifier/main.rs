@@ -1,6 +1,7 @@
 //! Tests of the verifier against responses from the real state machine and prover.
 
 mod account_filter;
+mod calls;
 mod chain_interleavings;
 mod checks;
 mod compact;

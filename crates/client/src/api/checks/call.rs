@@ -34,6 +34,8 @@ pub(crate) struct CheckCall<'a> {
     pub(super) evaluated_bytes: usize,
     /// Whether the deadline passed during an evaluation, so that no further step is evaluated.
     pub(super) is_expired: bool,
+    /// Whether the checks have yet to go to a gateway. No step of their own has then started.
+    pub(super) needs_gateway_step: bool,
 }
 
 impl<'a> CheckCall<'a> {
@@ -70,8 +72,12 @@ impl<'a> CheckCall<'a> {
             decided_count: 0,
             evaluated_bytes: 0,
             is_expired: false,
+            // A gateway would not tell which cells a check needs.
+            needs_gateway_step: !context.is_direct && avoided_cells.is_none(),
         };
-        call.start_first_round();
+        if !call.needs_gateway_step {
+            call.start_first_round();
+        }
         call
     }
 
@@ -90,6 +96,9 @@ impl<'a> CheckCall<'a> {
 
     pub(crate) async fn run_steps(mut self) -> Vec<Result<CheckResult, Error>> {
         let CallContext { runtime, deadline, .. } = self.reads.call.context;
+        if self.needs_gateway_step {
+            self.run_gateway_step(Vec::new()).await;
+        }
         while self.decided_count < self.checks.len() {
             while self.has_unsent_step() && !self.reads.wait_for_earlier_read().await {
                 self.replan_waiting_checks().await;

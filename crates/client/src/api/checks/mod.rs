@@ -1,6 +1,7 @@
 //! Access checks. A [`CheckCall`] performs the reads that each [`PlannedCheck`] asks for.
 
 mod call;
+mod gateway_step;
 mod hinted_reads;
 mod restarts;
 mod results;

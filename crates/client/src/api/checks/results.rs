@@ -1,5 +1,6 @@
 //! Passes the results of a call's reads to its checks, and evaluates those whose step has ended.
 
+use freshledger_protocol::UnixTime;
 use freshledger_verifier::{CheckResult, ProvenRead};
 
 use super::CheckCall;
@@ -128,7 +129,7 @@ impl CheckCall<'_> {
 
     /// Finishes the check at `check_index`, or else plans its next step. Returns whether it has finished.
     fn evaluate_check(&mut self, check_index: usize) -> bool {
-        let CallContext { runtime, state, .. } = self.reads.call.context;
+        let runtime = self.reads.call.context.runtime;
         let (running, now) = (self.checks[check_index].unwrap_running(), runtime.get_unix_time());
         running.check.set_client_time(now);
         self.evaluated_bytes += running.held_bytes + self.shared.largest_bytes;
@@ -138,6 +139,19 @@ impl CheckCall<'_> {
             self.share.set_held_bytes(&mut running.held_bytes, byte_count);
             return false;
         };
+        self.finish_check(check_index, result.map_err(Error::from), now);
+        true
+    }
+
+    /// Takes the `result` that a running check has by the client's clock `now`.
+    pub(super) fn finish_check(
+        &mut self,
+        check_index: usize,
+        result: Result<CheckResult, Error>,
+        now: UnixTime,
+    ) {
+        let CallContext { runtime, state, .. } = self.reads.call.context;
+        let running = self.checks[check_index].unwrap_running();
         if let Ok(CheckResult { signers_time: Some(signers_time), .. }) = result {
             state.clock_alert.compare_clocks(
                 signers_time,
@@ -146,8 +160,7 @@ impl CheckCall<'_> {
             );
         }
         self.share.set_held_bytes(&mut running.held_bytes, 0);
-        self.checks[check_index] = CheckState::Finished(result.map_err(Error::from));
+        self.checks[check_index] = CheckState::Finished(result);
         self.decided_count += 1;
-        true
     }
 }

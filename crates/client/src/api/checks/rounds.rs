@@ -11,7 +11,7 @@ use smallvec::smallvec;
 
 use super::CheckCall;
 use super::hinted_reads::HintedReads;
-use super::running_check::ReadTag;
+use super::running_check::{CheckState, ReadTag};
 use crate::api::check_budget::RESULT_BYTES;
 
 /// The reads of the document and of the account.
@@ -25,14 +25,16 @@ const SAMPLE_CHECK_COUNT: usize = 32;
 
 impl CheckCall<'_> {
     pub(super) fn start_first_round(&mut self) {
-        let sample_stride = match self.checks.len() {
+        let is_running = |index: &usize| matches!(self.checks[*index], CheckState::Running(_));
+        let indexes = Vec::from_iter((0..self.checks.len()).filter(is_running));
+        let sample_stride = match indexes.len() {
             ..=INITIAL_CHECKS_MAX => 1,
             // An odd stride samples both kinds of a batch that alternates between two.
             count => (count / SAMPLE_CHECK_COUNT) | 1,
         };
-        self.reads.reserve_reads(FIRST_STEP_READS_MAX * self.checks.len().div_ceil(sample_stride));
-        for check_index in 0..self.checks.len() {
-            let is_started = check_index.is_multiple_of(sample_stride)
+        self.reads.reserve_reads(FIRST_STEP_READS_MAX * indexes.len().div_ceil(sample_stride));
+        for (position, check_index) in indexes.into_iter().enumerate() {
+            let is_started = position.is_multiple_of(sample_stride)
                 && self.share.admits_check()
                 && self.start_step(check_index).is_some();
             if !is_started {

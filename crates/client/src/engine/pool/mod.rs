@@ -1,5 +1,7 @@
 //! A cell's connections: one in use, and a spare in another zone. Each one's node watches the other.
 
+mod gateways;
+
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -23,6 +25,10 @@ use super::tuning::{
 };
 
 pub(super) struct Pool {
+    /// Whether its nodes are gateways. All shards then take one route, under the name of shard 0.
+    pub(super) is_gateway: bool,
+    /// The zone of the gateway that has last won a race to be the nearest.
+    nearest_zone: Option<String>,
     roster: Roster,
     /// In order of preference.
     connections: Vec<Connection>,
@@ -51,8 +57,10 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub(super) fn new(now: Instant) -> Self {
+    pub(super) fn new(now: Instant, is_gateway: bool) -> Self {
         Self {
+            is_gateway,
+            nearest_zone: None,
             roster: Roster::default(),
             connections: Vec::new(),
             connector: None,
@@ -111,6 +119,16 @@ impl Pool {
     /// Lists the connected nodes, which may be learners.
     pub(super) fn list_connected_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.connections.iter().map(|connection| connection.node)
+    }
+
+    /// Lists the nodes with a socket in any state.
+    pub(super) fn list_open_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let attempts = self.connector.iter().flat_map(|(it, _)| it.list_open_candidates());
+        self.list_connected_nodes().chain(attempts.map(|member| member.id))
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.connections.is_empty() && self.connector.is_none()
     }
 
     pub(super) fn find_connector(&mut self) -> Option<&mut Connector> {
@@ -209,10 +227,15 @@ impl Pool {
         let kept_member =
             kept_node.filter(|_| !self.is_degraded).and_then(|it| self.find_member(it));
         let mut candidates = list_candidates(&self.roster.nodes, &self.connections, kept_member);
-        self.roster.order_candidates(&mut candidates, self.prefers_voters(context.now));
-        let postponed_node = self.silent_node.filter(|_| candidates.len() > 1);
-        self.connector =
-            Some((Connector::new(candidates, postponed_node, context.now), context.now));
+        let prefers_nearest = self.is_gateway && !kept_node.is_some_and(|it| self.is_nearest(it));
+        if !self.is_gateway {
+            self.roster.order_candidates(&mut candidates, self.prefers_voters(context.now));
+        }
+        let mut postponed_nodes = self.roster.fallback_nodes.clone();
+        postponed_nodes.extend(self.silent_node.filter(|_| candidates.len() > 1));
+        let mut connector = Connector::new(candidates, &postponed_nodes, context.now);
+        connector.prefers_nearest = prefers_nearest;
+        self.connector = Some((connector, context.now));
     }
 
     /// Avoids `node` until its next frame. If that leaves no connection, it opens one.
@@ -259,11 +282,14 @@ impl Pool {
         let (now, shares) = (context.now, self.greeting_shares.take());
         let Some((connector, _)) = &mut self.connector else { return Vec::new() };
         self.was_queued = connector.admission_time.is_some();
+        let is_nearest = connector.prefers_nearest;
         let Some(connect_time) = connector.take_connection(node, now) else { return Vec::new() };
         if self.connections.is_empty() {
             self.outage_duration = now - connector.started_at;
         }
-        let mut connection = Connection::new(context, node, connect_time, shares.is_some());
+        let has_shares = shares.is_some() || self.is_gateway;
+        let mut connection = Connection::new(context, node, connect_time, has_shares);
+        connection.stated_heads = self.is_gateway.then(Box::default);
         self.is_degraded = shares.as_ref().is_some_and(|it| it.count_down() >= CELL_SIZE - QUORUM);
         let may_move = self.connections.is_empty();
         let is_redirected =
@@ -287,13 +313,17 @@ impl Pool {
         if !is_redirected {
             self.stop_connector(context);
         }
-        if is_redirected || self.adopt_learners(context, node, may_move) {
+        if is_redirected || !self.is_gateway && self.adopt_learners(context, node, may_move) {
             // It is used only if no other node answers, and the next connection replaces it.
             connection.record_health(Health::Down);
         } else {
             self.schedule_next_connection(context, kept_node.is_some());
         }
-        self.connections.push(connection);
+        if is_nearest {
+            self.nearest_zone = self.find_member(node).map(|member| member.zone.clone());
+        }
+        let is_preferred = is_nearest && !kept_node.is_some_and(|it| self.is_nearest(it));
+        self.connections.insert(if is_preferred { 0 } else { self.connections.len() }, connection);
         self.roster.nodes.sort_by_key(|member| member.id == node);
         context.statistics.connection_count += 1;
         replaced
@@ -318,7 +348,7 @@ impl Pool {
         candidates.retain(|candidate| candidate.id != node);
         candidates.sort_by_key(|candidate| !added.contains(&candidate.id));
         self.roster.order_candidates(&mut candidates, false);
-        self.connector = Some((Connector::new(candidates, None, context.now), context.now));
+        self.connector = Some((Connector::new(candidates, &[], context.now), context.now));
         true
     }
 
@@ -398,6 +428,7 @@ impl Pool {
         shards: ShardMask,
         is_lagging: bool,
     ) {
+        let shards = if self.is_gateway { ShardId(0).into() } else { shards };
         let Some(connection) = self.find_connection(node) else { return };
         connection.is_unreliable |= !is_lagging;
         connection.refused_shards = connection.refused_shards | shards;
@@ -410,6 +441,7 @@ impl Pool {
     pub(super) fn record_answer(&mut self, node: NodeId, shard: ShardId) {
         (self.silent_connection_count, self.silent_node, self.refusal_period) = (0, None, None);
         self.outage_duration = Duration::ZERO;
+        let shard = if self.is_gateway { ShardId(0) } else { shard };
         if let Some(connection) = self.find_connection(node) {
             connection.refused_shards.remove(shard);
             connection.refused_at.take_if(|_| connection.refused_shards.is_empty());
@@ -450,6 +482,7 @@ impl Pool {
                 if has_alternative { self.silent_connection_count } else { u32::MAX };
             let closing_time = connection.find_closing_time(doubling_count, other_delay);
             if !has_alternative
+                && !self.is_gateway
                 && suspicion_time.is_some_and(|time| context.has_reached(Timer::Silence, time))
             {
                 self.request_connection(context);
@@ -486,7 +519,7 @@ impl Pool {
             }
         }
         self.connections.sort_by_key(|it| it.is_unreliable && it.refused_at.is_some());
-        if let [first, spare] = &mut self.connections[..] {
+        if let ([first, spare], false) = (&mut self.connections[..], self.is_gateway) {
             spare.watch_member(context, first.node);
             first.watch_member(context, spare.node);
         }

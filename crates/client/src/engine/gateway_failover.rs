@@ -1,0 +1,95 @@
+//! Leaves a gateway that is silent, answers no call, or cannot reach a cell.
+//!
+//! No peer watches a gateway for its clients, so a silent one gets a ping. A stalled cell looks like a
+//! faulty gateway, but on every one. So its items only switch between the client's two connections, at
+//! growing intervals, and never make the other items wait.
+
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::NodeId;
+use freshledger_protocol::schedule::Class;
+use freshledger_protocol::wire::Refusal;
+
+use super::cell::CellClient;
+use super::context::Context;
+use super::requests::SentRequest;
+use super::timers::Timer;
+use super::tuning::{
+    AVOIDANCE_DURATION, GATEWAY_REFUSAL_COUNT_MAX, GATEWAY_SWITCH_BACKOFF, SILENCE_BACKOFF,
+};
+use crate::Unavailable;
+
+/// The recent switches between a client's two gateways.
+#[derive(Default)]
+pub(super) struct Switches {
+    count: u32,
+    /// The earliest time of the next one.
+    next_at: Option<Instant>,
+}
+
+impl CellClient {
+    pub(super) fn watch_gateways(&mut self, context: &mut Context) {
+        while let Some(node) = self.pool.ping_silent_gateways(context) {
+            self.pool.mark_unresponsive(context, node);
+        }
+        if let Some(node) = self.find_hung_gateway(context)
+            && self.switch_gateway(context, node)
+        {
+            self.retry_requests(context, node, &Unavailable::SilentNode(node).into());
+        }
+    }
+
+    /// Sets the timers of [`Self::watch_gateways`] for the calls that were just sent.
+    pub(super) fn set_gateway_timers(&mut self, context: &mut Context) {
+        self.pool.ping_silent_gateways(context);
+        self.find_hung_gateway(context);
+    }
+
+    /// Returns the preferred gateway if it has decided nothing of a late call, or of any later one.
+    fn find_hung_gateway(&self, context: &mut Context) -> Option<NodeId> {
+        let connection = self.pool.find_preferred_connection()?;
+        let request = self.requests.find_request_after(connection.node, connection.answered_id)?;
+        let half_timeout = (request.jobs[0].deadline - request.sent_at) / 2;
+        let delay = match request.class {
+            // These may wait for their admission on any node.
+            Class::Restore | Class::Bulk => half_timeout.max(SILENCE_BACKOFF.initial),
+            _ => half_timeout.clamp(
+                connection.suspicion_delay,
+                SILENCE_BACKOFF.initial.max(connection.suspicion_delay),
+            ),
+        };
+        (request.jobs[0].failure_count < GATEWAY_REFUSAL_COUNT_MAX
+            && context.has_reached(Timer::Hedge, request.sent_at + delay))
+        .then_some(connection.node)
+    }
+
+    pub(super) fn handle_item_refusal(
+        &mut self,
+        context: &mut Context,
+        request: SentRequest,
+        refusal: Refusal,
+    ) {
+        let is_lasting = context.now >= request.sent_at + SILENCE_BACKOFF.initial / 2
+            || request.jobs.iter().any(|job| job.failure_count >= GATEWAY_REFUSAL_COUNT_MAX);
+        let node = request.node;
+        if self.retry_refused_jobs(context, request, refusal) && is_lasting {
+            self.switch_gateway(context, node);
+        }
+    }
+
+    /// Prefers the spare to `node`, or opens one. Returns whether it has switched.
+    fn switch_gateway(&mut self, context: &mut Context, node: NodeId) -> bool {
+        let Switches { count, next_at } = &mut self.switches;
+        if next_at.is_some_and(|time| !context.has_reached(Timer::Hedge, time))
+            || !self.pool.leave_gateway(context, node)
+        {
+            return false;
+        }
+        if next_at.is_some_and(|time| context.now >= time + AVOIDANCE_DURATION) {
+            *count = 0;
+        }
+        let delay: Duration = GATEWAY_SWITCH_BACKOFF.compute_delay(*count, &mut context.rng);
+        (*count, *next_at) = (*count + 1, Some(context.now + delay));
+        true
+    }
+}

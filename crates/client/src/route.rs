@@ -1,0 +1,106 @@
+//! Whether a client's calls go through a gateway, or directly to each cell that they need.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use freshledger_protocol::Endpoint;
+use parking_lot::Mutex;
+
+/// Up to this many cells, a client without dedicated gateways connects to each.
+/// `journal/gateway-routes.md` has the measurements.
+const DIRECT_CELL_COUNT_MAX: usize = 1;
+/// The same for a restore, whose bytes a voter would send a second time.
+const DIRECT_RESTORE_CELL_COUNT_MAX: usize = 3;
+
+/// The argument of [`Client::set_route`](crate::Client::set_route).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Route {
+    /// Through a gateway, unless the cluster is small and has no dedicated ones.
+    #[default]
+    Automatic,
+    /// One connection and one spare for each cell.
+    Direct,
+    /// Through a gateway, if the nodes serve as gateways.
+    Gateway,
+}
+
+/// What the nodes' greetings have said about gateways.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) enum Gateways {
+    #[default]
+    Unknown,
+    /// The cluster is below format version 5.
+    Unsupported,
+    /// Every node is one. These have no other work.
+    Dedicated(Arc<[Endpoint]>),
+}
+
+/// All that the choice depends on.
+#[derive(Default)]
+pub(crate) struct RouteInputs {
+    pub(crate) route: Route,
+    pub(crate) gateways: Gateways,
+    pub(crate) cell_count: usize,
+    pub(crate) has_fixed_coordinator: bool,
+}
+
+impl RouteInputs {
+    fn is_direct(&self, cell_count_max: usize) -> bool {
+        match (self.route, &self.gateways) {
+            _ if self.has_fixed_coordinator => true,
+            (Route::Direct, _) | (_, Gateways::Unsupported) => true,
+            (Route::Gateway, _) => false,
+            // A wrong guess costs one handshake, and a few direct connections cost little more.
+            (_, Gateways::Unknown) => self.cell_count <= DIRECT_RESTORE_CELL_COUNT_MAX,
+            (_, Gateways::Dedicated(nodes)) => {
+                nodes.is_empty() && self.cell_count <= cell_count_max
+            }
+        }
+    }
+}
+
+/// The present choice, which every call reads without a lock.
+#[derive(Default)]
+pub(crate) struct RouteChoice {
+    inputs: Mutex<RouteInputs>,
+    is_direct: AtomicBool,
+    is_restore_direct: AtomicBool,
+}
+
+impl RouteChoice {
+    pub(crate) fn new(cell_count: usize, has_fixed_coordinator: bool) -> Self {
+        let choice = Self::default();
+        choice.update_inputs(|inputs| {
+            *inputs = RouteInputs { cell_count, has_fixed_coordinator, ..RouteInputs::default() }
+        });
+        choice
+    }
+
+    pub(crate) fn update_inputs(&self, update: impl FnOnce(&mut RouteInputs)) {
+        let mut inputs = self.inputs.lock();
+        update(&mut inputs);
+        self.is_direct.store(inputs.is_direct(DIRECT_CELL_COUNT_MAX), Ordering::Relaxed);
+        let is_restore_direct = inputs.is_direct(DIRECT_RESTORE_CELL_COUNT_MAX);
+        self.is_restore_direct.store(is_restore_direct, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_direct(&self) -> bool {
+        self.is_direct.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn is_restore_direct(&self) -> bool {
+        self.is_restore_direct.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn is_unsupported(&self) -> bool {
+        self.inputs.lock().gateways == Gateways::Unsupported
+    }
+
+    /// Returns the dedicated gateways, if the nodes are known to serve as gateways.
+    pub(crate) fn find_gateways(&self) -> Option<Arc<[Endpoint]>> {
+        match &self.inputs.lock().gateways {
+            Gateways::Dedicated(nodes) => Some(Arc::clone(nodes)),
+            Gateways::Unknown | Gateways::Unsupported => None,
+        }
+    }
+}
