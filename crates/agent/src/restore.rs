@@ -5,7 +5,7 @@
 //! each cell serves both that call and readiness. `journal/agent-restore.md` has the alternatives.
 
 use freshledger_client::{CheckBudget, CheckResult, Client, Error};
-use freshledger_protocol::{Identifier, Principal};
+use freshledger_protocol::{Identifier, Principal, Role};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard};
 use tokio::time::Instant;
@@ -19,11 +19,20 @@ struct Allowance {
     used_count: usize,
 }
 
-/// Whether a response states the versions of its checks. Proving one can cost a restore a second nonce.
+/// What the checks of a request prove besides their decisions.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Versions {
-    Reported,
-    Omitted,
+pub(crate) enum Detail<'a> {
+    /// The highest role and the version. Proving that can cost a restore a second nonce.
+    Versions,
+    HighestRoles,
+    /// Only whether each check's principal has the role at its index.
+    Decisions(&'a [Role]),
+}
+
+impl<'a> Detail<'a> {
+    pub(crate) fn list_sufficient_roles(self) -> &'a [Role] {
+        if let Self::Decisions(roles) = self { roles } else { &[] }
+    }
 }
 
 /// How a batch of checks is sent.
@@ -77,26 +86,24 @@ impl Restore {
         client: &Client,
         budget: Option<&CheckBudget>,
         checks: &[(Identifier, Principal)],
-        versions: Versions,
+        detail: Detail<'_>,
     ) -> Vec<Result<CheckResult, Error>> {
         if checks.is_empty() {
             return Vec::new();
         }
         let mode =
             self.allowance.lock().choose_mode(checks.len(), self.shard_count, Instant::now());
-        match mode {
-            CheckMode::Restore => {
-                let _head_fetch = self.head_fetches.try_read();
-                let client = client.with_check_budget(budget);
-                match versions {
-                    Versions::Reported => client.restore_checks(checks).await,
-                    Versions::Omitted => client.restore_decisions(checks).await,
-                }
-            }
-            CheckMode::RestorePriority => {
-                client.with_restore_priority().with_check_budget(budget).check_many(checks).await
-            }
-            CheckMode::Read => client.with_check_budget(budget).check_many(checks).await,
+        let restore_client =
+            (mode == CheckMode::RestorePriority).then(|| client.with_restore_priority());
+        let client = restore_client.as_ref().unwrap_or(client).with_check_budget(budget);
+        let client = client.with_sufficient_roles(detail.list_sufficient_roles());
+        if mode != CheckMode::Restore {
+            return client.check_many(checks).await;
+        }
+        let _head_fetch = self.head_fetches.try_read();
+        match detail {
+            Detail::Versions => client.restore_checks(checks).await,
+            _ => client.restore_decisions(checks).await,
         }
     }
 

@@ -14,6 +14,7 @@ use freshledger_verifier::{ProvenRead, ResultSet};
 use parking_lot::Mutex;
 
 use crate::PlannedCheck;
+use crate::planned_check::is_chain_read;
 
 /// Fills a hash table of 16,384 slots, which takes about 1 MiB.
 const PARENT_ENTRIES_MAX: usize = 14_336;
@@ -91,9 +92,9 @@ impl ParentHints {
             return;
         }
         let mut tables = self.0.get_or_init(Box::default).lock();
-        for result in results {
-            let Read::Access { object, .. } = result.read() else { continue };
-            tables.parents.set_value(object.digest, result.parent_key().map(|it| it.digest));
+        for result in results.iter().filter(|result| is_chain_read(result.read())) {
+            let digest = result.read().object().digest;
+            tables.parents.set_value(digest, result.parent_key().map(|it| it.digest));
         }
     }
 

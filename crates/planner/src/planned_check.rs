@@ -2,7 +2,8 @@
 //!
 //! The first step reads the document and the account. Each later one reads what the verifier still
 //! lacks, and any further read only saves a step. Without a parent or an expiry, a check takes at most
-//! two steps, or four with groups. Each ancestor adds one, unless it was predicted.
+//! two steps, or four with groups. Each ancestor adds one, unless it was predicted, and so does each
+//! level of nested groups.
 
 use freshledger_protocol::{Identifier, ObjectKey, ObjectKind, Principal, Read, Role, UnixTime};
 use freshledger_verifier::{
@@ -29,18 +30,18 @@ pub struct PlannedCheck {
 impl PlannedCheck {
     /// Starts a check of `principal`'s access to `document`.
     pub fn new(document: &Identifier, principal: Principal) -> Self {
-        Self::for_query(Query::for_document(
-            ObjectKey::for_document(document),
-            principal,
-            Goals::ALL,
-        ))
+        Self::with_goals(document, principal, Goals::ALL)
+    }
+
+    /// Like [`Self::new`], and proves only `goals`.
+    pub fn with_goals(document: &Identifier, principal: Principal, goals: Goals) -> Self {
+        Self::for_query(Query::for_document(ObjectKey::for_document(document), principal, goals))
     }
 
     /// Starts a check that repeats no read for [`CheckResult::version`], and omits it instead. It
     /// also omits the role that a trashed document would give.
     pub fn for_restore(document: &Identifier, principal: Principal) -> Self {
-        let document = ObjectKey::for_document(document);
-        Self::for_query(Query::for_document(document, principal, Goals::RESTORE))
+        Self::with_goals(document, principal, Goals::RESTORE)
     }
 
     /// Starts a check that finds out whether `document` is trashed or deleted through an ancestor.
@@ -134,14 +135,16 @@ impl PlannedCheck {
         shared_results: &ResultSet,
         predict_objects: impl FnOnce(&ObjectKey) -> Vec<ObjectKey>,
     ) -> Vec<Read> {
-        let document = self.reads.iter().rfind(|read| matches!(read, Read::Access { .. }));
+        let document = self.reads.iter().rfind(|read| is_chain_read(read));
         let Some(document) = document.filter(|read| self.driver.find_result(read).is_none()) else {
             return Vec::new();
         };
         let (query, mut reads) = (self.driver.get_query(), Vec::new());
+        let is_access = matches!(document, Read::Access { .. });
         for object in predict_objects(document.object()) {
             let read = match object.kind {
-                ObjectKind::Document => query.build_access_read(object),
+                ObjectKind::Document if is_access => query.build_access_read(object),
+                ObjectKind::Document => Read::Header { object },
                 ObjectKind::Group if self.may_inherit_group_role => {
                     query.build_membership_read(object)
                 }
@@ -165,18 +168,21 @@ impl PlannedCheck {
         shared_results: &ResultSet,
         read: &Read,
     ) -> bool {
-        let Read::Access { object, .. } = read else {
+        if !is_chain_read(read) {
             return self.list_missing_reads(results, shared_results).contains(read);
-        };
+        }
         // An evaluation would also visit every grant, once for each ancestor.
         let query = self.driver.get_query();
-        let find_document = |object| {
-            let read = query.build_access_read(object);
+        let find_result = |read: Read| {
             let result = results.iter().rfind(|result| *result.read() == read);
             result.or_else(|| self.find_earlier_result(&read, shared_results)).map(|it| &**it)
         };
-        find_document(*query.get_subject_read().object())
-            .is_some_and(|it| Chain::new(it, find_document).end == ChainEnd::Unread(*object))
+        let find_document = |object| {
+            find_result(query.build_access_read(object))
+                .or_else(|| find_result(Read::Header { object }))
+        };
+        find_result(*query.get_subject_read())
+            .is_some_and(|it| Chain::new(it, find_document).end == ChainEnd::Unread(*read.object()))
     }
 
     /// Appends a read that is or may become one of [`Self::list_dependent_reads`] to the current step.
@@ -220,4 +226,10 @@ impl PlannedCheck {
         self.reads = list_next_reads(conclusion, self.finished_step_count == 1);
         None
     }
+}
+
+/// Returns whether the result of `read` can be a document of a check's chain.
+pub(crate) fn is_chain_read(read: &Read) -> bool {
+    read.object().kind == ObjectKind::Document
+        && matches!(read, Read::Access { .. } | Read::Entry { .. } | Read::Header { .. })
 }

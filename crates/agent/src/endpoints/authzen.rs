@@ -16,7 +16,7 @@ use crate::error::{ApiError, ErrorKind};
 use crate::input::Batch;
 use crate::json_types::{Keyword, Object, Optional, UniqueKeys};
 use crate::response::{ApiResult, Response, attach_permit, build_success};
-use crate::restore::Versions;
+use crate::restore::Detail;
 
 pub(crate) const EVALUATION_PATH: &str = "/access/v1/evaluation";
 pub(crate) const EVALUATIONS_PATH: &str = "/access/v1/evaluations";
@@ -207,7 +207,7 @@ pub(crate) async fn handle_evaluation(state: &State, input: EvaluationInput) -> 
     let defaults = EvaluationInput::default();
     let output = match input.apply_defaults(&defaults).map_err(describe_missing_field)?.to_check() {
         Ok(((document, principal), role)) => EvaluationOutput::new(
-            state.check_single(document, principal, Versions::Omitted).await?.decision,
+            state.check_single(document, principal, Detail::Decisions(&[role])).await?.decision,
             role,
         ),
         Err(denial) => denial.into(),
@@ -242,7 +242,8 @@ pub(crate) async fn handle_evaluations(state: &State, input: EvaluationsInput) -
     // An item of three bytes stands for a whole check.
     let body_permit = state.body_budget.reserve_expansion(byte_count)?;
     // One round for all items is faster than a short circuit with a round for each.
-    let (results, _permit) = state.check_batch(&checks, Versions::Omitted).await?;
+    let roles = Vec::from_iter(required_roles.iter().flatten().copied());
+    let (results, _permit) = state.check_batch(&checks, Detail::Decisions(&roles)).await?;
     let mut results = results.into_iter();
     let mut evaluations = Vec::with_capacity(required_roles.len());
     for required_role in required_roles {

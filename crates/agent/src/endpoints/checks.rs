@@ -9,7 +9,7 @@ use super::State;
 use super::batch::build_batch_response;
 use crate::input::{Batch, Document, RoleName, Subject};
 use crate::response::{ApiResult, attach_permit, build_success};
-use crate::restore::Versions;
+use crate::restore::Detail;
 
 // Unknown fields are errors, because ignoring a misspelled `role` would allow a viewer to edit.
 #[derive(Deserialize)]
@@ -21,6 +21,8 @@ pub(crate) struct CheckInput {
     role: RoleName,
     #[serde(default)]
     include_proof: bool,
+    #[serde(default)]
+    decision_only: bool,
 }
 
 #[derive(Deserialize)]
@@ -31,6 +33,8 @@ pub(crate) struct ChecksInput {
     // nonce, so turn it on unless a conditional write follows. See journal/agent-restore.md.
     #[serde(default)]
     omit_versions: bool,
+    #[serde(default)]
+    decision_only: bool,
 }
 
 #[derive(Deserialize)]
@@ -63,12 +67,12 @@ struct CheckOutput {
 }
 
 impl CheckOutput {
-    fn new(result: &CheckResult, required_role: Role) -> Self {
+    fn new(result: &CheckResult, required_role: Role, detail: Detail<'_>) -> Self {
         Self {
             decision: result.decision.require_role(required_role).as_str(),
-            role: result.decision.role(),
+            role: result.decision.role().filter(|_| !matches!(detail, Detail::Decisions(_))),
             explanation: result.to_explanation(required_role),
-            version: Some(result.version),
+            version: (detail == Detail::Versions).then_some(result.version),
             shard: result.shard,
             size: result.size,
             nonce: result.nonce.0,
@@ -79,29 +83,33 @@ impl CheckOutput {
 
 pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult {
     let (document, principal) = (input.document.0, input.principal.0);
+    let (role, sufficient_role) = (input.role.0, input.decision_only.then_some(input.role.0));
+    let detail = if input.decision_only { Detail::Decisions(&[role]) } else { Detail::Versions };
     if !input.include_proof {
-        let result = state.check_single(document, principal, Versions::Reported).await?;
-        return Ok(build_success(&CheckOutput::new(&result, input.role.0)));
+        let result = state.check_single(document, principal, detail).await?;
+        return Ok(build_success(&CheckOutput::new(&result, role, detail)));
     }
     let mut reservation = state.read_memory.begin_read();
     let admit_bytes = |byte_count| reservation.reserve_proof(byte_count);
-    let saved = state.client.check_with_metered_proof(&document, &principal, admit_bytes).await?;
+    let saved =
+        state.client.record_check(&document, &principal, sufficient_role, admit_bytes).await?;
     let proof = Some(RawValue::from_string(saved.to_json()).expect("a proof is JSON"));
-    let output = CheckOutput { proof, ..CheckOutput::new(&saved.result, input.role.0) };
+    let output = CheckOutput { proof, ..CheckOutput::new(&saved.result, role, detail) };
     Ok(attach_permit(build_success(&output), reservation.permit))
 }
 
 pub(crate) async fn handle_checks(state: &State, input: ChecksInput) -> ApiResult {
     let split_item = |item: CheckItem| ((item.document.0, item.principal.0), item.role.0);
     let (checks, roles): (Vec<_>, Vec<_>) = input.checks.0.into_iter().map(split_item).unzip();
-    let versions = if input.omit_versions { Versions::Omitted } else { Versions::Reported };
-    let (results, permit) = state.check_batch(&checks, versions).await?;
-    let outputs = results.into_iter().zip(roles).map(|(result, role)| {
-        let output = CheckOutput::new(&result?, role);
-        Ok(CheckOutput {
-            version: output.version.filter(|_| versions == Versions::Reported),
-            ..output
-        })
-    });
+    let detail = match (input.decision_only, input.omit_versions) {
+        (true, _) => Detail::Decisions(&roles),
+        (false, true) => Detail::HighestRoles,
+        (false, false) => Detail::Versions,
+    };
+    let (results, permit) = state.check_batch(&checks, detail).await?;
+    let outputs = results
+        .into_iter()
+        .zip(&roles)
+        .map(|(result, role)| Ok(CheckOutput::new(&result?, *role, detail)));
     Ok(attach_permit(build_batch_response(state, &Vec::from_iter(outputs)), permit))
 }

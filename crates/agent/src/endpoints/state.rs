@@ -16,7 +16,7 @@ use crate::pause_monitor::PauseMonitor;
 use crate::read_memory::ReadMemory;
 use crate::readiness::Readiness;
 use crate::request_body::BodyBudget;
-use crate::restore::{Restore, Versions};
+use crate::restore::{Detail, Restore};
 
 /// What all requests share.
 pub(crate) struct State {
@@ -42,17 +42,21 @@ impl State {
     pub(crate) async fn check_batch(
         &self,
         checks: &[(Identifier, Principal)],
-        versions: Versions,
+        detail: Detail<'_>,
     ) -> Result<(Vec<Result<CheckResult, Error>>, OwnedSemaphorePermit), ApiError> {
         let deadline = Instant::now() + self.client.timeout();
         let (client, budget) = (self.client.with_deadline(deadline), Some(&self.check_budget));
         let limiter = &self.check_limiter;
-        let bypass = limiter.bypass_stalled_batches(client.with_check_budget(budget), checks);
+        let roles = detail.list_sufficient_roles();
+        let bypass = limiter.bypass_stalled_batches(
+            client.with_check_budget(budget).with_sufficient_roles(roles),
+            checks,
+        );
         let (results, permit) = tokio::select! {
             biased;
             permit = limiter.acquire_permit(checks, deadline) => {
                 let permit = permit?;
-                (self.restore.check_many(&client, budget, checks, versions).await, permit)
+                (self.restore.check_many(&client, budget, checks, detail).await, permit)
             }
             output = bypass => output,
         };
@@ -64,10 +68,10 @@ impl State {
         &self,
         document: Identifier,
         principal: Principal,
-        versions: Versions,
+        detail: Detail<'_>,
     ) -> Result<CheckResult, Error> {
         let (budget, checks) = (Some(&self.check_budget), [(document, principal)]);
-        let mut results = self.restore.check_many(&self.client, budget, &checks, versions).await;
+        let mut results = self.restore.check_many(&self.client, budget, &checks, detail).await;
         self.readiness.record_checks(&results);
         results.pop().expect("one check has one result")
     }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use freshledger_client::{CheckResult, Decision, DenialReason};
+use freshledger_client::{CheckResult, Decision, DenialReason, Error};
 use freshledger_protocol::{Identifier, Principal, Role};
 use freshledger_transport::{FileAccess, write_file_atomically};
 use serde_json::{Value, json};
@@ -23,6 +23,9 @@ pub(crate) struct CheckArguments {
     /// The lowest role that is allowed: viewer, commenter, editor or owner
     #[arg(long, default_value = "viewer")]
     role: String,
+    /// Prove only the decision for --role, which takes fewer bytes; omits the highest role and the version
+    #[arg(long)]
+    decision_only: bool,
     /// Write the proof to FILE, for `verify`
     #[arg(long, value_name = "FILE")]
     save_proof: Option<PathBuf>,
@@ -35,11 +38,19 @@ pub(crate) fn run_check(arguments: &CheckArguments) -> anyhow::Result<Report> {
     let principal: Principal = arguments.principal.parse()?;
     let required_role: Role = arguments.role.parse()?;
     arguments.client.validate_output_path(arguments.save_proof.as_deref())?;
+    let sufficient_role = arguments.decision_only.then_some(required_role);
     let (result, proof) = arguments.client.run_operation(async |client| {
-        if arguments.save_proof.is_none() {
-            return Ok((client.check(&document, &principal).await?, None));
-        }
-        let saved = client.check_with_proof(&document, &principal).await?;
+        let saved = match (&arguments.save_proof, sufficient_role) {
+            (None, None) => return Ok((client.check(&document, &principal).await?, None)),
+            (None, Some(role)) => {
+                return Ok((client.decide(&document, &principal, role).await?, None));
+            }
+            (Some(_), _) => {
+                client
+                    .record_check(&document, &principal, sufficient_role, |_| Ok::<_, Error>(()))
+                    .await?
+            }
+        };
         Ok((saved.result.clone(), Some(saved.to_json())))
     })?;
     if let Some((path, proof)) = arguments.save_proof.as_ref().zip(proof) {
@@ -47,15 +58,23 @@ pub(crate) fn run_check(arguments: &CheckArguments) -> anyhow::Result<Report> {
     }
     let is_allowed = result.decision.role() >= Some(required_role);
     let (shard, size, nonce) = (result.shard, result.size, hex::encode(result.nonce.0));
-    let description = describe_decision(result.decision, required_role);
+    let description = describe_decision(result.decision, required_role, arguments.decision_only);
     let text = format!("{description} (shard {shard}, size {size}, nonce {nonce})");
-    let json = build_check_json(&document, &principal, &result, required_role);
+    let json =
+        build_check_json(&document, &principal, &result, required_role, arguments.decision_only);
     let status = if is_allowed { ExitStatus::Success } else { ExitStatus::NotAllowed };
     Ok(Report::new(text + &describe_cause(&result), json).with_status(status))
 }
 
-pub(crate) fn describe_decision(decision: Decision, required_role: Role) -> String {
+pub(crate) fn describe_decision(
+    decision: Decision,
+    required_role: Role,
+    is_decision_only: bool,
+) -> String {
     match decision {
+        Decision::Allowed(_) | Decision::Denied if is_decision_only => {
+            format!("{} for the role {required_role}", decision.as_str())
+        }
         Decision::Allowed(role) if role < required_role => {
             format!("denied: {role} is below {required_role}")
         }
@@ -72,8 +91,10 @@ pub(crate) fn describe_cause(result: &CheckResult) -> String {
     let grant = result.grant.as_deref();
     let lines = [
         reason.map(|reason| reason.to_string()),
-        (result.ancestor.as_ref())
-            .map(|id| format!("the ancestor {} is {}", quote_id(id), result.decision.as_str())),
+        result.ancestor.as_ref().map(|id| match result.reason {
+            Some(_) => format!("the block is on the ancestor {}", quote_id(id)),
+            None => format!("the ancestor {} is {}", quote_id(id), result.decision.as_str()),
+        }),
         result
             .get_role_if_untrashed()
             .map(|role| format!("outside the trash, the role would be {role}")),
@@ -84,9 +105,21 @@ pub(crate) fn describe_cause(result: &CheckResult) -> String {
                 quote_id(&grant.principal)
             ))
         }),
+        grant.and_then(|grant| describe_path("folders", grant.via_folders.iter().map(quote_id))),
+        grant.filter(|grant| !grant.via_groups.is_empty()).and_then(|grant| {
+            describe_path(
+                "groups",
+                [&grant.principal].into_iter().chain(&grant.via_groups).map(quote_id),
+            )
+        }),
         grant.and_then(|grant| grant.expires_at).map(|time| format!("expires at {time}")),
     ];
     lines.into_iter().flatten().map(|line| format!("\n{line}")).collect()
+}
+
+fn describe_path(kind: &str, ids: impl Iterator<Item = impl ToString>) -> Option<String> {
+    let ids = Vec::from_iter(ids.map(|id| id.to_string()));
+    (!ids.is_empty()).then(|| format!("through the {kind} {}", ids.join(", ")))
 }
 
 pub(crate) fn build_check_json(
@@ -94,6 +127,7 @@ pub(crate) fn build_check_json(
     principal: &Principal,
     result: &CheckResult,
     required_role: Role,
+    is_decision_only: bool,
 ) -> Value {
     let mut json = json!({
         "decision": result.decision.require_role(required_role).as_str(),
@@ -107,6 +141,13 @@ pub(crate) fn build_check_json(
     });
     if let Value::Object(fields) = json!(result.to_explanation(required_role)) {
         fields.into_iter().for_each(|(name, value)| json[name] = value);
+    }
+    if let (Value::Object(fields), true) = (&mut json, is_decision_only) {
+        fields.remove("version");
+        fields.extend([
+            ("role".into(), Value::Null),
+            ("sufficient_role".into(), json!(required_role)),
+        ]);
     }
     json
 }

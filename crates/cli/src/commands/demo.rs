@@ -155,12 +155,12 @@ impl Demo {
         expected: Decision,
         start: Instant,
     ) -> anyhow::Result<()> {
-        let decision = describe_decision(result.decision, Role::Viewer);
+        let decision = describe_decision(result.decision, Role::Viewer, false);
         print_result(&format!("check {document} {}: {decision}", self.user), start)?;
         ensure!(
             result.decision == expected,
             "expected {}",
-            describe_decision(expected, Role::Viewer)
+            describe_decision(expected, Role::Viewer, false)
         );
         Ok(())
     }

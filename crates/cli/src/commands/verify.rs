@@ -39,11 +39,14 @@ fn parse_hex(text: &str) -> Result<[u8; 32], &'static str> {
 }
 
 fn build_check_report(saved: &SavedCheck) -> Report {
-    let mut json = build_check_json(&saved.document, &saved.principal, &saved.result, Role::Viewer);
+    let (role, is_decision_only) =
+        (saved.sufficient_role.unwrap_or(Role::Viewer), saved.sufficient_role.is_some());
+    let mut json =
+        build_check_json(&saved.document, &saved.principal, &saved.result, role, is_decision_only);
     json["valid"] = true.into();
     json["format_version"] = saved.format_version.into();
-    let decision =
-        describe_decision(saved.result.decision, Role::Viewer) + &describe_cause(&saved.result);
+    let decision = describe_decision(saved.result.decision, role, is_decision_only)
+        + &describe_cause(&saved.result);
     let mut text = format!(
         "valid: {} on {}: {decision}",
         quote_id(&saved.principal),

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use freshledger_planner::{HintTable, PlannedCheck};
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, IDENTIFIER_BYTES_MAX, SHARD_COUNT_MAX};
-use freshledger_protocol::{Entry, Principal, Read, ShardId};
+use freshledger_protocol::{Entry, Principal, Read, Role, ShardId};
 use freshledger_verifier::{Certified, ProvenRead, ReadResult};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -93,6 +93,7 @@ impl Default for CheckBudget {
 /// The batch calls of a [`Client`], within a [`CheckBudget`].
 #[derive(Debug, Clone, Copy)]
 pub struct BudgetedClient<'a> {
+    pub(super) sufficient_roles: &'a [Role],
     pub(super) client: &'a Client,
     pub(super) budget: Option<&'a CheckBudget>,
 }
@@ -101,7 +102,7 @@ impl Client {
     /// Returns calls whose checks wait, as a part of their timeout, while `budget` is used up. With
     /// `None`, they equal those of `self`, which bound only the number of reads in each round.
     pub fn with_check_budget<'a>(&'a self, budget: Option<&'a CheckBudget>) -> BudgetedClient<'a> {
-        BudgetedClient { client: self, budget }
+        BudgetedClient { sufficient_roles: &[], client: self, budget }
     }
 }
 

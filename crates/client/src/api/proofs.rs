@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{Identifier, Nonce, Principal};
+use freshledger_protocol::{Identifier, Nonce, Principal, Role};
 use freshledger_verifier::{
     CheckRecorder, HistoryRecorder, Recorder, SavedCheck, SavedHistory, TrustedManifest,
 };
@@ -51,11 +51,28 @@ impl Client {
         &self,
         document: &Identifier,
         principal: &Principal,
+        admit_bytes: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<SavedCheck, E> {
+        self.record_check(document, principal, None, admit_bytes).await
+    }
+
+    /// Like [`Self::check_with_metered_proof`]. With a `sufficient_role`, it proves a [decision](Self::decide).
+    pub async fn record_check<E: From<Error>>(
+        &self,
+        document: &Identifier,
+        principal: &Principal,
+        sufficient_role: Option<Role>,
         mut admit_bytes: impl FnMut(usize) -> Result<(), E>,
     ) -> Result<SavedCheck, E> {
         let context = self.begin_call();
-        let create_recorder =
-            |manifest| CheckRecorder::new(manifest, document.clone(), principal.clone());
+        let create_recorder = |manifest| {
+            CheckRecorder::with_sufficient_role(
+                manifest,
+                document.clone(),
+                principal.clone(),
+                sufficient_role,
+            )
+        };
         loop {
             let started_at = context.runtime.get_unix_time();
             let saved: SavedCheck =

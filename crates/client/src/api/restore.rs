@@ -10,7 +10,7 @@ use std::time::Instant;
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::schedule::{Class, HEAD_COST, ITEM_COST};
 use freshledger_protocol::{Identifier, Principal, Read, ShardId};
-use freshledger_verifier::{CertifiedHead, CheckResult, ProvenRead, SavedHeads};
+use freshledger_verifier::{CertifiedHead, CheckResult, Goals, ProvenRead, SavedHeads};
 
 use super::check_budget::{BudgetedClient, CheckBudget, estimate_record_bytes};
 use super::checks::CheckCall;
@@ -109,15 +109,17 @@ impl<'a> Restore<'a> {
     ) -> bool {
         let IncompleteCheck { check_index, results, dependent_reads } = incomplete;
         let (check, first_count) = (self.checks.get_check(*check_index), results.len());
-        let mut has_new_ancestor = true;
-        while std::mem::take(&mut has_new_ancestor) {
+        let mut may_need_reads = true;
+        while std::mem::take(&mut may_need_reads) {
             for result in dependent_reads.iter().filter_map(|read| follow_ups.find_result(read)) {
-                has_new_ancestor |= matches!(result.read(), Read::Access { .. });
+                // Only the membership of a group without subgroups leads to no further read.
+                may_need_reads |= !matches!(result.read(), Read::Entry { .. })
+                    || result.header().is_some_and(|it| it.has_subgroups());
                 check.add_dependent_read(*result.read());
                 results.push(result.clone());
             }
             dependent_reads.retain(|read| follow_ups.find_result(read).is_none());
-            if has_new_ancestor {
+            if may_need_reads {
                 *dependent_reads = check.list_dependent_reads(results);
             }
         }
@@ -236,7 +238,7 @@ impl BudgetedClient<'_> {
         self,
         working_set: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
-        self.run_restore_checks(working_set, PlannedCheck::new).await
+        self.run_restore_checks(working_set, Goals::ALL).await
     }
 
     /// See [`Client::restore_decisions`].
@@ -244,18 +246,16 @@ impl BudgetedClient<'_> {
         self,
         working_set: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
-        self.run_restore_checks(working_set, PlannedCheck::for_restore).await
+        self.run_restore_checks(working_set, Goals::RESTORE).await
     }
 
     async fn run_restore_checks(
         self,
         working_set: &[(Identifier, Principal)],
-        start_check: fn(&Identifier, Principal) -> PlannedCheck,
+        goals: Goals,
     ) -> Vec<Result<CheckResult, Error>> {
         let context = begin_restore(self.client, working_set.len()).await;
-        let checks = working_set
-            .iter()
-            .map(|(document, principal)| start_check(document, principal.clone()));
+        let checks = self.start_checks(working_set, goals);
         Restore::start(context, self.budget, checks.collect(), context.compute_hold_deadline())
             .await
             .checks

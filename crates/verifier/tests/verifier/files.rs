@@ -41,7 +41,7 @@ fn run_recorder<R: Recorder>(ledger: &mut TestLedger, mut recorder: R) -> R::Sav
         let responses = answer_step(ledger, &recorder, recorder.derive_nonce(seed));
         recorder.handle_responses(seed, responses).unwrap()
     };
-    (1..=4).map(|byte| [byte; 32]).find_map(run_step).unwrap()
+    (1..=12).map(|byte| [byte; 32]).find_map(run_step).unwrap()
 }
 
 fn record_check(script: &str, principal: &str) -> SavedCheck {
@@ -340,6 +340,44 @@ fn saved_check_of_a_new_record_has_version_3_and_cannot_pass_for_an_older_one() 
             file["format_version"] = json!(version);
             let expected_error = InvalidProof::FieldMismatch("format_version").into();
             assert_eq!(verify_check(&file.to_string()), Err(expected_error), "{script}");
+        }
+    }
+}
+
+const HIERARCHY_SCRIPT: &str = "complete-index; restrict d f; grant f anyone owner; grant d group:all editor; \
+    grant d group:staff owner; join staff group:other; join all group:team; join team user:u; \
+    block f user:u; unblock f user:u; block f user:v; join team user:v";
+
+fn record_hierarchy_check(principal: &str, sufficient_role: Option<Role>) -> SavedCheck {
+    let mut ledger = TestLedger::new(4, HIERARCHY_SCRIPT);
+    let (manifest, principal) = (ledger.manifest.clone(), principal.parse().unwrap());
+    run_recorder(
+        &mut ledger,
+        CheckRecorder::with_sufficient_role(manifest, build_id("d"), principal, sufficient_role),
+    )
+}
+
+#[test]
+fn saved_check_of_a_hierarchy_proves_its_own_claim_and_no_other() {
+    for (principal, sufficient_role, expected) in [
+        ("user:u", None, Decision::Allowed(Role::Editor)),
+        ("user:u", Some(Role::Viewer), Decision::Allowed(Role::Editor)),
+        ("user:u", Some(Role::Owner), Decision::Denied),
+        ("user:v", None, Decision::Denied),
+        ("user:w", None, Decision::Denied),
+    ] {
+        let saved = record_hierarchy_check(principal, sufficient_role);
+        let text = saved.to_json();
+        assert_eq!((saved.result.decision, saved.format_version), (expected, 4));
+        assert_eq!(verify_check(&text), Ok(saved.into()));
+        let file: Value = serde_json::from_str(&text).unwrap();
+        let (mut shorter, mut older) = (file.clone(), file.clone());
+        ["reads", "steps"].into_iter().for_each(|it| _ = shorter[it].as_array_mut().unwrap().pop());
+        older["format_version"] = json!(3);
+        let mut other_role = file;
+        other_role["sufficient_role"] = json!(sufficient_role.xor(Some(Role::Owner)));
+        for file in [shorter, older, other_role] {
+            assert!(verify_check(&file.to_string()).is_err(), "{principal}, {sufficient_role:?}");
         }
     }
 }

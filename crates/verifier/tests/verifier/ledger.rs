@@ -119,6 +119,12 @@ pub(crate) fn parse_body(text: &str) -> WriteBody {
         "set-parent" | "clear-parent" => {
             DocumentChange::for_parent(words.get(2).copied().map(build_id))
         }
+        "restrict" => DocumentChange::SetRestrictedParent(Box::new(NewParent {
+            document: build_id(words[2]),
+            ancestor_hints: Vec::new(),
+        })),
+        "block" => DocumentChange::Block(parse_principal()),
+        "unblock" => DocumentChange::Unblock(parse_principal()),
         "suspend" => return WriteBody::SuspendAccount(words[1].parse().unwrap()),
         "resume" => return WriteBody::ResumeAccount(words[1].parse().unwrap()),
         "revoke" => DocumentChange::Revoke(parse_principal()),
@@ -205,7 +211,8 @@ impl TestLedger {
         HeadTracker::new(self.manifest.clone())
     }
 
-    /// Applies writes that semicolons separate. Equal scripts give equal logs.
+    /// Applies writes that semicolons separate. Equal scripts give equal logs. `join` is `add` after
+    /// the write of its reverse record.
     pub(crate) fn apply_script(&mut self, script: &str) {
         for text in script.split_terminator(';') {
             match text.split_whitespace().collect::<Vec<_>>()[..] {
@@ -217,9 +224,29 @@ impl TestLedger {
                     let mark = FilterChange::Mark(vec![Fingerprint::for_account(&account)]);
                     self.change_filters(&[mark, FilterChange::Permit(account.digest)]);
                 }
+                ["join", group, member, ..] => self.apply_script(&format!(
+                    "add-reverse {group} {member}; {}",
+                    text.replacen("join", "add", 1)
+                )),
+                ["add-reverse", group, member] => {
+                    let edge = Edge { group: build_id(group), member: member.parse().unwrap() };
+                    let shard = edge.compute_reverse_shard(self.manifest.shard_count);
+                    self.apply_index_write(IndexWrite::AddReverse { shard, edges: vec![edge] });
+                }
+                ["begin-index"] => (self.manifest.shards().iter()).for_each(|shard| {
+                    self.apply_index_write(IndexWrite::Begin { shard, id: [1; _] })
+                }),
+                ["complete-index"] => self.manifest.shards().iter().for_each(|shard| {
+                    self.apply_index_write(IndexWrite::Begin { shard, id: [1; _] });
+                    self.apply_index_write(IndexWrite::Complete { shard, id: [1; _] });
+                }),
                 _ => _ = self.apply_write(&self.build_write(parse_body(text))),
             }
         }
+    }
+
+    fn apply_index_write(&mut self, write: IndexWrite) {
+        self.apply_write(&self.build_write(WriteBody::Index(Box::new(write)))).unwrap();
     }
 
     /// Applies `changes` to the account filter of every shard.

@@ -10,6 +10,7 @@ mod files;
 mod greetings;
 mod head_merges;
 mod heads;
+mod hierarchies;
 mod history;
 mod interleavings;
 mod ledger;

@@ -10,8 +10,8 @@ mod running_check;
 mod shared_results;
 
 use freshledger_planner::PlannedCheck;
-use freshledger_protocol::{Identifier, Principal};
-use freshledger_verifier::CheckResult;
+use freshledger_protocol::{Identifier, Principal, Role};
+use freshledger_verifier::{CheckResult, Goals};
 use tokio::sync::Notify;
 
 pub(super) use self::call::CheckCall;
@@ -41,17 +41,58 @@ impl Client {
     ) -> Vec<Result<CheckResult, Error>> {
         self.with_check_budget(None).check_many(checks).await
     }
+
+    /// Returns whether `principal` has at least `role` on `document`. An allow proves one sufficient
+    /// path, so its role need not be the highest, and it may lack its version. A lower role is denied.
+    pub async fn decide(
+        &self,
+        document: &Identifier,
+        principal: &Principal,
+        role: Role,
+    ) -> Result<CheckResult, Error> {
+        let check =
+            PlannedCheck::with_goals(document, principal.clone(), Goals::for_decision(role));
+        unwrap_single(CheckCall::new(self.begin_call(), [check]).run_steps().await)
+    }
+
+    /// Performs any number of [decisions](Self::decide), like [`Self::check_many`].
+    pub async fn decide_many(
+        &self,
+        decisions: &[(Identifier, Principal, Role)],
+    ) -> Vec<Result<CheckResult, Error>> {
+        let checks = decisions.iter().map(|(document, principal, role)| {
+            PlannedCheck::with_goals(document, principal.clone(), Goals::for_decision(*role))
+        });
+        CheckCall::new(self.begin_call(), checks).run_steps().await
+    }
 }
 
-impl BudgetedClient<'_> {
+impl<'a> BudgetedClient<'a> {
+    /// Makes each check of a batch a [decision](Client::decide) for the role at its index, if there is one.
+    #[must_use]
+    pub fn with_sufficient_roles(self, sufficient_roles: &'a [Role]) -> Self {
+        Self { sufficient_roles, ..self }
+    }
+
+    /// Starts each of `checks` with its sufficient role, or else with `goals`.
+    pub(super) fn start_checks(
+        self,
+        checks: &[(Identifier, Principal)],
+        goals: Goals,
+    ) -> impl Iterator<Item = PlannedCheck> {
+        checks.iter().enumerate().map(move |(index, (document, principal))| {
+            let goals =
+                self.sufficient_roles.get(index).copied().map_or(goals, Goals::for_decision);
+            PlannedCheck::with_goals(document, principal.clone(), goals)
+        })
+    }
+
     /// See [`Client::check_many`].
     pub async fn check_many(
         self,
         checks: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
-        let checks = checks
-            .iter()
-            .map(|(document, principal)| PlannedCheck::new(document, principal.clone()));
+        let checks = self.start_checks(checks, Goals::ALL);
         CheckCall::with_budget(self.client.begin_call(), self.budget, None, checks)
             .run_steps()
             .await
@@ -65,11 +106,7 @@ impl BudgetedClient<'_> {
     ) -> Option<Vec<Result<CheckResult, Error>>> {
         let context = self.client.begin_call();
         let cells = AvoidedCells { indexes: self.list_stalled_cells(), needed: Notify::new() };
-        let start_checks = || {
-            checks
-                .iter()
-                .map(|(document, principal)| PlannedCheck::new(document, principal.clone()))
-        };
+        let start_checks = || self.start_checks(checks, Goals::ALL);
         if start_checks().any(|check| cells.contains_read(context, &check.reads()[0])) {
             return None;
         }
