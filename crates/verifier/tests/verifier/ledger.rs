@@ -234,7 +234,7 @@ impl TestLedger {
                     self.apply_index_write(IndexWrite::AddReverse { shard, edges: vec![edge] });
                 }
                 ["begin-index"] => (self.manifest.shards().iter()).for_each(|shard| {
-                    self.apply_index_write(IndexWrite::Begin { shard, id: [1; _] })
+                    self.apply_index_write(IndexWrite::Begin { shard, id: [2; _] })
                 }),
                 ["complete-index"] => self.manifest.shards().iter().for_each(|shard| {
                     self.apply_index_write(IndexWrite::Begin { shard, id: [1; _] });
