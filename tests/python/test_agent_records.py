@@ -15,6 +15,21 @@ def agent() -> Iterator[Agent]:
         yield started
 
 
+def test_decision_only_omits_the_highest_role(agent: Agent, document: str) -> None:
+    access = {"document": document, "principal": "user:ann"}
+    agent.post("/v1/grant", **access, role="editor")
+    checks = [access | {"role": role} for role in ("viewer", "editor", "owner")]
+    singles = [agent.post("/v1/check", **check, decision_only=True) for check in checks]
+    for results in (
+        singles,
+        agent.post("/v1/checks", checks=checks, decision_only=True)["results"],
+    ):
+        assert [result["decision"] for result in results] == ["allowed", "allowed", "denied"]
+        assert all(result["role"] is None and "version" not in result for result in results)
+    proof = agent.post("/v1/check", **checks[2], decision_only=True, include_proof=True)["proof"]
+    assert (proof["decision"], proof["sufficient_role"]) == ("denied", "owner")
+
+
 def test_document_inherits_from_its_folder(agent: Agent, document: str) -> None:
     folder, access = f"{document}-folder", {"document": document, "principal": "user:ann"}
     agent.post("/v1/grant", document=folder, principal="anyone", role="editor")

@@ -20,6 +20,26 @@ fn verify_saved_check(cluster: &TestCluster, arguments: &str, expected_code: i32
     cluster.run_successfully(&format!("verify proof --nonce {}", result["nonce"].as_str().unwrap()))
 }
 
+#[test]
+fn decision_only_states_its_role_and_no_highest_one() {
+    let cluster = TestCluster::start();
+    cluster
+        .run_script("set-parent plan team; grant plan user:ann viewer; grant team anyone editor");
+    for (role, expected_code, expected) in [
+        ("viewer", 0, json!("user:ann")),
+        ("editor", 0, json!("anyone")),
+        ("owner", 1, Value::Null),
+    ] {
+        let arguments = format!("plan user:ann --role {role} --decision-only");
+        let direct = cluster.run_json(&format!("check {arguments}")).expect_json(expected_code);
+        for result in [verify_saved_check(&cluster, &arguments, expected_code), direct] {
+            assert_eq!(result["decision"], ["allowed", "denied"][expected_code as usize]);
+            assert_eq!(result["grant"]["principal"], expected, "{role}");
+            assert_eq!([&result["sufficient_role"], &result["role"]], [&json!(role), &Value::Null]);
+        }
+    }
+}
+
 #[tokio::test]
 async fn document_inherits_roles_and_status_from_its_folders() {
     let cluster = TestCluster::start();
@@ -27,7 +47,7 @@ async fn document_inherits_roles_and_status_from_its_folders() {
         "set-parent team root; set-parent plan team --actor user:admin; grant root group:staff editor; \
          group add group:staff user:ann; grant plan user:bob viewer",
     );
-    let grant = json!({ "principal": "group:staff", "role": "editor", "inherited_from": "root", "expires_at": null });
+    let grant = json!({ "principal": "group:staff", "role": "editor", "inherited_from": "root", "via_folders": ["team"], "expires_at": null });
     assert_eq!(cluster.run_successfully("check plan user:ann")["grant"], grant);
     assert_eq!(verify_saved_check(&cluster, "plan user:ann", 0)["grant"], grant);
     for parent in ["root", "plan"] {
