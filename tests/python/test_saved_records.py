@@ -138,14 +138,14 @@ def test_altered_bytes_and_removed_times_are_rejected(cluster: Cluster, case: st
             proof.verify()
 
 
-def test_cycle_and_17th_ancestor_deny(cluster: Cluster) -> None:
-    parents = {f"level-{index}": f"level-{index - 1}" for index in range(1, 18)}
+def test_cycle_and_101st_ancestor_deny(cluster: Cluster) -> None:
+    parents = {f"level-{index}": f"level-{index - 1}" for index in range(1, 102)}
     grant = records.Grant(records.Anyone(), records.Role.VIEWER)
     for document, parent in (parents | {"left": "right", "right": "left"}).items():
         with connect_client(cluster, document) as client:
             client.write_changes([grant, records.SetParent(parent, [])])
-    assert save_proof(cluster, "level-16 anyone").verify() == Decision("allowed", "viewer")
-    assert save_proof(cluster, "level-17 anyone").verify() == Decision("denied")
+    assert save_proof(cluster, "level-100 anyone").verify() == Decision("allowed", "viewer")
+    assert save_proof(cluster, "level-101 anyone").verify() == Decision("denied")
     assert save_proof(cluster, "left anyone").verify() == Decision("denied")
 
 

@@ -292,7 +292,7 @@ async fn read_ancestors(client: &Client, folders: &mut Folders) -> Result<(), Im
     Ok(())
 }
 
-/// Returns the headers of `documents` and of up to 16 levels of their ancestors.
+/// Returns the headers of `documents` and of up to 100 levels of their ancestors.
 pub(crate) async fn read_chains(
     client: &Client,
     documents: &[Identifier],

@@ -40,7 +40,7 @@ pub const LINK_TOKEN_BYTES_MIN: usize = 16;
 /// Changes in one atomic write.
 pub const WRITE_CHANGES_MAX: usize = 1_000;
 /// Ancestors of one document. A check of a document with more denies.
-pub const ANCESTORS_MAX: usize = 16;
+pub const ANCESTORS_MAX: usize = 100;
 /// The limit before format version 5. It holds unless the header of the document, or of one of this
 /// many ancestors, proves that version.
 pub const OLD_ANCESTORS_MAX: usize = 16;

@@ -152,7 +152,7 @@ pub enum DenialReason {
     ParentCycle,
     /// The document has too many ancestors.
     #[error(
-        "the document has more than {ANCESTORS_MAX} ancestors, or {OLD_ANCESTORS_MAX} in format 4"
+        "the document has more than {ANCESTORS_MAX} ancestors, or {OLD_ANCESTORS_MAX} without a write since `cluster upgrade`"
     )]
     ChainTooLong,
     /// The principal's account is blocked on the document or on an ancestor.

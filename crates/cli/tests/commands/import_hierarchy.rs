@@ -113,15 +113,15 @@ fn moves_that_form_a_cycle_with_the_ledger_are_rejected() {
 #[test]
 fn moves_that_exceed_the_ancestor_limit_with_the_ledger_are_rejected() {
     let cluster = TestCluster::start();
-    import_tree(&cluster, &build_chain("f", 1..=12), "", 0);
-    let summary = import_tree(&cluster, &build_chain("f", 13..=20), "", 1);
+    import_tree(&cluster, &build_chain("f", 1..=96), "", 0);
+    let summary = import_tree(&cluster, &build_chain("f", 97..=104), "", 1);
     assert_eq!(summary["rejected_lines"], json!([6]));
-    // The file shows the 3 levels below `f17`, which do not fit below the 14 of `f13`.
-    let rows = format!("f17,f13, {}", build_chain("f", 18..=20));
+    // The file shows the 3 levels below `f101`, which do not fit below the 98 of `f97`.
+    let rows = format!("f101,f97, {}", build_chain("f", 102..=104));
     assert_eq!(import_tree(&cluster, &rows, "", 1)["rejected_lines"], json!([2]));
-    cluster.run_script("grant f0 anyone owner; grant f17 anyone viewer");
+    cluster.run_script("grant f0 anyone owner; grant f101 anyone viewer");
     assert_eq!(
-        ["f16 anyone", "f20 anyone"].map(|it| cluster.check_access(it)),
+        ["f100 anyone", "f104 anyone"].map(|it| cluster.check_access(it)),
         ["owner", "viewer"]
     );
 }
@@ -325,9 +325,9 @@ async fn untrash_follows_the_deletions_in_its_folder() {
 #[test]
 fn document_whose_move_is_rejected_counts_for_the_depth_of_its_folder() {
     let cluster = TestCluster::start();
-    import_tree(&cluster, &(build_chain("f", 1..=15) + " child,folder,"), "", 0);
+    import_tree(&cluster, &(build_chain("f", 1..=99) + " child,folder,"), "", 0);
     cluster.run_script("delete gone; grant child anyone owner; heads --save cursor");
-    let summary = import_tree(&cluster, "folder,f15, child,gone,", " --since cursor", 1);
+    let summary = import_tree(&cluster, "folder,f99, child,gone,", " --since cursor", 1);
     assert_eq!(summary["rejected_lines"], json!([2, 3]));
     assert_eq!(cluster.check_access("child anyone"), "owner");
 }

@@ -164,7 +164,7 @@ fn cycles_long_chains_and_conflicts_are_refused() {
     for (rows, expected) in [
         ("x,y\na,b\nb,c\nc,a\n", "line 3: the parents form a cycle"),
         ("a,a\n", "line 2: the parents form a cycle"),
-        (&build_chain(17), "line 2: the document exceeds the limit of 16 ancestors"),
+        (&build_chain(101), "line 2: the document exceeds the limit of 100 ancestors"),
         ("a,b\na,\n", "line 3: line 2 gives the same id another parent"),
         ("a,,deleted\na,,active\n", "line 3: line 2 gives the same id another parent or status"),
     ] {
@@ -172,8 +172,8 @@ fn cycles_long_chains_and_conflicts_are_refused() {
     }
     cluster.run_successfully(&format!("{command} --on-conflict last"));
     assert_eq!(count_leaves(&cluster), 0);
-    assert_eq!(import_rows(&build_chain(16)).expect_json(0)["imported_count"], 16);
-    assert_eq!(import_rows("x,16\n16,15\n").expect_json(1)["rejected_lines"], json!([3]));
+    assert_eq!(import_rows(&build_chain(100)).expect_json(0)["imported_count"], 100);
+    assert_eq!(import_rows("x,100\n100,99\n").expect_json(1)["rejected_lines"], json!([3]));
 
     let rows = ["viewer,", "editor,2999-01-01T00:00:00Z", "editor,2001-01-01T00:00:00Z", "viewer,"];
     cluster.write_file("grants", rows.map(|row| format!("x,anyone,{row}\n")).concat());

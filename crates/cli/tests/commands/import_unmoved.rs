@@ -72,11 +72,11 @@ async fn grant_does_not_reach_a_document_that_is_emptied_during_its_move() {
     assert_eq!((summary.emptied_object_count, summary.withheld_count), (1, 1));
 }
 
-/// Gives `page` the 17 ancestors `level14` to `level0`, `team` and `shared`. `drafts` is in `team`.
+/// Gives `page` the 101 ancestors `level98` to `level0`, `team` and `shared`. `drafts` is in `team`.
 fn start_with_overlong_chain() -> TestCluster {
     let cluster = TestCluster::start_one_shard();
-    let levels = String::from_iter((1..15).map(|it| format!("level{it},level{}, ", it - 1)));
-    write_tree(&cluster, &(levels + "page,level14, level0,team, drafts,team,"));
+    let levels = String::from_iter((1..99).map(|it| format!("level{it},level{}, ", it - 1)));
+    write_tree(&cluster, &(levels + "page,level98, level0,team, drafts,team,"));
     cluster.run_script("import tree; set-parent team shared");
     cluster
 }
@@ -85,7 +85,7 @@ fn start_with_overlong_chain() -> TestCluster {
 async fn overlong_descendant_does_not_inherit_from_the_folder_that_its_ancestor_leaves() {
     let cluster = start_with_overlong_chain();
     cluster.run_successfully("grant shared anyone viewer");
-    let rows = "team,private, level14,drafts,";
+    let rows = "team,private, level98,drafts,";
     assert_eq!(list_access_changes(&cluster, rows, "page anyone").await, ["denied"]);
     cluster.run_successfully("grant private anyone viewer");
     assert_eq!(cluster.check_access("page anyone"), "viewer");
@@ -93,7 +93,7 @@ async fn overlong_descendant_does_not_inherit_from_the_folder_that_its_ancestor_
 
 #[tokio::test]
 async fn overlong_document_is_not_allowed_on_its_way_into_the_trash() {
-    for rows in ["page,drafts,", "level14,drafts, page,level14,"] {
+    for rows in ["page,drafts,", "level98,drafts, page,level98,"] {
         let cluster = start_with_overlong_chain();
         cluster.run_successfully("grant page anyone viewer");
         let rows = format!("team,bin, bin,,trashed {rows}");
@@ -120,7 +120,7 @@ fn overlong_document_whose_move_is_rejected_stays_denied() {
 fn dry_run_predicts_the_rejection_of_an_unchanged_parent_in_an_overlong_chain() {
     let cluster = start_with_overlong_chain();
     cluster.run_successfully("heads --save cursor");
-    write_tree(&cluster, "page,level14, level14,level13,");
+    write_tree(&cluster, "page,level98, level98,level97,");
     let preview = cluster.run_json("import tree --since cursor --dry-run");
     let summary = cluster.run_json("import tree --since cursor").expect_json(1);
     assert_eq!(summary["rejected_lines"], json!([2]));
@@ -132,7 +132,7 @@ fn dry_run_predicts_the_rejection_of_an_unchanged_parent_in_an_overlong_chain() 
 async fn unlisted_overlong_document_is_not_allowed_on_its_way_into_the_trash() {
     let cluster = start_with_overlong_chain();
     cluster.run_successfully("grant page anyone viewer");
-    let rows = "team,bin, bin,,trashed level14,drafts,";
+    let rows = "team,bin, bin,,trashed level98,drafts,";
     let decisions = list_access_changes(&cluster, rows, "page anyone").await;
     assert!(!decisions.contains(&"viewer".to_owned()), "{decisions:?}");
 }
@@ -152,7 +152,7 @@ async fn unlisted_document_that_becomes_overlong_does_not_inherit_from_a_new_anc
     cluster.run_script("clear-parent team; grant drafts anyone viewer");
     let rows = "team,shared, level1,drafts,";
     assert!(!list_access_changes(&cluster, rows, "page anyone").await.contains(&"viewer".into()));
-    assert_eq!(cluster.check_access("level14 anyone"), "viewer");
+    assert_eq!(cluster.check_access("level98 anyone"), "viewer");
 }
 
 #[test]

@@ -85,17 +85,17 @@ async fn document_inherits_roles_and_status_from_its_folders() {
         changes: vec![DocumentChange::for_parent(Some(build_id(parent)))],
     };
     let moves =
-        (1..=17).map(|index| (index, index - 1)).chain([(0, 3)]).map(|it| build_move(it).into());
+        (1..=101).map(|index| (index, index - 1)).chain([(0, 3)]).map(|it| build_move(it).into());
     let results = cluster.open_client().await.write_many(moves.collect()).await;
-    assert!(results[..16].iter().all(Result::is_ok), "{results:?}");
-    for (result, expected) in results[16..].iter().zip(["16 ancestors", "cycle"]) {
+    assert!(results[..100].iter().all(Result::is_ok), "{results:?}");
+    for (result, expected) in results[100..].iter().zip(["100 ancestors", "cycle"]) {
         assert!(
             matches!(result, Err(Error::InvalidInput(it)) if it.reason.contains(expected)),
             "{result:?}"
         );
     }
     cluster.run_script("grant 0 anyone viewer; audit");
-    let restored = cluster.open_client().await.restore(&[(build_id(16), Principal::Anyone)]).await;
+    let restored = cluster.open_client().await.restore(&[(build_id(100), Principal::Anyone)]).await;
     assert_eq!(restored.checks[0].as_ref().unwrap().decision, Decision::Allowed(Role::Viewer));
 }
 

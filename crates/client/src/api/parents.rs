@@ -257,7 +257,7 @@ fn validate_move(
 }
 
 impl Client {
-    /// Reads the headers of `documents`, and then those of up to 16 levels of ancestors, each once.
+    /// Reads the headers of `documents`, and then those of up to 100 levels of ancestors, each once.
     ///
     /// Together they are not a snapshot. [`Self::get_document_statuses`] proves an inherited status.
     pub async fn read_ancestor_headers(&self, documents: &[Identifier]) -> AncestorHeaders {

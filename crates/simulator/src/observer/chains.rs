@@ -10,7 +10,7 @@ use crate::violation::check_property;
 use crate::{Counter, Violation};
 
 /// The documented limit.
-const ANCESTOR_COUNT_MAX: usize = 16;
+const ANCESTOR_COUNT_MAX: usize = 100;
 
 /// A document and its ancestors, nearest first. A cycle or the limit ends it at one with a parent.
 #[derive(Clone, Default)]

@@ -244,7 +244,7 @@ fn each_rule_for_chains_expiries_and_suspensions_decides_a_race() {
     }
     let script = concurrent_moves_form_a_cycle_that_denies_until_it_is_repaired;
     assert_violation(IgnoredCycle, Property::AtomicAllow, script);
-    assert_violation(IgnoredCycle, Property::AtomicAllow, a_seventeenth_ancestor_denies);
+    assert_violation(IgnoredCycle, Property::AtomicAllow, one_ancestor_beyond_the_limit_denies);
 }
 
 #[test]

@@ -85,12 +85,12 @@ pub(crate) fn concurrent_moves_form_a_cycle_that_denies_until_it_is_repaired() -
 }
 
 #[test]
-pub(crate) fn a_seventeenth_ancestor_denies() -> ScriptResult {
+pub(crate) fn one_ancestor_beyond_the_limit_denies() -> ScriptResult {
     let mut world = start_with_grant(Config::default())?;
-    (0..16).try_for_each(|it| move_document(&mut world, it, Some(it + 1)).map(drop))?;
+    (0..100).try_for_each(|it| move_document(&mut world, it, Some(it + 1)).map(drop))?;
     assert_eq!(run_check(&mut world, &NODES)?, ALLOWED);
-    assert_eq!(move_document(&mut world, 100, Some(0))?, CallResult::InvalidMove);
-    move_document(&mut world, 16, Some(17))?;
+    assert_eq!(move_document(&mut world, 200, Some(0))?, CallResult::InvalidMove);
+    move_document(&mut world, 100, Some(101))?;
     assert_eq!(run_check(&mut world, &NODES)?, DENIED);
     Ok(())
 }

@@ -18,7 +18,7 @@ fn run_check(ledger: &mut TestLedger, client_ms: u64) -> (CheckResult, usize) {
             Vec::from_iter(check.reads().iter().map(|it| ledger.run_read(&mut tracker, *it)));
         Some((check.handle_reads(&results)?, step_count))
     };
-    (1..30).find_map(run_step).unwrap()
+    (1..120).find_map(run_step).unwrap()
 }
 
 fn explain_check(script: &str) -> (Decision, Value) {
@@ -65,14 +65,20 @@ fn check_names_the_highest_grant_of_the_chain_and_the_ancestor_that_decides() {
 }
 
 #[test]
-fn chain_may_have_16_ancestors_and_takes_one_step_for_each() {
-    let moves =
-        String::from_iter((1..16).map(|index| format!("set-parent {index} {};", index + 1)));
-    let mut ledger = TestLedger::new(8, &format!("set-parent d 1; {moves} grant 16 anyone owner"));
-    let (result, step_count) = run_check(&mut ledger, 0);
-    assert_eq!((result.decision, step_count), (Decision::Allowed(Role::Owner), 17));
-    ledger.apply_script("set-parent 16 17");
-    assert_eq!(run_check(&mut ledger, 0).0.reason, Some(DenialReason::ChainTooLong));
+fn chain_may_have_100_ancestors_in_format_5_and_takes_one_step_for_each() {
+    for (format_version, count) in [(FormatVersion::V4, 16), (FormatVersion::V5, 100)] {
+        let moves =
+            String::from_iter((1..count).map(|index| format!("set-parent {index} {};", index + 1)));
+        let mut ledger = TestLedger { format_version, ..TestLedger::new(8, "") };
+        ledger.apply_script(&format!("set-parent d 1; {moves} grant {count} anyone owner"));
+        let (result, step_count) = run_check(&mut ledger, 0);
+        assert_eq!((result.decision, step_count), (Decision::Allowed(Role::Owner), count + 1));
+        ledger.apply_script(&format!("set-parent {count} top"));
+        assert_eq!(run_check(&mut ledger, 0).0.reason, Some(DenialReason::ChainTooLong));
+        ledger.format_version = FormatVersion::V5;
+        ledger.apply_script("grant 16 user:v viewer");
+        assert_eq!(run_check(&mut ledger, 0).0.reason.is_none(), count < 100);
+    }
 }
 
 /// Each gives `user:u` access to `d` until the time 100.
