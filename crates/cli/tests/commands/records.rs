@@ -133,7 +133,7 @@ fn expiry_follows_the_later_clock_and_a_wrong_clock_causes_a_warning() {
         .expect_error(3, "clock");
     assert_eq!(cluster.run_json("check plan user:bob").expect_code(0).stderr, "");
     assert_eq!(verify_saved_check(&cluster, "plan user:ann", 1)["reason"], "expired");
-    assert_eq!(verify_saved_check(&cluster, "plan user:bob", 0)["format_version"], 3);
+    assert_eq!(verify_saved_check(&cluster, "plan user:bob", 0)["format_version"], 4);
 
     let acl = cluster.run_successfully("acl plan");
     let link = &acl["entries"][2];
