@@ -18,10 +18,13 @@ pub(super) struct PrincipalIndex {
     /// The number of writes of format version 3.
     write_count: usize,
     has_older_write: bool,
+    /// Whether the first leaf has format version 5.
+    has_initial_header: bool,
 }
 
 impl PrincipalIndex {
     pub(super) fn apply_leaf(&mut self, index: u64, leaf: &Leaf) {
+        self.has_initial_header |= index == 0 && leaf.format_version >= FormatVersion::V5;
         let LeafContent::Write { write, outcome, .. } = &leaf.content else { return };
         if matches!(&write.body, WriteBody::Index(write) if !write.is_confirmation()) {
             return;
@@ -44,7 +47,7 @@ impl PrincipalIndex {
 
     /// Returns the index's records, or `None` if its migration may be unfinished.
     pub(super) fn encode_records(&self) -> Option<Vec<StateRecord>> {
-        if self.write_count == 0 {
+        if self.write_count == 0 && !self.has_initial_header {
             return Some(Vec::new());
         }
         // The migration also visits the index itself, and then has to find the end.

@@ -213,6 +213,10 @@ impl StateMachine {
         let Some(content) = content else { return Ok(None) };
         if self.frontier.size() == 0 {
             batch.initialize_index(self.config.shard)?;
+            // A checker can prove that no principal has changed, even if no leaf is an object's write.
+            if batch.format_version >= FormatVersion::V5 {
+                batch.migrate_principals(0)?;
+            }
         }
         if batch.format_version > self.window.get_format_version() {
             batch.retire_filter()?;
