@@ -56,11 +56,9 @@ impl HostList {
         old.cloned().chain(enrolled).collect()
     }
 
-    /// Lists the dedicated gateways and the spares, which serve as gateways too.
+    /// Lists the dedicated gateways.
     pub fn list_gateways(&self) -> Vec<Endpoint> {
-        let hosts = self
-            .list_hosts()
-            .filter(|it| matches!(it.role, HostRole::Gateway | HostRole::Spare(_)));
+        let hosts = self.list_hosts().filter(|it| it.role == HostRole::Gateway);
         hosts
             .cloned()
             .map(|Enrollment { host: id, zone, address, .. }| Endpoint { id, zone, address })

@@ -101,7 +101,7 @@ pub(super) async fn run_driver(
     mut steps: UnboundedReceiver<Step>,
 ) {
     let mut driver = Driver {
-        tls: tls.with_greeting(),
+        tls,
         state,
         engine,
         sockets: Vec::new(),

@@ -72,7 +72,10 @@ impl Runtime for TokioRuntime {
                 Box::new(generate_seed),
                 Box::new(|| SystemTime::now().into()),
             );
-            let tls = self.node_tls.clone().unwrap_or_else(|| ClientTls::new(&self.state.root_key));
+            let tls = self
+                .node_tls
+                .clone()
+                .unwrap_or_else(|| ClientTls::new(&self.state.root_key).with_greeting());
             let driver = tokio::spawn(run_driver(Arc::clone(&self.state), tls, engine, receiver));
             let reporter = tokio::spawn(report_forks_persistently(Arc::clone(&self.state)));
             let resolver = tokio::spawn(resolve_manifest_disputes(Arc::clone(&self.state)));
