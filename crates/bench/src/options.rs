@@ -10,7 +10,9 @@ use crate::affinity::CpuList;
 use crate::dataset::DatasetOptions;
 use crate::fault::Fault;
 use crate::parsers::{parse_duration, parse_positive_duration, parse_unix_time};
-use crate::plan::{BatchSize, Benchmark, Herd, Interface, KeyOptions, Pacing, Part, Plan, Stream};
+use crate::plan::{
+    BatchSize, Benchmark, ClientRoute, Herd, Interface, KeyOptions, Pacing, Part, Plan, Stream,
+};
 use crate::probe::ProbeAddress;
 
 /// Measures freshledger, and etcd beside it. Every answer is verified and compared with the expected one.
@@ -180,6 +182,9 @@ pub(crate) struct RunOptions {
     /// Give every client `with_first_attempt_expiry`, which saves the reissues of grants to busy objects
     #[arg(long)]
     first_attempt_expiry: bool,
+    /// How the clients reach the cells
+    #[arg(long, value_enum, default_value_t)]
+    route: ClientRoute,
     /// Unmeasured steady load before the measured time
     #[arg(long, default_value = "2s", default_value_if("cold_cache", "true", "0s"), value_parser = parse_duration)]
     warmup: Duration,
@@ -227,6 +232,7 @@ impl RunOptions {
             background_writes: build_stream(self.write_rate, BatchSize::Fixed(1)),
             background_checks: build_stream(self.check_rate, BatchSize::Mixed),
             has_first_attempt_expiry: self.first_attempt_expiry,
+            route: self.route,
             warmup,
             duration,
             timeout,

@@ -184,6 +184,8 @@ pub(crate) struct Plan {
     pub(crate) background_checks: Option<Stream>,
     #[serde(default)]
     pub(crate) has_first_attempt_expiry: bool,
+    #[serde(default)]
+    pub(crate) route: ClientRoute,
     pub(crate) warmup: Duration,
     pub(crate) duration: Duration,
     pub(crate) timeout: Duration,
@@ -195,6 +197,19 @@ impl Plan {
     pub(crate) fn count_fleet_clients(&self) -> u64 {
         self.background_writes.or(self.background_checks).map_or(0, |stream| stream.client_count)
     }
+}
+
+/// How a run's clients reach the cells.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ClientRoute {
+    /// As the client library chooses
+    #[default]
+    Automatic,
+    /// By a connection to each cell
+    Direct,
+    /// Through a gateway
+    Gateway,
 }
 
 #[cfg(test)]

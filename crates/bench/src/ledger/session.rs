@@ -4,15 +4,17 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::Result;
+use freshledger_client::protocol::Endpoint;
 use freshledger_client::{
-    CallTrace, CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Error, SavedHeads,
+    CallTrace, CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Error, Route,
+    SavedHeads,
 };
 use freshledger_protocol::{Identifier, NodeLocation, Principal, ShardId, ShardMask};
 
 use super::load_client_parts;
 use super::old_heads::{Backup, fetch_old_heads};
 use crate::dataset::Dataset;
-use crate::plan::{Benchmark, Part, Plan};
+use crate::plan::{Benchmark, ClientRoute, Part, Plan};
 use crate::system::{Answers, CallError, PREPARATION_TIMEOUT, Session, System, Traffic};
 use crate::workload::{Change, Check, CheckScope};
 
@@ -23,6 +25,9 @@ pub(crate) struct LedgerSystem {
     /// From the client's optional file.
     learners: Vec<NodeLocation>,
     has_first_attempt_expiry: bool,
+    route: Route,
+    /// What a client would find beside its head file.
+    gateways: Option<Vec<Endpoint>>,
     pub(super) dataset: Dataset,
     /// The heads in each herd client's backup, by client index.
     pub(super) old_heads: HashMap<u64, Backup>,
@@ -51,6 +56,12 @@ impl LedgerSystem {
             options,
             learners: ClientConfig::load(config_path)?.load_learners(),
             has_first_attempt_expiry: plan.has_first_attempt_expiry,
+            route: match plan.route {
+                ClientRoute::Automatic => Route::Automatic,
+                ClientRoute::Direct => Route::Direct,
+                ClientRoute::Gateway => Route::Gateway,
+            },
+            gateways: client.find_gateways(),
             dataset,
             old_heads,
         })
@@ -60,6 +71,8 @@ impl LedgerSystem {
         let client = Client::from_parts(ClientParts { heads, ..self.parts.clone() }, self.options);
         let client = client.expect("`prepare` has used the same options");
         client.add_learners(&self.learners);
+        self.gateways.iter().for_each(|gateways| client.add_gateways(gateways));
+        client.set_route(self.route);
         LedgerSession {
             client: if self.has_first_attempt_expiry {
                 client.with_first_attempt_expiry()
