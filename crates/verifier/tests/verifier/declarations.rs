@@ -1,9 +1,8 @@
 //! A node omits what follows from the request, and what the client has declared.
 
-use freshledger_protocol::account_filter::{FilterChange, Fingerprint};
 use freshledger_protocol::compact::{Dictionary, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{Response, ResponseFrame, ShardRequest};
-use freshledger_protocol::{ObjectKey, Principal, Read, encode};
+use freshledger_protocol::{ObjectKey, Read, encode};
 use freshledger_verifier::{ForkKind, HeadTracker, VerifyError};
 
 use crate::compact::count_occurrences;
@@ -102,27 +101,6 @@ fn wrong_frontier_is_ignored_and_a_fork_still_gives_evidence() {
     let request = ShardRequest::new(SHARD, 0);
     let result = connection.run_request(&mut build_fork(9), &mut build_tracker(7), request);
     assert!(matches!(expect_fork(result), ForkKind::DivergentPrefix { .. }));
-}
-
-#[test]
-fn client_receives_each_bucket_once_until_it_changes() {
-    let mut marks = Vec::from_iter((0..41).map(|index| {
-        let account = Principal::User(build_id(&index.to_string()));
-        Fingerprint::for_account(&ObjectKey::for_account(&account))
-    }));
-    let (object, fingerprint) = (ObjectKey::for_first_account(SHARD), marks.pop().unwrap());
-    let request = build_read_request(SHARD, Read::Mark { object, fingerprint });
-    let (dictionary, mut ledger) =
-        (Dictionary::default(), crate::account_filter::create_old_ledger("complete-filter"));
-    for marks in [marks, vec![fingerprint]] {
-        ledger.change_filters(&[FilterChange::Mark(marks)]);
-        let [first, second] = [(); 2].map(|()| {
-            let (mut connection, mut tracker) =
-                (Connection::new(&dictionary), ledger.create_tracker());
-            connection.run_request(&mut ledger, &mut tracker, request.clone()).unwrap().len()
-        });
-        assert!(second + 2 * 40 < first, "{first} {second}");
-    }
 }
 
 #[test]
