@@ -13,8 +13,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{Chain, 
-    Cell, FormatVersion, Manifest, Member, NodeId, ShardId, SigningKey,
+use freshledger_protocol::{
+    Cell, Chain, FormatVersion, Manifest, Member, NodeId, ShardId, SigningKey,
 };
 use freshledger_replica::Time;
 use freshledger_replica::consensus::{Startup, Tuning, WalReplay, format_record};

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use freshledger_protocol::compact::Frontiers;
+use freshledger_compact::Frontiers;
 use freshledger_protocol::{PublicKey, SignedManifest};
 use freshledger_transport::{FileError, TextFile, resolve_regular_file};
 use freshledger_verifier::{SavedHeads, TrustedManifest};

@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use freshledger_compact::Dictionary;
 use freshledger_planner::ParentHints;
-use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
     ChainLink, CredentialRole, LearnerList, NodeId, NodeLocation, PublicKey, ShardId,
     SignedCredential, SignedManifest,

@@ -7,12 +7,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::{Hash, log};
 
-use crate::compact::EncodingHints;
 use crate::limits::CALL_CHECKS_MAX;
 use crate::schedule::{HEAD_COST, ITEM_COST};
 use crate::wire::{
     CertifiedRequest, CertifiedResponse, FollowUpRequest, Refusal, ShardRequest, validate_shards,
 };
+use crate::wire_hints::EncodingHints;
 use crate::{
     Certificate, Epoch, Head, InputError, Nonce, ObjectKey, ObjectKind, Principal, Read, Role,
     ShardId, ShardMask, SignedCredential, UnixTime, encode,

@@ -8,8 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub struct DecodeError(String);
 
 impl DecodeError {
+    /// Returns the error for `reason`.
     #[cold]
-    pub(crate) fn new(reason: impl ToString) -> Self {
+    pub fn new(reason: impl ToString) -> Self {
         Self(reason.to_string())
     }
 }

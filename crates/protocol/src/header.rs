@@ -9,7 +9,7 @@ use crate::Identifier;
 use crate::schedule::{deserialize_trailer, serialize_trailer};
 
 /// Is added to the status of a header with a [`HeaderExtension`].
-pub(crate) const EXTENSION_BIT: u8 = 4;
+pub const EXTENSION_BIT: u8 = 4;
 // The flags that follow such a header's version, unless all are unset.
 const BLOCKS_FLAG: u8 = 1;
 const SUBGROUPS_FLAG: u8 = 2;
@@ -103,7 +103,7 @@ impl Header {
 
 impl HeaderExtension {
     /// Returns the flags of a header with this extension.
-    pub(crate) fn to_flags(self, has_parent: bool) -> u8 {
+    pub fn to_flags(self, has_parent: bool) -> u8 {
         let flags = [
             (self.has_blocks, BLOCKS_FLAG),
             (self.has_subgroups, SUBGROUPS_FLAG),
@@ -115,7 +115,7 @@ impl HeaderExtension {
     }
 
     /// Inverts [`Self::to_flags`]. Calls `read_link_index` and then `read_parent`, if `flags` name them.
-    pub(crate) fn from_flags<Input, Error: From<io::Error>>(
+    pub fn from_flags<Input, Error: From<io::Error>>(
         flags: u8,
         input: &mut Input,
         read_link_index: impl FnOnce(&mut Input) -> Result<u64, Error>,

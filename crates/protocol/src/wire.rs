@@ -7,7 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 
 use crate::call::{Call, CallPart, Forwarded, LogLink};
-use crate::compact::{Declaration, EncodingHints, ProofParts};
 use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,
 };
@@ -15,6 +14,7 @@ use crate::schedule::{
     CallHeader, HEAD_COST, ITEM_COST, LEAF_COUNT_ESTIMATE_MAX, LIST_ENTRY_COST, Schedule,
     deserialize_trailer, serialize_trailer,
 };
+pub use crate::wire_hints::{Declaration, EncodingHints, ProofParts, WriteLocation};
 use crate::{
     Certificate, ChainLink, ChainPosition, Head, HeadEvidence, InputError, LeafRead,
     MembershipChange, NodeId, NodeStatus, Nonce, ObjectKey, Read, Roster, ShardId, ShardMask,

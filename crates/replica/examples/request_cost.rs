@@ -7,10 +7,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use freshledger_compact::ResponseEncoder;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{MemoryLog, hash_children, hash_leaf};
 use freshledger_merkle::state::{PageAccess, drop_trees, verify_proof};
-use freshledger_protocol::compact::ResponseEncoder;
 use freshledger_protocol::limits::WINDOW_DEFAULT;
 use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
 use freshledger_protocol::{

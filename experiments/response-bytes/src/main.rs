@@ -29,7 +29,7 @@ use clap::Parser;
 use freshledger_merkle::log::{self, LeafReader, MemoryTree};
 use freshledger_merkle::state::{self, PageAccess};
 use freshledger_proof::state::compute_proof_root;
-use freshledger_protocol::compact::{Dictionary, ResponseDecoder, ResponseEncoder};
+use freshledger_compact::{Dictionary, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Response, ResponseFrame, ShardAnswer, ShardRequest,
 };

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use borsh::BorshSerialize;
-use freshledger_protocol::compact::ResponseDecoder;
+use freshledger_compact::ResponseDecoder;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{
     CertifiedResponse, Hello, Request, RequestFrame, Response, ResponseFrame, ShardRequest,

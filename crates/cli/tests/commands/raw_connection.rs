@@ -3,7 +3,7 @@
 use std::io::{self, Read as _, Write as _};
 
 use freshledger_client::ClientConfig;
-use freshledger_protocol::compact::ResponseDecoder;
+use freshledger_compact::ResponseDecoder;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::schedule::Schedule;
 use freshledger_protocol::wire::{

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::compact::ResponseDecoder;
+use freshledger_compact::ResponseDecoder;
 use freshledger_protocol::schedule::{IDLE_DURATION, SILENCE_MAX};
 use freshledger_protocol::wire::{Request, RequestFrame};
 use freshledger_protocol::{NodeId, ShardMask, encode};

@@ -1,7 +1,8 @@
 //! The marks that precede a deletion, and the activation's copy of them.
 
-use freshledger_protocol::account_filter::{Bucket, FilterChange, FilterStage, Fingerprint};
+use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
 use freshledger_protocol::{FormatVersion, ObjectKey, ShardId};
+use freshledger_replica::state_machine::Bucket;
 
 use crate::ancestor_hints::find_user;
 use crate::harness::Harness;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshledger_client::{ClientParts, SavedHeads, TrustedManifest};
 use freshledger_cluster::ClusterDirectory;
-use freshledger_protocol::compact::{ResponseDecoder, ResponseEncoder};
+use freshledger_compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Hello, Refusal, Request, RequestFrame, Response,
     ResponseFrame,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshledger_client::ClientOptions;
-use freshledger_protocol::compact::ResponseDecoder;
+use freshledger_compact::ResponseDecoder;
 use freshledger_protocol::wire::{RequestFrame, Response, ResponseFrame};
 use freshledger_protocol::{Leaf, LeafContent, NodeId, Outcome, Rejection, decode};
 

@@ -27,20 +27,9 @@ pub struct Record<'a> {
 pub struct ProvenRecords<'a> {
     records: Vec<Record<'a>>,
     matches: Vec<MatchRange>,
-    root_branch: Option<RootBranch>,
 }
 
-/// The prefix and the children of a root that branches within the keys' first byte.
-type RootBranch = (Prefix, [Hash; 2]);
-
 impl<'a> ProvenRecords<'a> {
-    /// Returns the hash of the root's child that covers all keys with this `first_byte`, if one does.
-    /// Trees with the same result have the same records under those keys.
-    pub fn find_covering_hash(&self, first_byte: u8) -> Option<Hash> {
-        let ((prefix, child_hashes), key) = (self.root_branch?, [first_byte; _]);
-        prefix.locate_key(&key).is_eq().then(|| child_hashes[get_bit(&key, prefix.bit_count())])
-    }
-
     /// Iterates over the result of each query, in the order of the queries.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[Record<'a>]> {
         (0..self.matches.len()).map(|query_index| &self[query_index])
@@ -128,15 +117,14 @@ fn read_proof<'a, V: NodeVisitor>(
         key: KEY_MIN,
         siblings: Vec::with_capacity(TYPICAL_DEPTH),
         records: Vec::with_capacity(queries.len()),
-        root_branch: None,
     };
     let root = match proof {
         [] => (EMPTY_ROOT, V::NodeId::default()),
         _ => verifier.read_subtree(0, active)?,
     };
-    let Verifier { tracker, reader, records, root_branch, .. } = verifier;
+    let Verifier { tracker, reader, records, .. } = verifier;
     reader.finish()?;
-    Ok((root, ProvenRecords { records, matches: tracker.into_matches(), root_branch }))
+    Ok((root, ProvenRecords { records, matches: tracker.into_matches() }))
 }
 
 struct Verifier<'a, 'q, V> {
@@ -148,8 +136,6 @@ struct Verifier<'a, 'q, V> {
     /// The prefix length and sibling hash of each common-path branch that awaits its child's hash.
     siblings: Vec<(u16, &'a Hash)>,
     records: Vec<Record<'a>>,
-    /// The last such branch so far. The root is hashed last, and has the shortest prefix.
-    root_branch: Option<RootBranch>,
 }
 
 impl<'a, V: NodeVisitor> Verifier<'a, '_, V> {
@@ -217,9 +203,6 @@ impl<'a, V: NodeVisitor> Verifier<'a, '_, V> {
         child_hashes: &[Hash; 2],
         children: [V::NodeId; 2],
     ) -> HashedNode<V> {
-        if u32::from(bit_count) < u8::BITS {
-            self.root_branch = Some((Prefix::new(&self.key, bit_count), *child_hashes));
-        }
         let id = self.visitor.visit_branch(&self.key, bit_count, child_hashes, children);
         (hash_branch_of_key(&self.key, bit_count, child_hashes), id)
     }

@@ -6,11 +6,11 @@
 mod hints;
 mod leaves;
 
+use freshledger_compact::{locate_writes, may_prove_parent};
 use freshledger_merkle::log::{self, LeafReader, ReadError};
 use freshledger_merkle::state::{PageAccess, PageError, Query, prefetch_paths};
 use freshledger_protocol::Read;
-use freshledger_protocol::compact::{EncodingHints, locate_writes, may_prove_parent};
-use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
+use freshledger_protocol::wire::{CertifiedResponse, EncodingHints, ShardAnswer, ShardRequest};
 
 pub use self::hints::{
     RestoreHints, append_group_hints, append_hints, list_ancestor_chains, prefetch_for_hints,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshledger_merkle::state::{Key, PageError, Query};
 use freshledger_protocol::account_filter::{
-    ActivationId, Bucket, FilterChange, FilterStage, Fingerprint, compute_last_filter_key,
+    ActivationId, FilterChange, FilterStage, Fingerprint, compute_last_filter_key,
     compute_permit_key,
 };
 use freshledger_protocol::{
@@ -14,8 +14,8 @@ use freshledger_protocol::{
     encode,
 };
 
-use super::Batch;
 use super::plan::{read_record, write_record};
+use super::{Batch, Bucket};
 
 /// Returns whether `body` would delete or suspend an account without the permit that the state
 /// requires. `get_value` reads that state. An account with a version needs none: its first change

@@ -4,6 +4,7 @@
 //! entries. `docs/reference/write-rules.md` describes the rules.
 
 mod account_filter;
+mod filter_bucket;
 mod hierarchy;
 mod membership;
 mod narrowing;
@@ -20,6 +21,7 @@ mod write;
 
 use std::sync::Arc;
 
+pub use self::filter_bucket::Bucket;
 use borsh::BorshSerialize;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, Frontier};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::compact::ResponseEncoder;
+use freshledger_compact::ResponseEncoder;
 use freshledger_protocol::limits::REQUEST_BYTES_MAX;
 use freshledger_protocol::wire::{
     Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION,

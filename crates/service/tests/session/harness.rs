@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::call::LogLink;
-use freshledger_protocol::compact::EncodingHints;
 use freshledger_protocol::schedule::{Class, Schedule};
-use freshledger_protocol::wire::*;
+use freshledger_protocol::wire::{EncodingHints, *};
 use freshledger_protocol::*;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{

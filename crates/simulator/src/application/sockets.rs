@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshledger_protocol::compact::ResponseEncoder;
+use freshledger_compact::ResponseEncoder;
 use freshledger_protocol::wire::{CertifiedRequest, Request, RequestFrame, ResponseFrame};
 use freshledger_protocol::{NodeId, ShardMask};
 use rand::RngExt;

@@ -9,7 +9,7 @@ use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 
 use crate::ledger::*;
 
-pub(crate) fn create_old_ledger(script: &str) -> TestLedger {
+fn create_old_ledger(script: &str) -> TestLedger {
     let mut ledger = TestLedger { format_version: FormatVersion::V3, ..TestLedger::new(1, "") };
     ledger.apply_script(script);
     ledger

@@ -1,9 +1,11 @@
 //! The compact encoding delivers exactly what the prover built, and omits what the client has.
 
+use freshledger_compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_planner::PlannedCheck;
-use freshledger_protocol::compact::{ProofParts, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::wire::{
+    CertifiedResponse, ProofParts, Response, ResponseFrame, ShardRequest,
+};
 use freshledger_protocol::{EntryPosition, Header, ObjectKey, ObjectStatus, Read, encode};
 use freshledger_verifier::ForkKind;
 

@@ -1,6 +1,6 @@
 //! A node omits what follows from the request, and what the client has declared.
 
-use freshledger_protocol::compact::{Dictionary, ResponseDecoder, ResponseEncoder};
+use freshledger_compact::{Dictionary, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{Response, ResponseFrame, ShardRequest};
 use freshledger_protocol::{ObjectKey, Read, encode};
 use freshledger_verifier::{ForkKind, HeadTracker, VerifyError};

@@ -4,12 +4,12 @@ use freshledger_protocol::Chain;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use freshledger_compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, MemoryLog, MemoryTree};
 use freshledger_merkle::state::PageAccess;
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
-use freshledger_protocol::compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Request, Response, ResponseFrame, ShardAnswer,
     ShardRequest,

@@ -12,12 +12,14 @@ use super::primitives::Writer;
 use super::reads::ReadWriter;
 use super::state_proof::{may_prove_parent, write_state_proof};
 use super::{
-    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, Declaration, HeadEncoding,
-    OMITTED_ROOT, PreviousHead, ProofParts, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
+    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, HeadEncoding, OMITTED_ROOT,
+    PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
-use crate::call::{CallPart, ShardProof};
-use crate::wire::{CertifiedResponse, Response, ResponseFrame, ShardAnswer};
-use crate::{Certificate, Head, ShardId, encode};
+use freshledger_protocol::call::{CallPart, ShardProof};
+use freshledger_protocol::wire::{
+    CertifiedResponse, Declaration, ProofParts, Response, ResponseFrame, ShardAnswer,
+};
+use freshledger_protocol::{Certificate, Head, ShardId, encode};
 
 /// A declared frontier that is further behind belongs to a restore. Its client may not read the shard
 /// again soon, so it gets the shorter link that lacks the new frontier.
@@ -49,11 +51,10 @@ impl ResponseEncoder {
     /// Takes a request's `declaration`. It must get all of the connection in order, or none.
     pub fn record_declaration(&mut self, declaration: &Declaration) {
         self.declared_frontiers.extend(declaration.frontiers.iter().copied());
-        self.cache.record_declared(&declaration.values);
     }
 
     /// Returns the compact encoding of a certified response or a part with a credit, which only a request with
-    /// a [`Schedule`](crate::schedule::Schedule) gets, and of the proofs of ancestors. Any other `frame`
+    /// a [`Schedule`](freshledger_protocol::schedule::Schedule) gets, and of the proofs of ancestors. Any other `frame`
     /// has its Borsh encoding.
     pub fn encode_frame(&mut self, frame: &ResponseFrame) -> Vec<u8> {
         let (id, credit) = match (frame.credit, &frame.response) {

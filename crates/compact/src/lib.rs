@@ -3,14 +3,16 @@
 //!
 //! It is lossless: [`ResponseDecoder`] returns exactly the frame that a prover gave to
 //! [`ResponseEncoder`], even if that proves a fork. The verifier sees only the decoded frame, so no
-//! safety rule depends on this module. `docs/reference/wire-protocol.md` defines the bytes.
+//! safety rule depends on this crate. `docs/reference/wire-protocol.md` defines the bytes.
+
+#![forbid(unsafe_code)]
 
 mod cache;
 mod decoder;
 mod dictionary;
 mod encoder;
 mod leaves;
-pub(crate) mod primitives;
+mod primitives;
 mod reads;
 mod record;
 mod state_proof;
@@ -20,15 +22,15 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 use freshledger_proof::log::{Frontier, hash_children};
-use freshledger_proof::state::ProofPart;
 
 pub use self::decoder::ResponseDecoder;
-pub use self::dictionary::{Declaration, Dictionary, Frontiers};
+pub use self::dictionary::{Dictionary, Frontiers};
 pub use self::encoder::ResponseEncoder;
-pub use self::leaves::{WriteLocation, locate_writes};
+pub use self::leaves::locate_writes;
+pub use self::primitives::{Reader, Writer};
 pub use self::state_proof::may_prove_parent;
-use crate::limits::SHARD_COUNT_MAX;
-use crate::{ABSENT_HEAD_HASH, Head, ObjectKey, ShardId, ShardMask, UnixTime};
+use freshledger_protocol::limits::SHARD_COUNT_MAX;
+use freshledger_protocol::{ABSENT_HEAD_HASH, Head, ShardId, ShardMask, UnixTime};
 
 /// Stands where the Borsh encoding of a frame has the tag of its response.
 const COMPACT_TAG: u8 = u8::MAX;
@@ -49,38 +51,6 @@ static ABSENT_SUBTREE_HASHES: LazyLock<Vec<Hash>> = LazyLock::new(|| {
         std::iter::successors(Some(ABSENT_HEAD_HASH), |hash| Some(hash_children(hash, hash)));
     hashes.take(SHARD_COUNT_MAX.ilog2() as usize).collect()
 });
-
-/// What a prover knows beyond its answer that lets the encoder shorten it, or saves the client a step.
-/// Hints are no part of the answer's encoding, and all compare equal.
-#[derive(Debug, Clone, Default, Eq)]
-pub struct EncodingHints {
-    /// The frontier of the log at the answer's head.
-    pub frontier: Option<Arc<Frontier>>,
-    /// The parts of the state proof, in ascending order of offset.
-    pub state_proof_parts: Vec<ProofPart>,
-    /// The result of [`locate_writes`].
-    pub write_locations: Vec<Option<WriteLocation>>,
-    /// The answer's part of a [`Response::AncestorHints`](crate::wire::Response::AncestorHints).
-    pub ancestor_chains: Vec<Vec<ObjectKey>>,
-    /// The answer's part of a [`Response::Links`](crate::wire::Response::Links).
-    pub links: Vec<crate::call::LogLink>,
-}
-
-impl PartialEq for EncodingHints {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
-/// The parts of each of a follow-up's proofs. They are never transmitted, and all compare equal.
-#[derive(Debug, Clone, Default, Eq)]
-pub struct ProofParts(pub Vec<Vec<ProofPart>>);
-
-impl PartialEq for ProofParts {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
 
 /// How an answer's head, `linked_size` and consistency proof are encoded.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

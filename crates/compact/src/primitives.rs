@@ -3,13 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 
-use crate::DecodeError;
+use freshledger_protocol::DecodeError;
 
 const CONTINUATION_BIT: u8 = 0x80;
 /// Only this many leading hashes of a list can be references, which bounds its decoded size.
 const REFERENCE_COUNT_MAX: usize = u64::BITS as usize;
 
-pub(crate) struct Writer(pub(crate) Vec<u8>);
+/// Appends values to its bytes.
+pub struct Writer(pub Vec<u8>);
 
 impl Writer {
     pub(super) fn write_value(&mut self, value: &impl BorshSerialize) {
@@ -17,7 +18,7 @@ impl Writer {
     }
 
     /// Writes `value` as unsigned LEB128.
-    pub(crate) fn write_varint(&mut self, value: impl Into<u128>) {
+    pub fn write_varint(&mut self, value: impl Into<u128>) {
         let mut value = value.into();
         while value >= CONTINUATION_BIT.into() {
             self.0.push(value as u8 | CONTINUATION_BIT);
@@ -56,16 +57,19 @@ impl Writer {
     }
 }
 
-pub(crate) struct Reader<'a>(pub(crate) &'a [u8]);
+/// Takes values from the front of its bytes.
+pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
-    pub(crate) fn read_value<T: BorshDeserialize>(&mut self) -> Result<T, DecodeError> {
+    /// Reads a value in its canonical encoding.
+    pub fn read_value<T: BorshDeserialize>(&mut self) -> Result<T, DecodeError> {
         T::deserialize(&mut self.0).map_err(DecodeError::new)
     }
 
     /// Reads the shortest unsigned LEB128 encoding of a `T`.
     #[inline(always)]
-    pub(crate) fn read_varint<T: TryFrom<u128>>(&mut self) -> Result<T, DecodeError> {
+    /// Reads an unsigned LEB128 value.
+    pub fn read_varint<T: TryFrom<u128>>(&mut self) -> Result<T, DecodeError> {
         let (value, rest) = match *self.0 {
             [low @ ..CONTINUATION_BIT, ref rest @ ..] => (low.into(), rest),
             [low, high @ 1..CONTINUATION_BIT, ref rest @ ..] => {

@@ -13,15 +13,18 @@ use super::primitives::Reader;
 use super::reads::ReadReader;
 use super::state_proof::read_state_proof;
 use super::{
-    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, Declaration, Dictionary,
-    HeadEncoding, OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
+    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, Dictionary, HeadEncoding,
+    OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
-use crate::call::{CallPart, ShardProof};
-use crate::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
-use crate::wire::{
-    CertifiedRequest, CertifiedResponse, Response, ResponseFrame, ShardAnswer, ShardRequest,
+use freshledger_protocol::call::{CallPart, ShardProof};
+use freshledger_protocol::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
+use freshledger_protocol::wire::{
+    CertifiedRequest, CertifiedResponse, Declaration, Response, ResponseFrame, ShardAnswer,
+    ShardRequest,
 };
-use crate::{Certificate, DecodeError, Epoch, Head, NodeId, NodeSignature, ShardId, decode};
+use freshledger_protocol::{
+    Certificate, DecodeError, Epoch, Head, NodeId, NodeSignature, ShardId, decode,
+};
 
 const DECLARED_FRONTIERS_MAX: usize = 2 * SHARD_COUNT_MAX as usize;
 
@@ -32,6 +35,7 @@ pub struct ResponseDecoder {
     shard_count: u8,
     state: ConnectionState,
     cache: ReceivedCache,
+    dictionary: Dictionary,
     /// Each stays until the connection has carried a larger head of its shard.
     declared_frontiers: Vec<(ShardId, Arc<Frontier>)>,
 }
@@ -46,14 +50,13 @@ struct FrameContext<'a> {
 impl ResponseDecoder {
     /// Creates the decoder of a client of a cluster with `shard_count` shards.
     pub fn new(shard_count: u8, dictionary: Dictionary) -> Self {
-        Self { shard_count, cache: ReceivedCache::new(dictionary), ..Self::default() }
+        Self { shard_count, dictionary, ..Self::default() }
     }
 
     /// Returns the declaration to send with `request`, unless it would be empty.
     pub fn build_declaration(&mut self, request: &CertifiedRequest) -> Option<Declaration> {
         let frontiers = request.shards.iter().filter_map(|request| self.declare_frontier(request));
-        let declaration =
-            Declaration { frontiers: frontiers.collect(), values: self.cache.declare_values() };
+        let declaration = Declaration { frontiers: frontiers.collect(), values: Vec::new() };
         (declaration != Declaration::default()).then_some(declaration)
     }
 
@@ -68,7 +71,7 @@ impl ResponseDecoder {
         {
             return None;
         }
-        let frontier = self.cache.dictionary.find_frontier(shard, known_size)?;
+        let frontier = self.dictionary.find_frontier(shard, known_size)?;
         let checksum = compute_frontier_checksum(&frontier);
         self.declared_frontiers.push((shard, frontier));
         Some((shard, checksum))
@@ -288,7 +291,7 @@ impl ResponseDecoder {
             }
         };
         if let Some(frontier) = &frontier {
-            self.cache.dictionary.set_frontier(shard, Arc::clone(frontier));
+            self.dictionary.set_frontier(shard, Arc::clone(frontier));
         }
         (self.declared_frontiers)
             .retain(|(other, frontier)| *other != shard || frontier.size() >= answer.head.size);

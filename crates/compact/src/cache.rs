@@ -1,13 +1,10 @@
-//! The parts of state proofs that a connection has carried: hashes outside the documents, and the
-//! buckets of the account filter. They change far less often than documents do.
-
-use std::sync::Arc;
+//! The parts of state proofs that a connection has carried: hashes and long values outside the
+//! documents. They change far less often than documents do.
 
 use freshledger_proof::Hash;
 use hashbrown::HashMap;
 
-use super::dictionary::{DECLARED_VALUES_MAX, Dictionary, truncate_digest};
-use crate::DecodeError;
+use freshledger_protocol::DecodeError;
 
 const SLOT_COUNT: usize = 1_024;
 /// The longest value of the state tree, with its length.
@@ -51,22 +48,9 @@ pub(super) struct SentCache {
     digests: Slots<Hash>,
     /// The slot for the first bytes of a digest. A collision only causes a miss.
     index: HashMap<u32, u16>,
-    /// The checksums of the values that the client has declared.
-    declared_checksums: Vec<u64>,
 }
 
 impl SentCache {
-    pub(super) fn record_declared(&mut self, checksums: &[u64]) {
-        let free_count = DECLARED_VALUES_MAX - self.declared_checksums.len();
-        self.declared_checksums.extend(checksums.iter().take(free_count));
-    }
-
-    /// Returns the index of the declared value with this `digest`.
-    pub(super) fn find_declared(&self, digest: &Hash) -> Option<usize> {
-        let checksum = truncate_digest(digest);
-        self.declared_checksums.iter().position(|declared| *declared == checksum)
-    }
-
     /// Returns the slot that holds the bytes with this `digest`. Otherwise stores it, and returns `None`.
     pub(super) fn find_or_insert(&mut self, digest: &Hash) -> Option<u16> {
         let get_prefix = |&[a, b, c, d, ..]: &Hash| u32::from_le_bytes([a, b, c, d]);
@@ -89,7 +73,7 @@ impl SentCache {
 #[derive(Debug, Clone)]
 enum ReceivedItem {
     Hash(Hash),
-    Value(Arc<[u8]>),
+    Value(Box<[u8]>),
 }
 
 impl Default for ReceivedItem {
@@ -102,33 +86,16 @@ impl Default for ReceivedItem {
 #[derive(Debug, Clone, Default)]
 pub(super) struct ReceivedCache {
     slots: Slots<ReceivedItem>,
-    pub(super) dictionary: Dictionary,
-    /// The values of `dictionary` that the last declaration has considered.
-    listed_count: usize,
-    /// The checksums of the values that this connection has carried since then.
-    received_checksums: Vec<u64>,
-    declared_values: Vec<Arc<[u8]>>,
 }
 
 impl ReceivedCache {
-    pub(super) fn new(dictionary: Dictionary) -> Self {
-        Self { dictionary, ..Self::default() }
-    }
-
     pub(super) fn insert_bytes(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
         if bytes.len() > SLOT_BYTES_MAX {
             return Err(DecodeError::new(format!("{} bytes exceed a slot", bytes.len())));
         }
-        // Most hashes belong to one shard, so no other connection needs them.
-        if let Ok(hash) = bytes.try_into() {
-            self.slots.insert_item(ReceivedItem::Hash(hash));
-            return Ok(());
-        }
-        let bytes = Arc::from(bytes);
-        if size_of_val(&*bytes) > size_of::<Hash>() && self.received_checksums.len() < SLOT_COUNT {
-            self.received_checksums.push(self.dictionary.insert_value(&bytes));
-        }
-        self.slots.insert_item(ReceivedItem::Value(bytes));
+        let item =
+            bytes.try_into().map_or_else(|_| ReceivedItem::Value(bytes.into()), ReceivedItem::Hash);
+        self.slots.insert_item(item);
         Ok(())
     }
 
@@ -138,25 +105,6 @@ impl ReceivedCache {
             Some(ReceivedItem::Value(bytes)) => Ok(bytes),
             None => Err(DecodeError::new(format!("slot {slot} is empty"))),
         }
-    }
-
-    /// Returns the checksums of the values that only other connections have carried since the last call.
-    pub(super) fn declare_values(&mut self) -> Vec<u64> {
-        let mut values = self.dictionary.list_new_values(&mut self.listed_count);
-        values.retain(|(checksum, _)| !self.received_checksums.contains(checksum));
-        values.truncate(DECLARED_VALUES_MAX - self.declared_values.len());
-        self.received_checksums.clear();
-        let checksums = values.iter().map(|(checksum, _)| *checksum).collect();
-        self.declared_values.extend(values.into_iter().map(|(_, bytes)| bytes));
-        checksums
-    }
-
-    /// Stores the declared value at `index` in a slot, and returns it.
-    pub(super) fn insert_declared(&mut self, index: usize) -> Result<&[u8], DecodeError> {
-        let bytes = (self.declared_values.get(index))
-            .ok_or_else(|| DecodeError::new(format!("value {index} is not declared")))?;
-        self.slots.insert_item(ReceivedItem::Value(Arc::clone(bytes)));
-        Ok(bytes)
     }
 }
 

@@ -1,13 +1,8 @@
 //! An answer's leaves, without the writes that its request holds.
 
-use std::ops::Range;
-
 use super::primitives::{Reader, Writer};
-use crate::wire::ShardAnswer;
-use crate::{DecodeError, Write, encode};
-
-/// The index of a write in its request, and the bytes of a leaf that equal its encoding.
-pub type WriteLocation = (usize, Range<usize>);
+use freshledger_protocol::wire::{ShardAnswer, WriteLocation};
+use freshledger_protocol::{DecodeError, Write, encode};
 
 /// Returns, for each of the sorted `leaves`, the one of `writes` that it holds.
 pub fn locate_writes(

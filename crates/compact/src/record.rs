@@ -5,8 +5,8 @@ use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 
 use super::primitives::{Reader, Writer};
-use crate::header::EXTENSION_BIT;
-use crate::{
+use freshledger_protocol::EXTENSION_BIT;
+use freshledger_protocol::{
     DecodeError, Entry, Header, HeaderExtension, Identifier, Parent, Principal, Role, UnixTime,
     decode,
 };

@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 
 use super::primitives::{Reader, Writer};
-use crate::{DecodeError, ObjectKey, Read, decode, encode};
+use freshledger_protocol::{DecodeError, ObjectKey, Read, decode, encode};
 
 /// Each read's encoding begins with its variant and its object. The rest is its *suffix*.
 const PREFIX_BYTES: usize = 1 + size_of::<ObjectKey>();

@@ -7,8 +7,8 @@ use freshledger_proof::state::ProofPart;
 use super::cache::{ReceivedCache, SentCache};
 use super::primitives::{Reader, Writer};
 use super::record::{read_entry, read_header, write_entry, write_header};
-use crate::header::EXTENSION_BIT;
-use crate::{DecodeError, Entry, Header, decode};
+use freshledger_protocol::EXTENSION_BIT;
+use freshledger_protocol::{DecodeError, Entry, Header, decode};
 
 const KIND_BITS: u32 = 3;
 const KIND_END: u64 = 0;
@@ -19,7 +19,6 @@ const KIND_HEADER: u64 = 3;
 const KIND_ENTRY: u64 = 4;
 const KIND_NEW: u64 = 5;
 const KIND_NEW_HASH: u64 = 6;
-const KIND_DECLARED: u64 = 7;
 
 /// The length of a header with a version and no parent.
 const HEADER_BYTES: usize = 18;
@@ -83,10 +82,6 @@ fn write_cached(
         None if bytes.len() == size_of::<Hash>() => {
             write_literal(writer, literal, KIND_NEW_HASH);
             writer.0.extend_from_slice(bytes);
-        }
-        None if let Some(index) = cache.find_declared(digest) => {
-            write_literal(writer, literal, KIND_DECLARED);
-            writer.write_varint(index as u64);
         }
         None => {
             write_literal(writer, literal, KIND_NEW);
@@ -193,7 +188,6 @@ pub(super) fn read_state_proof(
         proof.extend_from_slice(reader.read_bytes(length)?);
         match kind {
             KIND_END => return Ok(proof),
-            KIND_DECLARED => proof.extend_from_slice(cache.insert_declared(reader.read_varint()?)?),
             KIND_NEW | KIND_NEW_HASH => {
                 let bytes = match kind {
                     KIND_NEW => reader.read_sized_bytes()?,
