@@ -25,6 +25,8 @@ pub struct Config {
     pub window: u64,
     /// The version that the founding disks are formatted with.
     pub format_version: FormatVersion,
+    /// Whether the manifest is chained, so that cells replace their members by spares.
+    pub is_chained: bool,
     /// Settings of each node's Raft driver.
     pub consensus: Tuning,
     /// Settings of each node's certification.
@@ -72,6 +74,7 @@ impl Default for Config {
             has_actors: false,
             window: 1_024,
             format_version: FormatVersion::NEWEST,
+            is_chained: false,
             consensus: Tuning::default(),
             certification: CertificationTuning::default(),
             admission_bytes_max: WINDOW_MAX_DEFAULT,

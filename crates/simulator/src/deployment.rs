@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH};
 use freshledger_protocol::{
-    Cell, Chain, Credential, CredentialId, CredentialRole, Manifest, Member, NodeId, ShardId,
-    Signed, SignedCredential, SigningKey,
+    Cell, Chain, Credential, CredentialId, CredentialRole, Enrollment, HostRole, IDENTITY_ID_STEP,
+    Identity, Manifest, Member, NodeId, ShardId, Signable, Signed, SignedCredential, SigningKey,
 };
 use freshledger_replica::VerifiedCredential;
 use freshledger_verifier::TrustedManifest;
@@ -20,7 +20,36 @@ pub(crate) static VERIFIED_CREDENTIAL: LazyLock<VerifiedCredential> =
 
 /// Returns the key of `node`. Node ids start at 1, so id 0 names the root key.
 pub(crate) fn derive_key(node: NodeId) -> SigningKey {
-    SigningKey::from_seed(&[node.0 as u8; 32])
+    let mut seed = [node.to_host().0 as u8; 32];
+    seed[0] ^= (node.0 / IDENTITY_ID_STEP) as u8;
+    SigningKey::from_seed(&seed)
+}
+
+pub(crate) fn sign_by_root<T: Signable>(value: T) -> Signed<T> {
+    Signed::new(value, &derive_key(NodeId(0)))
+}
+
+pub(crate) fn get_next_identity(node: NodeId) -> NodeId {
+    NodeId(node.0 + IDENTITY_ID_STEP)
+}
+
+/// Under a chained manifest, the hosts share three zones.
+pub(crate) fn build_chained_member(id: NodeId) -> Member {
+    let (host, public_key) = (id.to_host(), derive_key(id).public_key());
+    Member { id, public_key, zone: format!("zone-{}", host.0 / 2 % 3), ..build_member(host) }
+}
+
+pub(crate) fn build_identity(id: NodeId) -> Signed<Identity> {
+    let cluster_id = derive_key(NodeId(0)).public_key().to_cluster_id();
+    sign_by_root(Identity { cluster_id, member: build_chained_member(id) })
+}
+
+/// No run uses up a host's identities.
+pub(crate) fn build_enrollment(host: NodeId, role: HostRole) -> Enrollment {
+    let Identity { cluster_id, member } = build_identity(host).get_unverified().clone();
+    let Member { zone, address, peer_address, .. } = member;
+    let last_id = NodeId(host.0 + 200 * IDENTITY_ID_STEP);
+    Enrollment { cluster_id, host, last_id, zone, address, peer_address, role }
 }
 
 pub(crate) fn build_credential() -> SignedCredential {
@@ -52,7 +81,7 @@ pub(crate) fn build_manifest(config: &Config) -> TrustedManifest {
             replacements: Vec::new(),
         }],
     );
-    sign_manifest(manifest)
+    sign_manifest(Manifest { is_chained: config.is_chained, ..manifest })
 }
 
 pub(crate) fn sign_manifest(manifest: Manifest) -> TrustedManifest {

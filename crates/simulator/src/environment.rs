@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::{Cell, LearnerList, Manifest, NodeId, SignedCredential};
+use freshledger_protocol::{
+    Cell, LearnerList, Manifest, NodeId, SignedCredential, SignedManifest, Transition,
+    TransitionReason,
+};
 use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
@@ -13,12 +16,15 @@ use crate::event::{ConnectionId, Event, HostEvent, NodeMessage};
 use crate::network::{MESSAGE_DELAY_MAX, Network, RETRANSMISSION_DELAY_MAX, Stream};
 use crate::observer::Observer;
 use crate::random::Random;
-use crate::{Config, Counter, LinkState};
+use crate::violation::build_violation;
+use crate::{Config, Counter, LinkState, Violation};
 
 pub(crate) struct Environment {
     pub(crate) config: Config,
     pub(crate) manifest: TrustedManifest,
     pub(crate) learners: LearnerList,
+    /// The hosts that were installed as spares.
+    pub(crate) spares: Vec<NodeId>,
     pub(crate) credential: SignedCredential,
     /// The instant at which every clock reads zero. Only differences from it affect a run.
     pub(crate) origin: Instant,
@@ -42,6 +48,7 @@ impl Environment {
         Self {
             learners: LearnerList::new(manifest.cluster_id),
             manifest,
+            spares: Vec::new(),
             credential: build_credential(),
             origin: Instant::now(),
             now: Duration::ZERO,
@@ -61,6 +68,42 @@ impl Environment {
         self.trace_line(format_args!("the operator signs manifest version {}", manifest.version));
         manifest.cells.iter().for_each(|cell| self.observer.record_members(cell));
         self.manifest = sign_manifest(manifest);
+    }
+
+    /// Checks the links of a chain that a node has adopted, and adds them to the operator's manifest.
+    pub(crate) fn record_links(&mut self, chain: &SignedManifest) -> Result<(), Violation> {
+        let (root_key, position) =
+            (*self.manifest.root_key(), self.manifest.signed().get_position());
+        chain.get_links().iter().try_for_each(|link| self.observer.decisions.check_link(link))?;
+        let new_links = Vec::from_iter(chain.list_links_after(&position).cloned());
+        if new_links.is_empty() {
+            return Ok(());
+        }
+        let mut merged = self.manifest.signed().clone();
+        for link in new_links {
+            let Transition { epoch, retired, reason, .. } = *link.get_transition();
+            let successor = link.get_transition().get_successor().id;
+            self.trace_line(format_args!(
+                "epoch {epoch}: {successor} replaces {retired} ({reason})"
+            ));
+            self.increment_counter(match reason {
+                TransitionReason::Silent => Counter::SilentMemberLink,
+                TransitionReason::HungDisk => Counter::HungDiskLink,
+                TransitionReason::Slow => Counter::SlowMemberLink,
+                TransitionReason::Spread => Counter::SpreadLink,
+                TransitionReason::Operator => Counter::OperatorLink,
+            });
+            merged
+                .append_links(&root_key, &[link])
+                .map_err(|it| build_violation!(OneSuccessor, "{it}"))?;
+            merged
+                .get_unverified()
+                .cells
+                .iter()
+                .for_each(|cell| self.observer.record_members(cell));
+        }
+        self.manifest = TrustedManifest::open(&root_key, merged).expect("each link was verified");
+        Ok(())
     }
 
     /// Returns the index of the cell of `node`. All learners follow the first.

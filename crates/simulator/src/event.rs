@@ -40,6 +40,10 @@ pub(crate) enum HostEvent {
     Evidence(Box<HeadEvidence>),
     /// The operator installs a manifest.
     Manifest(TrustedManifest),
+    /// The process lacks a quorum, and asks the other hosts for their chains.
+    LinksRequested,
+    /// One of their answers.
+    HostManifest(Box<SignedManifest>),
     /// The operator's list of learners.
     Learners(Box<SignedLearnerList>),
     /// The process `process_id` asks its peers for a snapshot, `from` first.

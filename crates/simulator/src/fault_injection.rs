@@ -5,24 +5,29 @@ use std::time::Duration;
 use freshledger_protocol::{NodeId, ShardMask};
 
 use crate::event::HostEvent;
-use crate::host::Hosts;
 use crate::{Counter, Fault, LinkState, Violation, World};
 
 /// The fault model tolerates this many bad disks in a cell at a time.
 pub(crate) const BAD_DISK_COUNT_MAX: usize = 2;
 
-fn may_damage_disk(hosts: &Hosts, node: u32) -> bool {
-    let others = hosts.iter().filter(|host| {
-        host.machine.node != NodeId(node)
-            && host.machine.cell_index == hosts[node].machine.cell_index
-    });
-    hosts[node].machine.is_learner()
-        || others.filter(|host| host.machine.is_bad_voter()).count() < BAD_DISK_COUNT_MAX
-}
-
 impl World {
+    fn may_damage_disk(&self, node: u32) -> bool {
+        if self.environment.config.is_chained {
+            return self.may_damage_chained_host(node);
+        }
+        let machine = &self.hosts[node].machine;
+        let others = self.hosts.iter().filter(|host| {
+            host.machine.node != NodeId(node) && host.machine.cell_index == machine.cell_index
+        });
+        machine.is_learner()
+            || others.filter(|host| host.machine.is_bad_voter()).count() < BAD_DISK_COUNT_MAX
+    }
+
     /// Injects `fault` now.
     pub fn inject_fault(&mut self, fault: Fault) -> Result<(), Violation> {
+        let may_damage_disk = matches!(fault,
+            Fault::SwitchHost(node) | Fault::DamageDisk(node, _) | Fault::FailStateReads(node, _)
+                if self.may_damage_disk(node));
         let Self { environment, hosts, clients } = self;
         environment.trace_line(format_args!("{fault:?}"));
         environment.increment_counter(Counter::Fault);
@@ -36,14 +41,14 @@ impl World {
             Fault::PauseWithClocks(node) => self.pause_with_clocks(node),
             Fault::Resume(node) => self.resume_node(node),
             Fault::SwitchHost(node) => {
-                if may_damage_disk(hosts, node) && hosts[node].is_running() {
+                if may_damage_disk && hosts[node].is_running() {
                     hosts[node].switch_host(environment)?;
                 }
             }
             Fault::SetCoordinatorFault(node, fault) => hosts[node].set_coordinator_fault(fault),
             Fault::BackUpDisk(node) => hosts[node].back_up_disk(),
             Fault::DamageDisk(node, fault) => {
-                if may_damage_disk(hosts, node) {
+                if may_damage_disk {
                     hosts[node].damage_disk(environment, fault);
                     if hosts.iter().filter(|host| host.machine.is_bad_voter()).count() > 1 {
                         environment.increment_counter(Counter::SecondBadDisk);
@@ -51,7 +56,7 @@ impl World {
                 }
             }
             Fault::FailStateReads(node, shard) => {
-                if may_damage_disk(hosts, node) && hosts[node].is_running() {
+                if may_damage_disk && hosts[node].is_running() {
                     hosts[node].machine.is_disk_bad = true;
                     hosts[node].handle_event(environment, HostEvent::StateUnreadable(shard))?;
                 }
@@ -113,7 +118,7 @@ impl World {
     fn report_clocks(&mut self) {
         let now = self.environment.now;
         // No rule depends on a learner's clock.
-        let voters = self.hosts.iter().filter(|host| !host.machine.is_learner());
+        let voters = self.hosts.iter().filter(|host| host.machine.learners.is_none());
         let errors_ms = voters.map(|host| host.machine.clock.compute_error_ms(now));
         self.environment
             .observer

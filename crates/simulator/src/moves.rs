@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use freshledger_protocol::limits::CELL_SIZE;
-use freshledger_protocol::{MovePhase, NodeId};
+use freshledger_protocol::{Manifest, MovePhase, NodeId};
 use rand::RngExt;
 
-use crate::deployment::{build_member, sign_manifest};
+use crate::deployment::{build_chained_member, build_member, sign_manifest};
+use crate::environment::Environment;
 use crate::event::HostEvent;
 use crate::violation::check_property;
 use crate::world::PROGRESS_TIMEOUT;
@@ -22,15 +23,23 @@ impl World {
     /// Signs the manifest in which a new cell copies its shards, starts that cell's nodes, and
     /// returns them. No other node is told.
     pub fn begin_move(&mut self) -> Result<Vec<u32>, Violation> {
+        let manifest = self.build_copying_manifest();
+        let cell = manifest.list_cells().last().expect("a manifest has a cell");
+        let nodes = Vec::from_iter(cell.members.iter().map(|member| member.id.0));
         let environment = &mut self.environment;
-        let first_id = environment.learners.compute_unused_node_id(&environment.manifest);
-        let nodes = Vec::from_iter((first_id.0..).take(CELL_SIZE));
-        let members = nodes.iter().map(|node| build_member(NodeId(*node))).collect();
-        environment
-            .publish_manifest(environment.manifest.begin_move(members).expect("a shard can move"));
+        environment.publish_manifest(manifest);
         nodes.iter().for_each(|node| self.hosts.add_formatted_host(environment, NodeId(*node)));
         nodes.iter().try_for_each(|node| self.inject_fault(Fault::Start(*node)))?;
         Ok(nodes)
+    }
+
+    /// Returns the next manifest, in which a new cell copies its shards.
+    pub fn build_copying_manifest(&self) -> Manifest {
+        let Environment { manifest, learners, .. } = &self.environment;
+        let ids = (learners.compute_unused_node_id(manifest).0..).take(CELL_SIZE).map(NodeId);
+        let members =
+            ids.map(if manifest.is_chained { build_chained_member } else { build_member });
+        manifest.begin_move(members.collect()).expect("a shard can move")
     }
 
     /// Signs the manifest in which the new cell owns its shards. No node is told.

@@ -30,12 +30,15 @@ struct Link {
 
 #[derive(Default)]
 pub(crate) struct Network {
+    /// By the hosts at their ends.
     links: BTreeMap<(NodeId, NodeId), Link>,
 }
 
 impl Network {
     pub(crate) fn is_open(&self, from: NodeId, to: NodeId) -> bool {
-        self.links.get(&(from, to)).is_none_or(|link| link.state == LinkState::Open)
+        self.links
+            .get(&(from.to_host(), to.to_host()))
+            .is_none_or(|link| link.state == LinkState::Open)
     }
 
     /// Returns the held frames that this releases.
@@ -45,14 +48,14 @@ impl Network {
         to: NodeId,
         state: LinkState,
     ) -> Vec<Event> {
-        let link = self.links.entry((from, to)).or_default();
+        let link = self.links.entry((from.to_host(), to.to_host())).or_default();
         link.state = state;
         if state == LinkState::Open { std::mem::take(&mut link.held_events) } else { Vec::new() }
     }
 
     /// Returns `frame`, unless its link drops or holds it.
     pub(crate) fn route_frame(&mut self, from: NodeId, to: NodeId, frame: Event) -> Option<Event> {
-        let link = self.links.entry((from, to)).or_default();
+        let link = self.links.entry((from.to_host(), to.to_host())).or_default();
         match link.state {
             LinkState::Open => return Some(frame),
             LinkState::Cut => {}

@@ -28,6 +28,22 @@ pub enum Counter {
     StartWithoutMark,
     /// The operator signed a manifest that replaces a member.
     Replacement,
+    /// A cell has replaced a silent member by a link.
+    SilentMemberLink,
+    /// The same for a member with a hung disk.
+    HungDiskLink,
+    /// The same for a slow member.
+    SlowMemberLink,
+    /// The same for a member in a zone with a majority.
+    SpreadLink,
+    /// The same at an admin's request.
+    OperatorLink,
+    /// An empty spare has stored a claim.
+    Claim,
+    /// A retired member has deleted its key, and become a spare.
+    DeletedIdentity,
+    /// Every cell has held a manifest.
+    CommittedHold,
     /// A call has activated the newest format version under random faults.
     FormatActivation,
     /// A successor started from a learner's checkpoints.

@@ -48,6 +48,8 @@ pub enum Property {
     RevokeAll,
     /// A term has one leader, and all replicas apply the same entries with the same results.
     Agreement,
+    /// Each epoch has one decision, none during a hold, and no other link.
+    OneSuccessor,
     /// Evidence fences a shard only if it has lost a certified head, and then for good.
     Fencing,
     /// No node applies an entry above its format version, and no shard has a leaf of version 5 before

@@ -76,7 +76,7 @@ impl NodeBackend<'_> {
             .iter()
             .filter(|it| it.source == self.machine.cell_index);
         let shards = moves
-            .fold(self.environment.get_cell(self.machine.node).shards, |shards, it| {
+            .fold(self.machine.get_cell(self.environment).shards, |shards, it| {
                 shards | it.shards
             });
         self.environment.observer.check_greeting(&greeting, shards)?;

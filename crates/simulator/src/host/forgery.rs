@@ -33,7 +33,7 @@ impl Forger {
             0 => first_statement.clone(),
             1 => SignedSizes { sizes, ..*statement },
             _ => {
-                let (manifest, cell) = (&environment.manifest, environment.get_cell(machine.node));
+                let (manifest, cell) = (&environment.manifest, machine.get_cell(environment));
                 let (cluster_id, epoch, shards) = (manifest.cluster_id, cell.epoch, cell.shards);
                 let forged = SizeStatement { cluster_id, epoch, shards, sizes: &sizes };
                 SignedSizes {

@@ -126,14 +126,18 @@ impl ShardRuntime {
                 Arc::make_mut(&mut applied.version).head.log_root[0] ^= 1;
             }
             node.handle_applied(applied);
-            if environment.random.random_bool(environment.config.checkpoint_probability)
-                && let Some(checkpoint) = self.pin_checkpoint(RaftIndex(0))
-            {
-                let delay = environment.random.draw_duration(TRANSFER_DELAY_MAX);
-                machine.schedule_task(environment, delay, Task::FinishCheckpoint(checkpoint));
+            if environment.random.random_bool(environment.config.checkpoint_probability) {
+                self.start_checkpoint(environment, machine);
             }
         }
         Ok(())
+    }
+
+    pub(super) fn start_checkpoint(&self, environment: &mut Environment, machine: &Machine) {
+        if let Some(checkpoint) = self.pin_checkpoint(RaftIndex(0)) {
+            let delay = environment.random.draw_duration(TRANSFER_DELAY_MAX);
+            machine.schedule_task(environment, delay, Task::FinishCheckpoint(checkpoint));
+        }
     }
 
     /// Makes `checkpoint` durable, unless a later checkpoint or a snapshot has overtaken it.

@@ -13,6 +13,7 @@ mod decision;
 mod formats;
 mod history;
 mod instants;
+mod links;
 mod losses;
 mod positions;
 mod reference;
@@ -61,6 +62,7 @@ impl Timestamp {
 pub(crate) struct Observer {
     pub(crate) statistics: Statistics,
     pub(crate) deadlines: Deadlines,
+    pub(crate) decisions: links::Decisions,
     window: u64,
     first_format_version: FormatVersion,
     now: Timestamp,
@@ -79,6 +81,7 @@ impl Observer {
         Self {
             statistics: Statistics::default(),
             deadlines: Deadlines::default(),
+            decisions: Default::default(),
             window: config.window,
             first_format_version: config.format_version,
             now: Timestamp(0),
@@ -166,6 +169,7 @@ impl Observer {
             let leaf: Leaf = decode(bytes).expect("the state machine encoded the leaf");
             self.check_leaf_version(&leaf)?;
             self.deadlines.record_leaf(now, &leaf);
+            self.decisions.record_leaf(&leaf)?;
             // No client has issued a reset.
             let is_reset = matches!(
                 leaf.content,
