@@ -49,6 +49,8 @@ define_variants! {
     NoRecoveryTarget,
     /// Peers that have not completed log recovery count in case b.
     CountRecoveringPeers,
+    /// Two recovered peers suffice in case b.
+    TwoRecoveredPeers,
     /// The incarnation vector of a frame neither drops it nor cancels acknowledgements.
     NoIncarnationVector,
     /// A recovering replica may vote in the term that it adopted.

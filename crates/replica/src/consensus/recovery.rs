@@ -155,7 +155,8 @@ impl RecoveryRound {
             damaged_count += usize::from(report.disk == DiskState::Damaged);
         }
         let is_complete = report_count == CELL_SIZE;
-        let is_case_b = recovered_count >= QUORUM;
+        let is_case_b =
+            recovered_count + usize::from(BrokenVariant::TwoRecoveredPeers.is_enabled()) >= QUORUM;
         let is_case_c = is_complete && damaged_count < QUORUM;
         // A voucher cannot make a damaged disk current, so empty disks never found a ledger.
         let has_ledger = self.list_reports(shard, voters).any(|(_, report)| {

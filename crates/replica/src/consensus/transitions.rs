@@ -41,7 +41,9 @@ impl Consensus {
             return Ok(true);
         }
         let shard = self.context.cell.get_ordering_shard();
-        if self.is_changing_epoch(shard) || self.find_next_transition().is_some() {
+        let needs_epoch =
+            matches!(change, MembershipChange::Hold(_) | MembershipChange::Replace { .. });
+        if self.is_changing_epoch(shard) || needs_epoch && self.find_next_transition().is_some() {
             return Ok(false);
         }
         if !self.is_active(shard) || self.format_version() < FormatVersion::V5 {
@@ -108,7 +110,8 @@ impl Consensus {
         })
     }
 
-    /// Proposes `command` to the active ordering shard, unless the applied state would reject it.
+    /// Proposes `command` to the active ordering shard, unless the applied state would reject it. If the
+    /// roster lacks the node's manifest, proposes that instead. The caller repeats the call either way.
     pub(super) fn propose_roster_command(
         &mut self,
         command: MembershipCommand,
@@ -122,7 +125,7 @@ impl Consensus {
             }
         }
         let mut roster = Roster::clone(&context.roster);
-        roster.record_manifest(signed.get_unverified());
+        let needs_members = roster.record_manifest(signed.get_unverified());
         let rules = RosterRules {
             root_key: &context.root_key,
             cell_index: context.cell_index as u32,
@@ -132,9 +135,8 @@ impl Consensus {
         };
         rules.apply_command(&roster, &command, 0)?;
         let shard = context.cell.get_ordering_shard();
-        for command in [MembershipCommand::Members(signed), command] {
-            self.propose(shard, encode(&Command::from(command)));
-        }
+        let command = if needs_members { MembershipCommand::Members(signed) } else { command };
+        self.propose(shard, encode(&Command::from(command)));
         Ok(())
     }
 
@@ -162,7 +164,11 @@ impl Consensus {
         let Some(transition) = self.find_next_transition() else { return };
         let context = &self.context;
         let replica = self.replicas.get(context.cell.get_ordering_shard());
+        let remaining = context.cell.members.iter().filter(|it| it.id != transition.retired);
+        // After further faults, the cell needs the retired member. It can serve in this epoch meanwhile.
+        let has_quorum = remaining.filter(|it| self.is_reported_active(it.id)).count() >= QUORUM;
         if context.is_retired
+            || !has_quorum
             || !replica.has_recovered_log()
             || replica.has_diverged()
             || !self.get_fenced_shards().is_empty()

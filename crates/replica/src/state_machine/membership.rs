@@ -163,11 +163,10 @@ impl StateMachine {
         let Some((members, next_epoch)) = members.zip(next_epoch) else { return Ok(None) };
         // The shard may change its cell, so the next `Members` creates the record again.
         batch.editor.remove(&get_members_key())?;
-        // No hold precedes a restore, whose manifest replaces any that the backup had held.
+        // Only a restore gives an ordering shard this leaf. Its manifest supersedes any held one.
         if batch.roster.manifest.is_some() {
-            let manifest = Some(signed.without_links().get_unverified().clone());
             batch.replace_roster(Roster {
-                manifest,
+                manifest: None,
                 is_held: false,
                 ..Roster::clone(&batch.roster)
             })?;

@@ -135,6 +135,14 @@ impl Consensus {
         (self.context.tick < tick + REPORT_TIMEOUT_TICKS).then_some(report)
     }
 
+    /// Returns whether `member` answers, and reports that it signs for every shard in the node's epoch.
+    pub(super) fn is_reported_active(&self, member: NodeId) -> bool {
+        let context = &self.context;
+        (member == context.node || context.detector.is_up(member, context.tick))
+            && (self.find_recent_report(member))
+                .is_some_and(|it| it.active_epoch == Some(context.cell.epoch) && !it.is_disk_hung)
+    }
+
     /// Returns the reason that three members' suspicions of `member` reach, from the gravest one.
     fn find_shared_suspicion(&self, member: NodeId) -> Option<TransitionReason> {
         let reports = self.healing.members.keys().filter_map(|id| self.find_recent_report(*id));
@@ -147,19 +155,11 @@ impl Consensus {
 
     fn build_view<'a>(&'a self, spares: &'a [ReadySpare]) -> CellView<'a> {
         let context = &self.context;
-        let members = context.cell.members.iter().map(|member| {
-            let report = self.find_recent_report(member.id);
-            let is_up =
-                member.id == context.node || context.detector.is_up(member.id, context.tick);
-            MemberView {
-                member,
-                is_active: is_up
-                    && report.is_some_and(|it| {
-                        it.active_epoch == Some(context.cell.epoch) && !it.is_disk_hung
-                    }),
-                unrecovered_for: self.healing.members[&member.id].unrecovered_for,
-                suspicion: self.find_shared_suspicion(member.id),
-            }
+        let members = context.cell.members.iter().map(|member| MemberView {
+            member,
+            is_active: self.is_reported_active(member.id),
+            unrecovered_for: self.healing.members[&member.id].unrecovered_for,
+            suspicion: self.find_shared_suspicion(member.id),
         });
         let spares = spares.iter().map(|spare| SpareView {
             member: &spare.identity.get_unverified().member,

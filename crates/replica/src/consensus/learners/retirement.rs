@@ -46,11 +46,15 @@ impl Consensus {
 
     pub(crate) fn poll_host_action(&self) -> Option<HostAction> {
         let (cell, witnesses) = (&self.context.cell, &self.context.learners.retirement_witnesses);
+        // A rolled-back host has deleted this key before, and the cell may need its later identity.
+        let node = self.context.node;
+        if cell.members.iter().any(|it| it.id > node && it.id.to_host() == node.to_host()) {
+            return Some(HostAction::DeleteIdentity);
+        }
         if witnesses.len() < QUORUM {
             return None;
         }
-        let successor =
-            cell.replacements.iter().find(|it| it.retired.id == self.context.node)?.successor;
+        let successor = cell.replacements.iter().find(|it| it.retired.id == node)?.successor;
         (witnesses.contains(&successor) || cell.find_member(successor).is_none())
             .then_some(HostAction::DeleteIdentity)
     }
