@@ -101,6 +101,8 @@ pub enum Fault {
     CrashAtStep(u32, CrashKind, StorageStep),
     /// Starts a stopped node.
     Start(u32),
+    /// The process hands over its leaderships, and announces that it will stop.
+    BeginShutdown(u32),
     /// Suspends a process while its clock runs on.
     Pause(u32),
     /// Suspends a process and stops both of its clocks, like a virtual machine. They then stay behind.

@@ -37,6 +37,7 @@ impl World {
                 hosts[node].machine.crash_trigger = Some((step, kind));
             }
             Fault::Start(node) => hosts[node].start_process(environment)?,
+            Fault::BeginShutdown(node) => hosts[node].begin_shutdown(),
             Fault::Pause(node) => hosts[node].pause_process(),
             Fault::PauseWithClocks(node) => self.pause_with_clocks(node),
             Fault::Resume(node) => self.resume_node(node),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshledger_protocol::limits::CELL_SIZE;
-use freshledger_protocol::{NodeStatus, HostState, Manifest};
+use freshledger_protocol::{HostState, Manifest, NodeStatus};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -154,6 +154,11 @@ impl HealingRun {
         let is_released = world.release_cells(*hold_version, PROGRESS_TIMEOUT)?;
         check_property!(Progress, is_released, "expected a release: {}", describe_hosts(world));
         check_healed(world)?;
+        // Two losses during a replacement that restores the spread would be three faults.
+        let manifest = Manifest { version: *hold_version + 1, ..world.get_manifest().clone() };
+        if manifest.validate().is_err() || !world.hold_cells(&manifest, STEP_TIMEOUT)? {
+            return Ok(());
+        }
         let is_settled = |world: &World| {
             let mut states = world.list_nodes().into_iter().map(|it| world.find_host_state(it));
             world.count_active_members() == world.list_members().len()
@@ -165,13 +170,16 @@ impl HealingRun {
         check_property!(
             Progress,
             has_settled,
-            "expected only voters and usable spares: {}", describe_hosts(world)
+            "expected only voters and usable spares: {}",
+            describe_hosts(world)
         );
         let mut members = world.list_members()[..CELL_SIZE].to_vec();
         members.shuffle(&mut **random);
         for node in members.into_iter().take(count_spares(world).min(2)) {
             world.inject_fault(Fault::Crash(node, CrashKind::PowerLoss))?;
         }
+        world.run_for(Duration::from_secs(1))?;
+        world.release_cells(manifest.version, PROGRESS_TIMEOUT)?;
         check_healed(world)
     }
 }

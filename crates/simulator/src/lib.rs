@@ -19,7 +19,7 @@
 //!   reports only committed heads.
 //! - An ACL of several pages, which a test of the client's engine covers.
 //! - Two processes with one key that run at the same instant. They alternate.
-//! - Graceful shutdown, which the replica crate's tests cover, and a fenced node's record.
+//! - The end of a graceful shutdown, which the replica crate's tests cover, and a fenced node's record.
 //! - Some recovery rules matter only in schedules that random search has not reached. Scripts alone
 //!   cover those.
 

@@ -76,9 +76,7 @@ impl NodeBackend<'_> {
             .iter()
             .filter(|it| it.source == self.machine.cell_index);
         let shards = moves
-            .fold(self.machine.get_cell(self.environment).shards, |shards, it| {
-                shards | it.shards
-            });
+            .fold(self.machine.get_cell(self.environment).shards, |shards, it| shards | it.shards);
         self.environment.observer.check_greeting(&greeting, shards)?;
         if let Some(forger) = &mut self.forger {
             forger.forge_greeting(self.environment, self.machine, &mut greeting);

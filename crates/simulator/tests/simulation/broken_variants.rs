@@ -352,3 +352,17 @@ fn a_move_needs_each_of_its_rules() {
     let script = slow_clocks_in_the_new_cell_do_not_extend_an_expiry;
     assert_violation(UncomparedSourceClocks, Property::WriteDeadline, script);
 }
+
+#[test]
+fn membership_in_the_log_needs_each_of_its_rules() {
+    use BrokenVariant::*;
+
+    use crate::healing::*;
+    let script = two_retired_voters_beside_an_old_disk_certify_nothing;
+    assert_violation(TwoRecoveredPeers, Property::Durability, script);
+    let script = of_two_competing_decisions_only_the_first_is_signed;
+    assert_violation(SecondDecision, Property::OneSuccessor, script);
+    assert_violation(SignUnappliedTransition, Property::OneSuccessor, script);
+    let script = a_decision_that_follows_a_hold_in_the_log_has_no_effect;
+    assert_violation(DecideDuringHold, Property::OneSuccessor, script);
+}
