@@ -1,8 +1,7 @@
 //! Tells a retired member when no quorum can need it again, so that it may delete its keys.
 //!
-//! It votes until each shard has activated an epoch without it, and the cell has five good disks only
-//! once its successor signs. So it waits until three members sign for all shards, its successor among
-//! them unless that was retired in turn.
+//! It votes until each shard has activated an epoch without it, so it waits until three members sign for
+//! all shards. It does not wait for its successor, which may be dead and need this host as a spare.
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{Epoch, NodeId};
@@ -48,14 +47,8 @@ impl Consensus {
         let (cell, witnesses) = (&self.context.cell, &self.context.learners.retirement_witnesses);
         // A rolled-back host has deleted this key before, and the cell may need its later identity.
         let node = self.context.node;
-        if cell.members.iter().any(|it| it.id > node && it.id.to_host() == node.to_host()) {
-            return Some(HostAction::DeleteIdentity);
-        }
-        if witnesses.len() < QUORUM {
-            return None;
-        }
-        let successor = cell.replacements.iter().find(|it| it.retired.id == node)?.successor;
-        (witnesses.contains(&successor) || cell.find_member(successor).is_none())
-            .then_some(HostAction::DeleteIdentity)
+        let has_later_seat =
+            cell.members.iter().any(|it| it.id > node && it.id.to_host() == node.to_host());
+        (has_later_seat || witnesses.len() >= QUORUM).then_some(HostAction::DeleteIdentity)
     }
 }
