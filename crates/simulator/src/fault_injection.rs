@@ -41,26 +41,22 @@ impl World {
             Fault::Pause(node) => hosts[node].pause_process(),
             Fault::PauseWithClocks(node) => self.pause_with_clocks(node),
             Fault::Resume(node) => self.resume_node(node),
-            Fault::SwitchHost(node) => {
-                if may_damage_disk && hosts[node].is_running() {
-                    hosts[node].switch_host(environment)?;
-                }
-            }
+            Fault::SwitchHost(node) | Fault::FailStateReads(node, _)
+                if !hosts[node].is_running() => {}
+            Fault::SwitchHost(_) | Fault::DamageDisk(..) | Fault::FailStateReads(..)
+                if !may_damage_disk => {}
+            Fault::SwitchHost(node) => hosts[node].switch_host(environment)?,
             Fault::SetCoordinatorFault(node, fault) => hosts[node].set_coordinator_fault(fault),
             Fault::BackUpDisk(node) => hosts[node].back_up_disk(),
             Fault::DamageDisk(node, fault) => {
-                if may_damage_disk {
-                    hosts[node].damage_disk(environment, fault);
-                    if hosts.iter().filter(|host| host.machine.is_bad_voter()).count() > 1 {
-                        environment.increment_counter(Counter::SecondBadDisk);
-                    }
+                hosts[node].damage_disk(environment, fault);
+                if hosts.iter().filter(|host| host.machine.is_bad_voter()).count() > 1 {
+                    environment.increment_counter(Counter::SecondBadDisk);
                 }
             }
             Fault::FailStateReads(node, shard) => {
-                if may_damage_disk && hosts[node].is_running() {
-                    hosts[node].machine.is_disk_bad = true;
-                    hosts[node].handle_event(environment, HostEvent::StateUnreadable(shard))?;
-                }
+                hosts[node].machine.is_disk_bad = true;
+                hosts[node].handle_event(environment, HostEvent::StateUnreadable(shard))?;
             }
             Fault::CorruptLogRoots(node) => {
                 hosts[node].handle_event(environment, HostEvent::LogRootsCorrupted)?;
