@@ -459,15 +459,21 @@ impl Node {
         Greeting { has_complete_filter: Some(false), ..greeting }
     }
 
+    /// Returns the state of the node's host, unless it is a learner.
+    pub fn find_host_state(&self) -> Option<HostState> {
+        match &self.role {
+            Role::Voter(voter) if voter.consensus.is_retired() => Some(HostState::Retired),
+            Role::Voter(_) => Some(HostState::Voter),
+            Role::Learner(follower, _) => follower.find_host_state(),
+        }
+    }
+
     /// Returns the node's report to operators. The runtime fills in the host's `identity_count`.
     pub fn status(&self) -> NodeStatus {
-        let (state, cell) = match &self.role {
-            Role::Voter(Voter { consensus, .. }) => {
-                let state =
-                    if consensus.is_retired() { HostState::Retired } else { HostState::Voter };
-                (Some(state), Some(consensus.get_cell_index()))
-            }
-            Role::Learner(follower, _) => (follower.find_host_state(), follower.get_cell_index()),
+        let state = self.find_host_state();
+        let cell = match &self.role {
+            Role::Voter(voter) => Some(voter.consensus.get_cell_index()),
+            Role::Learner(follower, _) => follower.get_cell_index(),
         };
         let mut status = dispatch!(&self.role, (log, _) => log.status());
         status.details.host = state.map(|state| HostStatus { state, cell, identity_count: 0 });

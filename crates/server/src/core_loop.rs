@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, NodeStatus, ReplicaState};
+use freshledger_protocol::{HostState, NodeId, NodeStatus, ReplicaState};
 use freshledger_replica::consensus::HostAction;
 use freshledger_replica::{Node, Output, Time};
 use freshledger_service::Completion;
@@ -130,6 +130,9 @@ impl CoreLoop {
             }
             self.evidence.send_replies(&mut self.node, &self.context);
             self.context.shards.set_uncopyable_shards(self.node.get_uncopyable_shards());
+            self.context
+                .shards
+                .set_copying_spare(self.node.find_host_state() == Some(HostState::Copying));
             *self.context.greeting.lock() = self.node.build_greeting();
             self.publish_leases();
             self.context.service.handle_peer_round_trip(self.node.get_peer_round_trip());

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::{Cell, Manifest, NodeId, NodeRole, ShardId};
+use freshledger_protocol::{Cell, Manifest, NodeId, ShardId};
 use freshledger_transport::{NodeTls, TlsStream, resolve_address};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use super::Purpose;
 use crate::learner_store::LearnerStore;
 use crate::manifest_store::ManifestStore;
-use crate::shards::{ConnectFuture, PeerConnector};
+use crate::shards::{ConnectFuture, PeerConnector, Recipient};
 
 /// Short, because a peer in a zone that drops packets delays a transfer's attempt at the next peer.
 const TRANSFER_CONNECT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
@@ -40,17 +40,19 @@ impl PeerDialer {
 
     /// Returns the role in which `peer` may copy data, unless it is retired, removed or in an
     /// unrelated cell. The destination of a move copies as a learner does.
-    pub(super) fn find_role(&self, peer: NodeId) -> Option<NodeRole> {
+    pub(super) fn find_recipient(&self, peer: NodeId) -> Option<Recipient> {
         let manifest = &self.manifests.get_newest().contents;
         if self.find_cell(manifest)?.find_member(peer).is_some() {
-            return Some(NodeRole::Voter);
+            return Some(Recipient::Member);
         }
         let is_destination = manifest.find_host_cell(peer) > Some(self.cell_index)
             && manifest.list_move_partners(self.cell_index).any(|partner| partner.id == peer);
         let is_retired = self.find_cell(manifest)?.find_member_of_any_epoch(peer).is_some();
-        let is_follower =
-            self.learners.find_host(peer).is_some_and(|it| !(it.is_spare && is_retired));
-        (is_destination || is_follower).then_some(NodeRole::Learner)
+        match self.learners.find_host(peer) {
+            _ if is_destination => Some(Recipient::Learner),
+            Some(host) if host.is_spare => (!is_retired).then_some(Recipient::Spare),
+            host => host.map(|_| Recipient::Learner),
+        }
     }
 
     /// Finds retired members too, which vote until their successor's epoch is activated, and those

@@ -129,9 +129,9 @@ async fn serve_peer(
         return connections.add_connection(peer).run_step(answer).await.unwrap_or(Ok(()));
     }
     if preamble == Purpose::Transfer.to_preamble()
-        && let Some(role) = dialer.find_role(peer)
+        && let Some(recipient) = dialer.find_recipient(peer)
     {
-        context.shards.serve_transfer(stream, role);
+        context.shards.serve_transfer(stream, recipient);
         return Ok(());
     }
     tracing::warn!(%peer, ?preamble, "refused a retired peer or an unknown peer protocol");

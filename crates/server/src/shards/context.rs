@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::NodeRole;
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use freshledger_storage::state::PageCache;
 use tokio_util::sync::CancellationToken;
@@ -19,7 +18,7 @@ use super::rate_limit::RateLimit;
 use super::retention_clock::RetentionClock;
 use super::shard::Shard;
 use super::shard_set::ShardSet;
-use super::transfer::PinnedVersions;
+use super::transfer::{PinnedVersions, Recipient};
 use super::{PeerConnector, ShardError, ShardEvent, StorageSettings};
 
 /// Divides the rate of the scrubs while clients wait.
@@ -59,6 +58,8 @@ pub(super) struct StorageContext {
     pub(super) event_handler: Box<dyn Fn(ShardEvent) + Send + Sync>,
     /// Runs transfer connections and archive requests, away from the core thread and from clients.
     pub(super) runtime: tokio::runtime::Handle,
+    /// Its blocking threads have a lower priority than the client threads.
+    pub(super) bulk_threads: tokio::runtime::Handle,
     /// Lets a peer detect that this node restarted between two answers.
     pub(super) process_nonce: u64,
     pub(super) shutdown: CancellationToken,
@@ -72,6 +73,10 @@ pub(super) struct StorageContext {
     pub(super) contended_limit: RateLimit,
     /// Limits the transfers to all learners and new cells while `are_clients_waiting`.
     pub(super) contended_transfer_limit: RateLimit,
+    /// Limits the transfers to all spares while `are_clients_waiting`.
+    pub(super) contended_spare_limit: RateLimit,
+    /// Whether this node is a spare that serves no client yet, and so needs no `transfer_limit`.
+    pub(super) is_copying_spare: AtomicBool,
     pub(super) are_clients_waiting: AtomicBool,
     pub(super) counters: StorageCounters,
 }
@@ -132,13 +137,20 @@ impl StorageContext {
         self.throttle_bytes(&self.contended_limit, if is_limited { byte_count } else { 0 })
     }
 
-    /// Counts a chunk for a peer with `role`, and returns how long to hold it back. A member's
-    /// rebuild restores the cell's fault tolerance, so only other transfers yield to clients.
-    pub(super) fn record_outgoing_chunk(&self, role: NodeRole, byte_count: u64) -> Duration {
-        if role == NodeRole::Voter || !self.are_clients_waiting.load(Relaxed) {
-            return Duration::ZERO;
-        }
-        self.contended_transfer_limit.record_bytes(byte_count, Instant::now()).min(CHUNK_DELAY_MAX)
+    /// Counts a chunk for `recipient`, and returns how long to hold it back.
+    pub(super) fn record_outgoing_chunk(&self, recipient: Recipient, byte_count: u64) -> Duration {
+        let limit = match recipient {
+            _ if !self.are_clients_waiting.load(Relaxed) => return Duration::ZERO,
+            Recipient::Member => return Duration::ZERO,
+            Recipient::Spare => &self.contended_spare_limit,
+            Recipient::Learner => &self.contended_transfer_limit,
+        };
+        limit.record_bytes(byte_count, Instant::now()).min(CHUNK_DELAY_MAX)
+    }
+
+    pub(super) fn throttle_incoming_chunk(&self, byte_count: u64) -> Result<(), Cancelled> {
+        let is_limited = !self.is_copying_spare.load(Relaxed);
+        self.throttle_bytes(&self.transfer_limit, if is_limited { byte_count } else { 0 })
     }
 
     /// Counts `byte_count` against `limit`, and waits as long as the limit requires.

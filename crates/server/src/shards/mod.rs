@@ -42,11 +42,12 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
-use freshledger_protocol::{Manifest, NodeId, NodeRole, PublicKey, ShardId, ShardMask};
+use freshledger_protocol::{Manifest, NodeId, PublicKey, ShardId, ShardMask};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::log::Log;
 use freshledger_storage::state::{CacheStatistics, PageCache};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
@@ -67,7 +68,7 @@ pub use self::settings::{ArchiveSettings, StorageSettings};
 pub use self::shard_builder::{ShardBuildError, ShardBuilder};
 use self::shard_set::ShardSet;
 use self::transfer::SnapshotRequest;
-pub(crate) use self::transfer::{ConnectFuture, PeerConnector, TransferStream};
+pub(crate) use self::transfer::{ConnectFuture, PeerConnector, Recipient, TransferStream};
 use crate::host_share::HostShare;
 
 /// Snapshots that are received at a time. Each thread often waits for its source or for an fsync;
@@ -77,8 +78,11 @@ const SNAPSHOT_COUNT_MAX: usize = 8;
 const SERVED_CONNECTION_COUNT_MAX: usize = 80;
 /// The rate of the warm-up while clients wait. It is not 0, because the warm-up ends their misses.
 const CONTENDED_BYTES_PER_SECOND: u64 = 128 << 20;
-/// Those of learners, which therefore never take a recovering voter's.
-const LEARNER_CONNECTION_COUNT_MAX: usize = 16;
+/// Those of learners, and those of spares, which therefore never take a recovering voter's.
+const FOLLOWER_CONNECTION_COUNT_MAX: usize = 16;
+/// While clients wait, a voter sends spares this fraction of `transfer_mib_per_second`. Three voters
+/// then still fill most of one link of that rate.
+const CONTENDED_SPARE_RATE_DIVISOR: u64 = 4;
 /// Several times the growth of a busy cell's logs, so a copy also finishes during an overload.
 const CONTENDED_TRANSFER_BYTES_PER_SECOND: u64 = 8 << 20;
 const RUNTIME_THREAD_COUNT: usize = 2;
@@ -167,11 +171,13 @@ pub(crate) struct Shards {
     snapshot_permits: Arc<Semaphore>,
     connection_permits: Arc<Semaphore>,
     learner_connection_permits: Arc<Semaphore>,
+    spare_connection_permits: Arc<Semaphore>,
     deletions: UnboundedSender<ReleasedShard>,
     /// The mask of the shards that were sent to `deletions`.
     released_shards: AtomicU64,
     threads: Vec<JoinHandle<Result<(), Cancelled>>>,
-    runtime: tokio::runtime::Runtime,
+    runtime: Runtime,
+    _bulk_threads: Runtime,
 }
 
 impl Shards {
@@ -183,9 +189,13 @@ impl Shards {
         event_handler: impl Fn(ShardEvent) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<Arc<ShardVersion>>), ShardError> {
         let settings = config.settings;
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let mut builder = Builder::new_multi_thread();
         builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("transfer").enable_all();
         let runtime = builder.build().map_err(ShardError::Thread)?;
+        let mut builder = Builder::new_current_thread();
+        builder.thread_name("bulk-transfer").on_thread_start(shard::lower_thread_priority);
+        let bulk_threads = builder.build().map_err(ShardError::Thread)?;
+        let transfer_rate = convert_mib_to_bytes(settings.transfer_mib_per_second);
         let mut archive = NodeArchive::open(&config, runtime.handle().clone())?;
         let host_share = config.host_share;
         let choose_default = || cache_size::choose_cache_bytes(host_share);
@@ -209,13 +219,16 @@ impl Shards {
             peers,
             event_handler: Box::new(event_handler),
             runtime: runtime.handle().clone(),
+            bulk_threads: bulk_threads.handle().clone(),
             process_nonce: rand::random(),
             shutdown: Default::default(),
             are_clients_waiting: Default::default(),
             is_checkpoint_requested: Default::default(),
             recently_applied_bytes: Default::default(),
             pinned_versions: Default::default(),
-            transfer_limit: RateLimit::new(convert_mib_to_bytes(settings.transfer_mib_per_second)),
+            transfer_limit: RateLimit::new(transfer_rate),
+            contended_spare_limit: RateLimit::new(transfer_rate / CONTENDED_SPARE_RATE_DIVISOR),
+            is_copying_spare: Default::default(),
             scrub_limit: RateLimit::new(convert_mib_to_bytes(settings.scrub_mib_per_second)),
             contended_limit: RateLimit::new(CONTENDED_BYTES_PER_SECOND),
             contended_transfer_limit: RateLimit::new(CONTENDED_TRANSFER_BYTES_PER_SECOND),
@@ -223,12 +236,15 @@ impl Shards {
         };
         let versions = context.shards.iter().map(|shard| shard.get_version()).collect();
         let data_directory = config.data_directory.to_owned();
-        Ok((Self::start_threads(context, runtime, data_directory, host_share)?, versions))
+        Ok((
+            Self::start_threads(context, [runtime, bulk_threads], data_directory, host_share)?,
+            versions,
+        ))
     }
 
     fn start_threads(
         context: StorageContext,
-        runtime: tokio::runtime::Runtime,
+        [runtime, bulk_threads]: [Runtime; 2],
         data_directory: PathBuf,
         host_share: HostShare,
     ) -> Result<Self, ShardError> {
@@ -238,11 +254,13 @@ impl Shards {
             pool: Arc::new(ApplyPool::new()),
             snapshot_permits: Arc::new(Semaphore::new(SNAPSHOT_COUNT_MAX)),
             connection_permits: Arc::new(Semaphore::new(SERVED_CONNECTION_COUNT_MAX)),
-            learner_connection_permits: Arc::new(Semaphore::new(LEARNER_CONNECTION_COUNT_MAX)),
+            learner_connection_permits: Arc::new(Semaphore::new(FOLLOWER_CONNECTION_COUNT_MAX)),
+            spare_connection_permits: Arc::new(Semaphore::new(FOLLOWER_CONNECTION_COUNT_MAX)),
             deletions,
             released_shards: AtomicU64::new(0),
             threads: Vec::new(),
             runtime,
+            _bulk_threads: bulk_threads,
         };
         let (sender, first_check) = mpsc::sync_channel(0);
         shards.spawn_thread("archive-check", |context| {
@@ -324,6 +342,11 @@ impl Shards {
         self.context.are_clients_waiting.store(are_clients_waiting, Relaxed);
     }
 
+    /// Lifts the limit on incoming transfers while this node is a spare that is not ready.
+    pub(crate) fn set_copying_spare(&self, is_copying: bool) {
+        self.context.is_copying_spare.store(is_copying, Relaxed);
+    }
+
     /// Calls `exchange` with whether the cell refuses growth. If it returns true, this node does too.
     pub(crate) fn exchange_growth_stop(&self, exchange: impl FnOnce(bool) -> bool) {
         if exchange(self.context.full_members.is_growth_stopped()) {
@@ -368,16 +391,17 @@ impl Shards {
         });
     }
 
-    /// Serves a transfer connection of a node with this `role`, or closes it if there are too many.
-    pub(crate) fn serve_transfer(&self, stream: impl TransferStream, role: NodeRole) {
-        let permits = match role {
-            NodeRole::Voter => &self.connection_permits,
-            NodeRole::Learner => &self.learner_connection_permits,
+    /// Serves a transfer connection of `recipient`, or closes it if there are too many.
+    pub(crate) fn serve_transfer(&self, stream: impl TransferStream, recipient: Recipient) {
+        let permits = match recipient {
+            Recipient::Member => &self.connection_permits,
+            Recipient::Spare => &self.spare_connection_permits,
+            Recipient::Learner => &self.learner_connection_permits,
         };
         let Ok(permit) = permits.clone().try_acquire_owned() else { return };
         let context = self.context.clone();
         self.runtime.spawn(async move {
-            if let Err(error) = transfer::serve_connection(context, stream, role).await {
+            if let Err(error) = transfer::serve_connection(context, stream, recipient).await {
                 tracing::debug!(%error, "a transfer connection ended");
             }
             drop(permit);

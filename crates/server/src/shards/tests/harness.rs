@@ -54,7 +54,7 @@ impl PeerConnector for Peers {
             if let Some(shards) = shards.upgrade() {
                 shards.serve_transfer(
                     tokio::io::join(request_receiver, response_sender),
-                    freshledger_protocol::NodeRole::Voter,
+                    Recipient::Member,
                 );
             }
         });

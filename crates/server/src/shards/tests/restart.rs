@@ -221,14 +221,14 @@ fn hashes_of_a_complete_segment_are_packed() {
 }
 
 #[test]
-fn only_transfers_to_learners_yield_to_waiting_clients() {
-    use freshledger_protocol::NodeRole::{Learner, Voter};
+fn only_transfers_to_learners_and_spares_yield_to_waiting_clients() {
+    use crate::shards::Recipient::{Learner, Member, Spare};
     let disk = Disk::new();
     let node = disk.start_node(0);
-    for (are_clients_waiting, expected_seconds) in [(true, [0, 4]), (false, [0, 0])] {
+    for (are_clients_waiting, expected_seconds) in [(true, [0, 4, 4]), (false, [0, 0, 0])] {
         node.shards.set_clients_waiting(are_clients_waiting);
-        let delays =
-            [Voter, Learner].map(|role| node.shards.context.record_outgoing_chunk(role, 1 << 40));
+        let delays = [Member, Spare, Learner]
+            .map(|it| node.shards.context.record_outgoing_chunk(it, 1 << 40));
         assert_eq!(delays.map(|delay| delay.as_secs()), expected_seconds);
     }
 }

@@ -215,7 +215,7 @@ impl<'a> PeerClient<'a> {
             result => result?,
         };
         context.counters.transfer_received_bytes.fetch_add(byte_count, Relaxed);
-        context.throttle_bytes(&context.transfer_limit, byte_count)?;
+        context.throttle_incoming_chunk(byte_count)?;
         response.map_err(|reason| TransferError::Refused { reason })
     }
 

@@ -28,6 +28,17 @@ pub(crate) trait TransferStream: AsyncRead + AsyncWrite + Send + Unpin + 'static
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> TransferStream for T {}
 
+/// Who copies from this node. It decides how far a transfer yields to clients.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Recipient {
+    /// A member's rebuild restores the cell's fault tolerance, so it never yields.
+    Member,
+    /// A spare may do that later. It yields the CPU, and most of the link.
+    Spare,
+    /// A learner, or a member of a new cell.
+    Learner,
+}
+
 /// The result of [`PeerConnector::connect`].
 pub(crate) type ConnectFuture =
     Pin<Box<dyn Future<Output = io::Result<Box<dyn TransferStream>>> + Send>>;

@@ -10,15 +10,15 @@ use std::time::{Duration, Instant};
 use borsh::BorshSerialize;
 use freshledger_merkle::log::{LeafReader, prove_consistency, prove_leaves};
 use freshledger_merkle::state::{PageAccess, Query};
-use freshledger_protocol::{NodeRole, ShardId, ShardMask, encode};
+use freshledger_protocol::{ShardId, ShardMask, encode};
 use freshledger_replica::{RaftIndex, ShardVersion};
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use freshledger_transport::{FrameReader, FrameWriter};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::TransferStream;
 use super::messages::*;
+use super::{Recipient, TransferStream};
 use crate::shards::Shards;
 use crate::shards::context::StorageContext;
 
@@ -73,18 +73,20 @@ impl PinnedVersions {
 pub(in crate::shards) async fn serve_connection(
     context: Arc<StorageContext>,
     stream: impl TransferStream,
-    role: NodeRole,
+    recipient: Recipient,
 ) -> Result<(), AnyError> {
+    let threads =
+        if recipient == Recipient::Spare { &context.bulk_threads } else { &context.runtime };
     let (reader, writer) = tokio::io::split(stream);
     let (mut reader, mut writer) =
         (FrameReader::new(reader, REQUEST_BYTES_MAX), FrameWriter::new(writer));
     while let Some(request) = timeout(IDLE_TIMEOUT, reader.read_message()).await?? {
         let task_context = context.clone();
-        let frame =
-            tokio::task::spawn_blocking(move || answer_request(&task_context, request, role))
-                .await?
-                .unwrap_or_else(|error| encode(&TransferResponse::<()>::Err(error.to_string())));
-        let delay = context.record_outgoing_chunk(role, frame.len() as u64);
+        let frame = threads
+            .spawn_blocking(move || answer_request(&task_context, request, recipient))
+            .await?
+            .unwrap_or_else(|error| encode(&TransferResponse::<()>::Err(error.to_string())));
+        let delay = context.record_outgoing_chunk(recipient, frame.len() as u64);
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
@@ -97,7 +99,7 @@ pub(in crate::shards) async fn serve_connection(
 fn answer_request(
     context: &StorageContext,
     request: TransferRequest,
-    role: NodeRole,
+    recipient: Recipient,
 ) -> Result<Vec<u8>, AnyError> {
     let shard = context.shards.find_shard(request.shard).ok_or("the shard is not on this node")?;
     let reader = shard.log.blocking_reader();
@@ -146,7 +148,7 @@ fn answer_request(
             }))
         }),
         Operation::ReportFullDisk { must_stop_growth } => {
-            if must_stop_growth && role == NodeRole::Voter {
+            if must_stop_growth && recipient == Recipient::Member {
                 context.full_members.stop_growth();
             }
             Ok(encode_success(context.disk_space.is_nearly_full()))
