@@ -8,17 +8,21 @@
 //!   A folder has 10 children on average and grants like a document's, which add to `--records`.
 //!   Half of the checks of such a document ask for a grantee of an ancestor. Of the lowest folders,
 //!   1% are trashed and 1% deleted.
+//! - `--dataset hierarchy` puts 90% of the documents in folders, 3 deep on average and up to 20, whose
+//!   grants count toward `--records`. One folder in 3 has a group grant, [groups nest](crate::nested_groups),
+//!   and 5% of the accounts are deleted. It has at most 100 million users.
 
-use clap::{Args, value_parser};
-use freshledger_protocol::{DocumentChange, GroupChange, Identifier, Principal, Role, WriteBody};
+use clap::{Args, ValueEnum, value_parser};
+use freshledger_protocol::{Identifier, Principal, Role};
 use freshledger_verifier::Decision;
 use serde::{Deserialize, Serialize};
 
 use crate::folders::FolderTree;
+use crate::nested_groups::{LARGEST_GROUP, LEVEL_COUNT, NestedGroups};
 use crate::parsers::parse_number;
 
 /// Upper limit of the long tail. A whole ACL or group then fits in one write.
-const TAIL_COUNT_MAX: u64 = 900;
+pub(crate) const TAIL_COUNT_MAX: u64 = 900;
 /// Gives the truncated Pareto distribution a mean of 3.9; group grants add 0.1 to that.
 const TAIL_SHAPE: f64 = 1.245;
 const GRANTS_PER_DOCUMENT: u64 = 4;
@@ -29,9 +33,35 @@ const GROUP_MEMBERS_MEAN: u64 = 20;
 /// One document in this many has a group grant: the last of each run of indexes.
 pub(crate) const GROUP_DOCUMENT_PERIOD: u64 = 10;
 const DELETED_ACCOUNT_PERIOD: u64 = 200;
+const HIERARCHY_DELETED_ACCOUNT_PERIOD: u64 = 20;
+const HIERARCHY_USER_COUNT_MAX: u64 = 100_000_000;
+/// One folder in this many has a group grant in a hierarchy.
+const GROUP_FOLDER_PERIOD: u64 = 3;
+/// The grants of a hierarchy's documents and folders, for 100 of its documents.
+const HIERARCHY_GRANTS_PER_100_DOCUMENTS: u64 = 438;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum DatasetKind {
+    /// No nested group, and no folder unless --folder-share is set
+    #[default]
+    Flat,
+    /// Folders up to 20 deep and groups up to 8 deep; the writes include moves and group changes
+    Hierarchy,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Args, Serialize, Deserialize)]
 pub(crate) struct DatasetOptions {
+    /// The shape of the data set
+    #[arg(
+        long = "dataset",
+        value_name = "SHAPE",
+        value_enum,
+        default_value_t,
+        conflicts_with = "folder_share"
+    )]
+    #[serde(default)]
+    pub(crate) kind: DatasetKind,
     /// Grants and group memberships in the data set
     #[arg(long = "records", default_value_t = 2_000_000, value_parser = value_parser!(u64).range(1..=1 << 40))]
     pub(crate) record_count: u64,
@@ -46,7 +76,21 @@ pub(crate) struct DatasetOptions {
 
 impl DatasetOptions {
     pub(crate) fn to_dataset(self) -> Dataset {
-        Dataset::new(self.seed, self.record_count).with_folders(self.folder_share)
+        match self.kind {
+            DatasetKind::Flat => {
+                Dataset::new(self.seed, self.record_count).with_folders(self.folder_share)
+            }
+            DatasetKind::Hierarchy => Dataset::for_hierarchy(self.seed, self.record_count),
+        }
+    }
+
+    /// Returns the command-line arguments that select this data set.
+    pub(crate) fn format_arguments(self) -> String {
+        let shape = match self.kind {
+            DatasetKind::Flat => format!("--folder-share {}", self.folder_share),
+            DatasetKind::Hierarchy => "--dataset hierarchy".to_owned(),
+        };
+        format!("--records {} --seed {} {shape}", self.record_count, self.seed)
     }
 }
 
@@ -64,6 +108,7 @@ enum Domain {
     FirstMember,
     AccountStatus,
     Parent,
+    GroupLevel,
 }
 
 /// The finalizer of SplitMix64, a bijection.
@@ -72,6 +117,17 @@ pub(crate) fn mix_bits(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
+}
+
+/// Maps pseudorandom `bits` to a number from 0 up to but excluding 1.
+pub(crate) fn to_fraction(bits: u64) -> f64 {
+    (bits >> 11) as f64 / (1u64 << 53) as f64
+}
+
+/// Maps pseudorandom `bits` to the Pareto distribution from 1 to [`TAIL_COUNT_MAX`].
+pub(crate) fn sample_tail_count(bits: u64) -> u64 {
+    let uniform = to_fraction(bits) + to_fraction(1 << 11);
+    (uniform.powf(-1.0 / TAIL_SHAPE) as u64).min(TAIL_COUNT_MAX)
 }
 
 /// Consecutive user indexes, modulo the number of users.
@@ -83,6 +139,14 @@ pub(crate) struct UserRange {
 }
 
 impl UserRange {
+    pub(crate) fn new(first: u64, count: u64, user_count: u64) -> Self {
+        Self { first, count, modulus: user_count }
+    }
+
+    pub(crate) fn contains(&self, user: u64) -> bool {
+        self.find_offset(user).is_some()
+    }
+
     pub(crate) fn get_user(&self, offset: u64) -> u64 {
         (self.first + offset) % self.modulus
     }
@@ -99,6 +163,8 @@ pub(crate) struct Document {
     pub(crate) grantees: UserRange,
     /// The group that has the commenter role, if any.
     pub(crate) group: Option<u64>,
+    /// `group` or one below it, whose direct members ask for the document.
+    pub(crate) member_group: Option<u64>,
     /// `Trashed` or `Deleted`, unless the document's own status is active.
     pub(crate) removal: Option<Decision>,
     /// The index of the folder that contains the document.
@@ -128,6 +194,9 @@ pub(crate) struct Dataset {
     pub(crate) user_count: u64,
     pub(crate) group_count: u64,
     pub(crate) folders: FolderTree,
+    /// Only a hierarchy has them.
+    pub(crate) nested_groups: Option<NestedGroups>,
+    deleted_account_period: u64,
 }
 
 impl Dataset {
@@ -143,7 +212,35 @@ impl Dataset {
                 .next_multiple_of(DELETED_ACCOUNT_PERIOD),
             group_count: (membership_count / GROUP_MEMBERS_MEAN).max(1),
             folders: FolderTree::default(),
+            nested_groups: None,
+            deleted_account_period: DELETED_ACCOUNT_PERIOD,
         }
+    }
+
+    pub(crate) fn for_hierarchy(seed: u64, record_count: u64) -> Self {
+        // Its ids differ from those of the flat data set, which may be in the same cluster.
+        let flat = Self::new(!seed, record_count);
+        let user_count = flat.user_count.min(HIERARCHY_USER_COUNT_MAX);
+        let group_count = flat.group_count.min(user_count / GROUP_MEMBERS_MEAN);
+        let groups = NestedGroups::new(mix_bits(seed), group_count, user_count);
+        let membership_count =
+            group_count * GROUP_MEMBERS_MEAN + groups.get_members(LARGEST_GROUP).count;
+        let document_count = (100 * record_count.saturating_sub(membership_count).max(1))
+            .div_ceil(HIERARCHY_GRANTS_PER_100_DOCUMENTS)
+            .next_multiple_of(GROUP_DOCUMENT_PERIOD);
+        Self {
+            document_count,
+            user_count,
+            group_count,
+            folders: FolderTree::for_hierarchy(document_count, GROUP_DOCUMENT_PERIOD),
+            nested_groups: Some(groups),
+            deleted_account_period: HIERARCHY_DELETED_ACCOUNT_PERIOD,
+            ..flat
+        }
+    }
+
+    pub(crate) fn is_hierarchy(&self) -> bool {
+        self.nested_groups.is_some()
     }
 
     pub(crate) fn with_folders(self, folder_share: f64) -> Self {
@@ -181,22 +278,23 @@ impl Dataset {
         Principal::User(self.format_uuid(Domain::UserId, user))
     }
 
-    fn sample_tail_count(&self, domain: Domain, index: u64) -> u64 {
-        let uniform = ((self.hash_index(domain, index) >> 11) + 1) as f64 / (1u64 << 53) as f64;
-        (uniform.powf(-1.0 / TAIL_SHAPE) as u64).min(TAIL_COUNT_MAX)
-    }
-
     fn build_user_range(&self, domain: Domain, index: u64, count: u64) -> UserRange {
         let modulus = self.user_count;
         UserRange { first: self.hash_index(domain, index) % modulus, count, modulus }
     }
 
     pub(crate) fn get_document(&self, index: u64) -> Document {
-        let grant_count = self.sample_tail_count(Domain::GrantCount, index);
-        let has_group = (index + 1).is_multiple_of(GROUP_DOCUMENT_PERIOD);
+        let grant_count = sample_tail_count(self.hash_index(Domain::GrantCount, index));
+        let has_group = match self.is_hierarchy() && index >= self.document_count {
+            true => mix_bits(index).is_multiple_of(GROUP_FOLDER_PERIOD),
+            false => (index + 1).is_multiple_of(GROUP_DOCUMENT_PERIOD),
+        };
+        let member_group =
+            has_group.then(|| self.hash_index(Domain::Group, index) % self.group_count);
         Document {
             grantees: self.build_user_range(Domain::FirstGrantee, index, grant_count),
-            group: has_group.then(|| self.hash_index(Domain::Group, index) % self.group_count),
+            group: member_group.map(|group| self.choose_grantee_group(index, group)),
+            member_group,
             removal: match self.hash_index(Domain::Status, index) % 100 {
                 // The most popular documents stay active, or the seed would decide the mix of answers.
                 _ if index < GROUP_DOCUMENT_PERIOD => None,
@@ -207,6 +305,13 @@ impl Dataset {
             },
             parent: self.folders.find_parent(index, self.hash_index(Domain::Parent, index)),
         }
+    }
+
+    /// Returns `member_group` or a group above it, for the grant on `document`.
+    fn choose_grantee_group(&self, document: u64, member_group: u64) -> u64 {
+        let Some(groups) = &self.nested_groups else { return member_group };
+        let step_count = self.hash_index(Domain::GroupLevel, document) % LEVEL_COUNT as u64;
+        (0..step_count).fold(member_group, |it, _| groups.list_parents(it).last().unwrap_or(it))
     }
 
     /// Lists `document` and its ancestors, nearest first.
@@ -220,15 +325,30 @@ impl Dataset {
         removals.max_by_key(|removal| *removal == Decision::Deleted)
     }
 
+    /// Returns the users that are direct members of `group`.
     pub(crate) fn get_members(&self, group: u64) -> UserRange {
-        let count = GROUP_MEMBERS_MIN - 1 + self.sample_tail_count(Domain::MemberCount, group);
-        self.build_user_range(Domain::FirstMember, group, count)
+        if let Some(groups) = &self.nested_groups {
+            return groups.get_members(group);
+        }
+        let tail_count = sample_tail_count(self.hash_index(Domain::MemberCount, group));
+        self.build_user_range(Domain::FirstMember, group, GROUP_MEMBERS_MIN - 1 + tail_count)
     }
 
-    /// Returns the one deleted user in each block of [`DELETED_ACCOUNT_PERIOD`] users.
-    fn get_deleted_user(&self, block: u64) -> u64 {
-        let offset = self.hash_index(Domain::AccountStatus, block) % DELETED_ACCOUNT_PERIOD;
-        block * DELETED_ACCOUNT_PERIOD + offset
+    fn has_member(&self, group: u64, user: u64) -> bool {
+        match &self.nested_groups {
+            Some(groups) => groups.has_member(group, user),
+            None => self.get_members(group).contains(user),
+        }
+    }
+
+    pub(crate) fn count_deleted_accounts(&self) -> u64 {
+        self.user_count / self.deleted_account_period
+    }
+
+    /// Returns the one deleted user in each block of `deleted_account_period` users.
+    pub(crate) fn get_deleted_user(&self, block: u64) -> u64 {
+        let offset = self.hash_index(Domain::AccountStatus, block) % self.deleted_account_period;
+        block * self.deleted_account_period + offset
     }
 
     /// The model that every answer is compared with. It shares no code with the verifier.
@@ -236,60 +356,14 @@ impl Dataset {
         if let Some(removal) = self.find_removal(document) {
             return removal;
         }
-        if user == self.get_deleted_user(user / DELETED_ACCOUNT_PERIOD) {
+        if user == self.get_deleted_user(user / self.deleted_account_period) {
             return Decision::Denied;
         }
         let roles = self.list_chain(document).filter_map(|level| {
-            let membership =
-                level.group.and_then(|group| self.get_members(group).find_offset(user));
+            let membership = level.group.filter(|group| self.has_member(*group, user));
             level.find_direct_role(user).max(membership.map(|_| Role::Commenter))
         });
         roles.max().map_or(Decision::Denied, Decision::Allowed)
-    }
-
-    /// Returns the number of writes that load the data set, apart from its folders.
-    pub(crate) fn count_objects(&self) -> u64 {
-        self.count_principal_objects() + self.document_count
-    }
-
-    /// Counts the groups and deleted accounts, whose object indexes precede the documents'.
-    pub(crate) fn count_principal_objects(&self) -> u64 {
-        self.group_count + self.user_count / DELETED_ACCOUNT_PERIOD
-    }
-
-    /// Returns the write that creates the object at `index`, below [`Self::count_objects`].
-    pub(crate) fn build_object_write(&self, index: u64) -> WriteBody {
-        let Some(index) = index.checked_sub(self.group_count) else {
-            let members = self.get_members(index);
-            let build_change =
-                |offset| GroupChange::Add(self.format_user(members.get_user(offset)));
-            return WriteBody::Group {
-                group: self.format_group(index),
-                changes: (0..members.count).map(build_change).collect(),
-            };
-        };
-        let Some(index) = index.checked_sub(self.user_count / DELETED_ACCOUNT_PERIOD) else {
-            return WriteBody::DeleteAccount(self.format_user(self.get_deleted_user(index)));
-        };
-        self.build_document_write(index)
-    }
-
-    /// Returns the write that creates the document or folder at `index`.
-    pub(crate) fn build_document_write(&self, index: u64) -> WriteBody {
-        let document = self.get_document(index);
-        let build_grant = |(user, role)| DocumentChange::Grant(self.format_user(user), role);
-        let mut changes: Vec<_> = document.list_grants().map(build_grant).collect();
-        changes.extend(document.group.map(|group| {
-            let group = Principal::Group(self.format_group(group));
-            DocumentChange::Grant(group, Role::Commenter)
-        }));
-        let build_move = |parent| DocumentChange::for_parent(Some(self.format_document(parent)));
-        changes.extend(document.parent.map(build_move));
-        changes.extend(document.removal.map(|removal| match removal {
-            Decision::Trashed => DocumentChange::Trash,
-            _ => DocumentChange::Delete,
-        }));
-        WriteBody::Document { document: self.format_document(index), changes }
     }
 }
 
@@ -325,14 +399,21 @@ mod tests {
     }
 
     #[test]
-    fn writes_are_valid_distinct_and_depend_on_the_seed() {
-        let mut keys = std::collections::HashSet::new();
-        for dataset in [Dataset::new(1, 20_000), Dataset::new(2, 20_000)] {
-            for index in 0..dataset.count_objects() {
-                let body = dataset.build_object_write(index);
-                body.validate().unwrap();
-                assert!(keys.insert(body.compute_object_key()));
-            }
-        }
+    fn hierarchy_has_the_documented_shape() {
+        let dataset = Dataset::for_hierarchy(1, 2_000_000);
+        let count_ancestors = |index| dataset.list_chain(&dataset.get_document(index)).count() - 1;
+        let mut depths = Vec::from_iter((0..dataset.document_count).map(count_ancestors));
+        depths.retain(|depth| *depth > 0);
+        assert_eq!((100.0 * depths.len() as f64 / dataset.document_count as f64).round(), 90.0);
+        assert!((295..=305).contains(&(100 * depths.iter().sum::<usize>() / depths.len())));
+        assert_eq!(depths.iter().max(), Some(&20));
+        let end = dataset.folders.list_levels().last().unwrap().end;
+        let documents = (0..end).map(|index| dataset.get_document(index));
+        let grants = documents.map(|it| it.grantees.count + u64::from(it.group.is_some()));
+        let members = (0..dataset.group_count).map(|group| dataset.get_members(group).count);
+        let record_count: u64 = grants.chain(members).sum();
+        assert!((1_960_000..2_040_000).contains(&record_count), "{record_count}");
+        assert_eq!(dataset.count_deleted_accounts() * 20, dataset.user_count);
+        assert!((0..10).all(|index| dataset.find_removal(&dataset.get_document(index)).is_none()));
     }
 }

@@ -21,6 +21,7 @@ mod latencies;
 mod ledger;
 mod measurement;
 mod metrics;
+mod nested_groups;
 mod node_histograms;
 mod options;
 mod parsers;

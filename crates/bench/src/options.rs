@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use clap::{Args, Parser, ValueEnum, value_parser};
+use clap::{ArgAction, Args, Parser, ValueEnum, value_parser};
 
 use crate::affinity::CpuList;
 use crate::dataset::DatasetOptions;
@@ -73,6 +73,9 @@ pub(crate) struct HerdOptions {
     /// Checks that a client needs before it is ready
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u64).range(1..=100_000))]
     working_set: u64,
+    /// Give 20% of the clients 1,000 checks instead, and 0.5% 5,000; true with --dataset hierarchy
+    #[arg(long, default_value_if("kind", "hierarchy", "true"), action = ArgAction::Set, default_value_t = false, value_name = "BOOL")]
+    large_working_sets: bool,
     /// Give the clients old heads without their frontiers, as in a backup of an older client
     #[arg(long)]
     no_frontiers: bool,
@@ -101,6 +104,7 @@ impl HerdOptions {
             client_count: self.clients,
             arrival_window: self.arrival_window,
             working_set_size: self.working_set,
+            has_large_working_sets: self.large_working_sets,
             interface: self.interface,
             has_frontiers: !self.no_frontiers,
             omits_versions: self.omit_versions,

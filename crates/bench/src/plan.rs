@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
-use crate::dataset::DatasetOptions;
+use crate::dataset::{DatasetOptions, mix_bits};
 use crate::parsers::parse_number;
 
 /// One of `count` equal shares. Part `index` owns the items whose index is `index` modulo `count`.
@@ -131,11 +131,25 @@ pub(crate) struct Herd {
     pub(crate) arrival_window: Duration,
     pub(crate) working_set_size: u64,
     #[serde(default)]
+    pub(crate) has_large_working_sets: bool,
+    #[serde(default)]
     pub(crate) interface: Interface,
     #[serde(default)]
     pub(crate) has_frontiers: bool,
     #[serde(default)]
     pub(crate) omits_versions: bool,
+}
+
+impl Herd {
+    /// Returns the number of checks that the client at `client_index` needs.
+    pub(crate) fn get_working_set_size(&self, client_index: u64) -> u64 {
+        // Not the index itself, because a part has every n-th client.
+        match mix_bits(client_index) % 200 {
+            0 if self.has_large_working_sets => 5_000,
+            1..=40 if self.has_large_working_sets => 1_000,
+            _ => self.working_set_size,
+        }
+    }
 }
 
 /// The calls whose figures a benchmark reports first.

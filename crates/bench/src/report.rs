@@ -213,7 +213,9 @@ impl RunFigures {
         let mut last_ready_ms = None;
         if let Benchmark::Herd(herd) = plan.benchmark {
             let elapsed_ms = reads.get_last_completion_ms().max(1) as f64;
-            let check_count = calls.latency.completed_count * herd.working_set_size;
+            let sizes = (0..herd.client_count).map(|index| herd.get_working_set_size(index));
+            let check_count =
+                calls.latency.completed_count * sizes.sum::<u64>() / herd.client_count;
             let seconds = herd.arrival_window.as_secs_f64().max(elapsed_ms / 1e3);
             calls.operations_per_second = check_count as f64 / seconds;
             last_ready_ms =

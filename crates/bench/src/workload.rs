@@ -4,7 +4,8 @@
 //! random user, who is almost always denied. The others ask for a grantee or a member of the group.
 //!
 //! Each write grants a role to a new user or revokes one of those grants, and must be reported as a
-//! change. Beside writes, 2% of checks are **freshness probes**: they ask for one of the last 8
+//! change. In a hierarchy, a tenth of them instead add that user to a group or remove it, and a tenth
+//! move a new document into a folder, or from there to another. Beside writes, 2% of checks are **freshness probes**: they ask for one of the last 8
 //! writes that were acknowledged to other clients in the same process. A stale answer to one is a
 //! wrong answer.
 
@@ -20,25 +21,42 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand_distr::Zipf;
 
-use crate::dataset::{Dataset, GROUP_DOCUMENT_PERIOD};
-use crate::folders::FOLDER_DEPTH;
+use crate::dataset::{Dataset, Document, GROUP_DOCUMENT_PERIOD};
 use crate::plan::KeyOptions;
 
 const DENIAL_SHARE: f64 = 0.2;
 /// Share of the checks of a document in a folder whose user is chosen from an ancestor's grants.
 const INHERITED_SHARE: f64 = 0.5;
+const HIERARCHY_INHERITED_SHARE: f64 = 0.8;
+/// Shares of a hierarchy's writes.
+const MEMBERSHIP_SHARE: f64 = 0.1;
+const MOVE_SHARE: f64 = 0.1;
+/// Attempts to find documents that suit a move or a membership. A tiny data set may have none.
+const SEARCH_ATTEMPT_COUNT: usize = 100;
 /// Acknowledged grants that a process keeps before it revokes the oldest.
 const LIVE_GRANT_COUNT: usize = 64;
 /// A freshness probe targets one of this many most recently acknowledged writes.
 const RECENT_WRITE_COUNT: usize = 8;
 const HOT_SHARD_DOCUMENTS_MAX: usize = 4_096;
 
-/// A grant that is written during the run and revoked later. Its user is new, so no other write,
-/// in any process or run, touches its key.
+/// The record that gives a [`TemporaryGrant`] its effect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum AccessRecord {
+    /// A grant on this document or folder.
+    Grant(u64),
+    /// A membership in this group.
+    Membership(u64),
+    /// The document's parent: first a folder in which the user has a role, then one where it has none.
+    Move { granting_folder: u64, denying_folder: u64 },
+}
+
+/// Access that is given during the run and ended later. Its user or its document is new, so no other
+/// write, in any process or run, touches its key.
 #[derive(Debug)]
 pub(crate) struct TemporaryGrant {
     pub(crate) document: u64,
     pub(crate) user: u64,
+    pub(crate) record: AccessRecord,
     is_revocation_sent: AtomicBool,
 }
 
@@ -47,6 +65,24 @@ pub(crate) struct TemporaryGrant {
 pub(crate) struct Change {
     pub(crate) grant: Arc<TemporaryGrant>,
     pub(crate) role: Option<Role>,
+}
+
+impl Change {
+    fn new(document: u64, user: u64, record: AccessRecord, role: Role) -> Self {
+        let grant = TemporaryGrant { document, user, record, is_revocation_sent: false.into() };
+        Self { grant: Arc::new(grant), role: Some(role) }
+    }
+}
+
+/// Returns the index of a user or a document that is in no data set. It is not seeded, because a
+/// second run on the same cluster must not meet this run's writes.
+fn sample_new_index() -> u64 {
+    rand::random_range(1 << 41..=u64::MAX)
+}
+
+/// Returns `group`, which has a grant on `document`, or more often the document's group below it.
+fn choose_member_group(document: &Document, group: u64, rng: &mut SmallRng) -> u64 {
+    document.member_group.filter(|it| *it != group && rng.random_ratio(2, 3)).unwrap_or(group)
 }
 
 /// One question and its expected answer.
@@ -141,17 +177,20 @@ impl Workload {
             index = (index + 1).next_multiple_of(GROUP_DOCUMENT_PERIOD) - 1;
         }
         let document = self.dataset.get_document(index);
-        let is_inherited =
-            document.parent.is_some() && !is_group_forced && rng.random_bool(INHERITED_SHARE);
-        let depth = if is_inherited { rng.random_range(1..=FOLDER_DEPTH) } else { 0 };
-        let source =
-            self.dataset.list_chain(&document).nth(depth).expect("every chain is complete");
+        let inherited_share =
+            if self.dataset.is_hierarchy() { HIERARCHY_INHERITED_SHARE } else { INHERITED_SHARE };
+        let source = match document.parent {
+            Some(parent) if !is_group_forced && rng.random_bool(inherited_share) => {
+                self.dataset.get_document(self.sample_from_chain(parent, rng))
+            }
+            _ => document,
+        };
         let grant_offset =
             rng.random_range(0..source.grantees.count + u64::from(source.group.is_some()));
         let user = match source.group {
             _ if rng.random_bool(DENIAL_SHARE) => rng.random_range(0..self.dataset.user_count),
             Some(group) if is_group_forced || grant_offset == source.grantees.count => {
-                let members = self.dataset.get_members(group);
+                let members = self.dataset.get_members(choose_member_group(&source, group, rng));
                 members.get_user(rng.random_range(0..members.count))
             }
             _ => source.grantees.get_user(grant_offset),
@@ -163,6 +202,12 @@ impl Workload {
             }
         };
         Check { document: index, user, expected, probed_grant: None }
+    }
+
+    /// Returns `first` or one of its ancestors.
+    fn sample_from_chain(&self, first: u64, rng: &mut SmallRng) -> u64 {
+        let chain = std::iter::successors(Some(first), |it| self.dataset.get_document(*it).parent);
+        *Vec::from_iter(chain).choose(rng).expect("the chain includes `first`")
     }
 
     fn sample_probe(&self, rng: &mut SmallRng) -> Option<Check> {
@@ -186,19 +231,58 @@ impl Workload {
             return Change { grant, role: None };
         }
         drop(acknowledged);
-        let document = loop {
+        if !self.dataset.is_hierarchy() || self.scope == CheckScope::DirectGrant {
+            let document = self.sample_active_document(rng);
+            return self.build_grant(document, document, rng);
+        }
+        let sample_special = match rng.random::<f64>() {
+            ..MOVE_SHARE => Self::sample_move,
+            fraction if fraction < MOVE_SHARE + MEMBERSHIP_SHARE => Self::sample_membership,
+            _ => |_: &Self, _: &mut SmallRng| None,
+        };
+        (0..SEARCH_ATTEMPT_COUNT).find_map(|_| sample_special(self, rng)).unwrap_or_else(|| {
+            let document = self.sample_active_document(rng);
+            self.build_grant(document, self.sample_from_chain(document, rng), rng)
+        })
+    }
+
+    fn sample_active_document(&self, rng: &mut SmallRng) -> u64 {
+        loop {
             let index = match self.hot_shard_documents.choose(rng) {
                 Some(index) if rng.random_bool(self.options.hot_shard_share) => *index,
                 _ => self.sample_document(rng),
             };
             if self.dataset.find_removal(&self.dataset.get_document(index)).is_none() {
-                break index;
+                return index;
             }
+        }
+    }
+
+    /// Grants a new user a role on `target`, which is `document` or an ancestor.
+    fn build_grant(&self, document: u64, target: u64, rng: &mut SmallRng) -> Change {
+        let role = *Role::ALL.choose(rng).expect("there are roles");
+        Change::new(document, sample_new_index(), AccessRecord::Grant(target), role)
+    }
+
+    fn sample_membership(&self, rng: &mut SmallRng) -> Option<Change> {
+        let document = self.sample_active_document(rng);
+        let source = self.dataset.get_document(self.sample_from_chain(document, rng));
+        let record = AccessRecord::Membership(choose_member_group(&source, source.group?, rng));
+        Some(Change::new(document, sample_new_index(), record, Role::Commenter))
+    }
+
+    fn sample_move(&self, rng: &mut SmallRng) -> Option<Change> {
+        let mut sample_folder = || {
+            let index = self.dataset.get_document(self.sample_active_document(rng)).parent?;
+            Some((index, self.dataset.get_document(index)))
         };
-        // Not seeded: a second run on the same cluster must not meet this run's grants.
-        let user = rand::random_range(self.dataset.user_count..=u64::MAX);
-        let grant = TemporaryGrant { document, user, is_revocation_sent: AtomicBool::new(false) };
-        Change { grant: Arc::new(grant), role: Role::ALL.choose(rng).copied() }
+        let ((granting_folder, granting), (denying_folder, denying)) =
+            (sample_folder()?, sample_folder()?);
+        let user = granting.grantees.get_user(0);
+        let role = self.dataset.compute_decision(&granting, user).role()?;
+        let record = AccessRecord::Move { granting_folder, denying_folder };
+        (self.dataset.compute_decision(&denying, user) == Decision::Denied)
+            .then(|| Change::new(sample_new_index(), user, record, role))
     }
 
     pub(crate) fn record_acknowledgement(&self, change: Change) {
@@ -281,6 +365,27 @@ mod tests {
             });
         let inherited_count = inherited_checks.count();
         assert!((1_600..=2_200).contains(&inherited_count), "{inherited_count}");
+    }
+
+    #[test]
+    fn hierarchy_has_mostly_inherited_checks_and_every_kind_of_write() {
+        let dataset = Dataset::for_hierarchy(1, 400_000);
+        let workload = Workload::new(dataset, OPTIONS, CheckScope::Decision, 64);
+        let mut rng = SmallRng::seed_from_u64(1);
+        let checks = (0..10_000).map(|_| workload.sample_check(&mut rng));
+        let inherited_checks = checks.filter(|check| {
+            let document = Document { parent: None, ..dataset.get_document(check.document) };
+            check.expected.role() > dataset.compute_decision(&document, check.user).role()
+        });
+        let inherited_count = inherited_checks.count();
+        assert!((4_800..=5_800).contains(&inherited_count), "{inherited_count}");
+        let records =
+            Vec::from_iter((0..10_000).map(|_| workload.sample_change(&mut rng).grant.record));
+        let move_count =
+            records.iter().filter(|it| matches!(it, AccessRecord::Move { .. })).count();
+        let member_count =
+            records.iter().filter(|it| matches!(it, AccessRecord::Membership(_))).count();
+        assert!(move_count.abs_diff(1_000) < 100 && member_count.abs_diff(1_000) < 100);
     }
 
     #[test]

@@ -26,10 +26,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use clap::Parser;
+use freshledger_compact::{Dictionary, ResponseDecoder, ResponseEncoder};
 use freshledger_merkle::log::{self, LeafReader, MemoryTree};
 use freshledger_merkle::state::{self, PageAccess};
 use freshledger_proof::state::compute_proof_root;
-use freshledger_compact::{Dictionary, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Response, ResponseFrame, ShardAnswer, ShardRequest,
 };

@@ -181,7 +181,8 @@ impl<S: System> Generator<S> {
             clients.spawn(async move {
                 let trace = CallTrace::default();
                 let restore = async {
-                    let checks = generator.sample_checks(herd.working_set_size, &mut rng);
+                    let checks =
+                        generator.sample_checks(herd.get_working_set_size(client_index), &mut rng);
                     let (answers, session) =
                         generator.system.restore_client(client_index, &checks, &trace).await;
                     generator.sessions.lock().extend(session.map(Arc::new));

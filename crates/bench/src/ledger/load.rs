@@ -57,17 +57,16 @@ pub(crate) fn ensure_dataset(
         let parent = client.list_acl(&id).await?.parent;
         anyhow::Ok((client.check(&id, &principal).await?, parent))
     })?;
-    let DatasetOptions { record_count, seed, folder_share } = options;
     if result.version.is_none() && part.count == 1 {
-        eprintln!("  loading {record_count} records");
+        eprintln!("  loading {} records", options.record_count);
         return load_part(config_path, options, part).map(drop);
     }
     ensure!(
         result.version.is_some()
             && result.decision == dataset.compute_decision(&document, owner)
             && parent == document.parent.map(|index| dataset.format_document(index)),
-        "the cluster does not hold this data set; \
-         run `load --records {record_count} --seed {seed} --folder-share {folder_share}` on a new cluster"
+        "the cluster does not hold this data set; run `load {}` on a new cluster",
+        options.format_arguments()
     );
     Ok(())
 }
@@ -156,7 +155,9 @@ async fn write_missing_folders(
 /// Returns the number of records written.
 async fn run_loader(client: Client, dataset: Dataset, part: Part) -> Result<u64, Error> {
     let indexes = tokio::task::block_in_place(|| order_objects(dataset, part));
-    write_all(client, indexes.into_iter().map(|index| dataset.build_object_write(index))).await
+    let edges = dataset.list_subgroup_writes().skip(part.index as usize);
+    let objects = indexes.into_iter().map(|index| dataset.build_object_write(index));
+    write_all(client, edges.step_by(part.count as usize).chain(objects)).await
 }
 
 /// Returns the indexes of the objects of `part`, without document 0. The documents are in key order,

@@ -110,7 +110,7 @@ impl MissedWrites {
             let id = self.dataset.format_document(index);
             let is_written = index.is_multiple_of(WRITTEN_DOCUMENT_PERIOD)
                 && index / WRITTEN_DOCUMENT_PERIOD < self.options.writes;
-            let is_changed = match self.dataset.get_document(index).removal {
+            let is_changed = match self.dataset.find_removal(&self.dataset.get_document(index)) {
                 None => is_written || has_other_writes && reported.contains(&id),
                 Some(Decision::Trashed) => {
                     expected.trashed.push(id.clone());

@@ -24,6 +24,7 @@
 
 mod agent_herd;
 mod cluster;
+mod dataset_writes;
 mod load;
 mod missed_writes;
 mod old_heads;

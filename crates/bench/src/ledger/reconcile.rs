@@ -154,7 +154,6 @@ pub(crate) fn run_reconcile(options: &ReconcileOptions) -> Result<ReconcileRepor
         faults.is_empty() && server_cpus.is_none(),
         "reconcile has no --fault or --server-cpus"
     );
-    ensure!(options.dataset.folder_share == 0.0, "reconcile has no --folder-share");
     freshledger_transport::raise_file_limit()?;
     let (runtime, part) = (Runtime::new()?, options.part.unwrap_or(Part::WHOLE));
     if let (Some(config_path), Some(cursor_path)) = (&options.config, &options.cursor) {

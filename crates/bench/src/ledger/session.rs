@@ -16,7 +16,7 @@ use super::old_heads::{Backup, fetch_old_heads};
 use crate::dataset::Dataset;
 use crate::plan::{Benchmark, ClientRoute, Part, Plan};
 use crate::system::{Answers, CallError, PREPARATION_TIMEOUT, Session, System, Traffic};
-use crate::workload::{Change, Check, CheckScope};
+use crate::workload::{AccessRecord, Change, Check, CheckScope};
 
 /// Creates clients that keep their heads in memory.
 pub(crate) struct LedgerSystem {
@@ -140,10 +140,24 @@ impl Session for LedgerSession {
     async fn write_change(&self, change: &Change, trace: &CallTrace) -> Result<ShardId, CallError> {
         let (document, user) = format_key(&self.dataset, change.grant.document, change.grant.user);
         let client = self.client.with_trace(trace);
-        let receipt = match change.role {
-            Some(role) => client.grant(&document, &user, role).await?,
-            None => client.revoke(&document, &user).await?,
-        };
+        let (format_document, format_group) =
+            (|it| self.dataset.format_document(it), |it| self.dataset.format_group(it));
+        let receipt = match (change.grant.record, change.role) {
+            (AccessRecord::Grant(it), Some(role)) => {
+                client.grant(&format_document(it), &user, role).await
+            }
+            (AccessRecord::Grant(it), None) => client.revoke(&format_document(it), &user).await,
+            (AccessRecord::Membership(it), Some(_)) => {
+                client.add_member(&format_group(it), &user).await
+            }
+            (AccessRecord::Membership(it), None) => {
+                client.remove_member(&format_group(it), &user).await
+            }
+            (AccessRecord::Move { granting_folder: folder, .. }, Some(_))
+            | (AccessRecord::Move { denying_folder: folder, .. }, None) => {
+                client.set_parent(&document, &format_document(folder)).await
+            }
+        }?;
         if !receipt.is_changed {
             return Err(CallError::Wrong(format!("{change:?} changed nothing")));
         }

@@ -28,7 +28,7 @@ use rand_distr::Exp;
 
 use crate::dataset::{Dataset, mix_bits};
 use crate::plan::{BatchSize, KeyOptions};
-use crate::workload::{Check, CheckScope, Route, Workload};
+use crate::workload::{AccessRecord, Check, CheckScope, Workload};
 
 const SHARD_COUNT: usize = 64;
 const RESTORE_COUNT: usize = 200;
@@ -316,11 +316,10 @@ fn sample_checks(workload: &Workload, count: u64, rng: &mut SmallRng) -> Vec<Che
 fn count_fleet_hashes(ledger: &Ledger, workload: &Workload, rng: &mut SmallRng) -> [f64; 2] {
     let mut writes = vec![Vec::new(); SHARD_COUNT];
     for index in 0..(RUN_SECONDS * WRITE_RATE) as u64 {
-        let object = match workload.sample_change(rng).grant.route {
-            Route::Grant(document) | Route::Move { granting_folder: document, .. } => {
-                Object::Document(document)
-            }
-            Route::Membership(group) => Object::Group(group),
+        let object = match workload.sample_change(rng).grant.record {
+            AccessRecord::Grant(document)
+            | AccessRecord::Move { granting_folder: document, .. } => Object::Document(document),
+            AccessRecord::Membership(group) => Object::Group(group),
         };
         for section in [Section::Header, Section::Accounts] {
             let (shard, key) = ledger.build_point(object, section, section as u64 * index);
