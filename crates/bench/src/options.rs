@@ -255,6 +255,12 @@ pub(crate) struct LocalClusterOptions {
     /// Learners in addition, spread over the cells and their zones
     #[arg(long, default_value_t = 0)]
     pub(crate) learners: usize,
+    /// Warm spares in addition, spread over the cells and their zones
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    pub(crate) spares: usize,
+    /// Dedicated gateways in addition, spread over the zones
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    pub(crate) gateways: usize,
     /// Shards
     #[arg(long, default_value_t = 64)]
     pub(crate) shards: u8,

@@ -26,7 +26,7 @@ pub(crate) struct LocationArguments {
     /// Where other nodes reach it [default: the next free port]
     #[arg(long, value_name = "HOST:PORT", value_parser = Address::parse_advertised)]
     pub(crate) peer_address: Option<Address>,
-    /// Its zone [default: that of a replaced node, else the cell's zone with the fewest learners]
+    /// Its zone [default: that of a replaced node, else the one with the fewest nodes of this role]
     #[arg(long)]
     pub(crate) zone: Option<String>,
 }

@@ -140,8 +140,7 @@ fn is_enrolled_in_cell(manifest: &Manifest, enrollment: &Enrollment, cell_index:
 
 /// Fails for a cluster whose cells do not yet record their membership.
 pub(crate) fn require_chained(manifest: &Manifest) -> Result<(), InputError> {
-    let reason = "format version 5 is not active; run `cluster upgrade` first, or until then change \
-                  the nodes with the program of release 0.3.0";
+    let reason = "format version 5 is not active; run `cluster upgrade` first";
     manifest.is_chained.then_some(()).ok_or_else(|| InputError::new("cluster state", reason))
 }
 

@@ -12,7 +12,7 @@ use freshledger_transport::{FileError, PrivateKey, TextFile};
 use serde::{Deserialize, Serialize};
 
 use crate::error::WithPath;
-use crate::files::{is_present, read_toml, rename_durably, write_toml};
+use crate::files::{is_present, read_toml, remove_file_durably, rename_durably, write_toml};
 use crate::{ClusterError, CredentialRecord, Host};
 
 pub(crate) const ROOT_KEY_FILE: &str = "root.key";
@@ -139,7 +139,11 @@ impl ClusterDirectory {
         let [next_path, path] =
             [NEXT_MANIFEST_FILE, MANIFEST_FILE].map(|name| self.path.join(name));
         let _lock = self.lock_copies()?;
-        self.replace_manifest_file(|| rename_durably(&next_path, &path))
+        // A concurrent survey may have adopted a later manifest.
+        if self.load_next_manifest()?.is_none() {
+            return remove_file_durably(&next_path);
+        }
+        rename_durably(&next_path, &path)
     }
 
     pub(crate) fn load_manifest_file(&self, path: &Path) -> Result<TrustedManifest, ClusterError> {
@@ -149,7 +153,13 @@ impl ClusterDirectory {
     /// Fails while a command has signed a manifest that the cells may lack.
     pub(crate) fn require_no_next_manifest(&self) -> Result<(), ClusterError> {
         let Some(next) = self.load_next_manifest()? else { return Ok(()) };
-        let reason = crate::replace::describe_unfinished(&*self.load_manifest()?, &next);
+        let current = self.load_manifest()?;
+        let operation = match current.members().find(|it| next.find_node_cell(it.id).is_none()) {
+            Some(retired) => format!("the replacement of node {}", retired.id),
+            None if next.is_chained && !current.is_chained => "`cluster upgrade`".to_owned(),
+            None => "`cluster add-cell`".to_owned(),
+        };
+        let reason = format!("{operation} is unfinished; repeat it first");
         Err(InputError::new("cluster state", reason).into())
     }
 

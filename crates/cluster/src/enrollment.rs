@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use freshledger_client::HostList;
+use freshledger_client::{HostList, TrustedManifest};
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
     CELL_LEARNER_COUNT_MAX, Enrollment, HostRole, InputError, Manifest, Member, MembershipChange,
@@ -240,6 +240,12 @@ impl ClusterDirectory {
         let (_lock, id) = (self.lock_subdirectory(NODES_DIRECTORY)?, node.to_host());
         let survey = self.survey_cluster()?;
         let manifest = survey.manifest.clone();
+        if !manifest.is_chained && role == CurrentRole::Learner {
+            self.remove_listed_learner(&manifest, id, timeout)?;
+            return self
+                .decommission_node(id)
+                .map(|()| HostChange { id, skipped_cells: Vec::new() });
+        }
         require_chained(&manifest)?;
         let enrollment = survey.hosts.enrollments.get(&id).map(Signed::get_unverified);
         let host = enrollment.map(|enrollment| Host::from_enrollment(enrollment, &manifest));
@@ -249,7 +255,7 @@ impl ClusterDirectory {
         };
         let claimed_cell = survey.reports.iter().find(|it| it.id == id).and_then(|it| it.cell);
         let (survey, cell_index) = self.wait_for_quorum(survey, host.cell.or(claimed_cell))?;
-        self.submit_removal(&survey, cell_index, id, timeout)?;
+        self.submit_removal(&survey.manifest, cell_index, id, timeout)?;
         let skipped_cells = self.synchronize_cells(timeout)?;
         // A cell may have promoted it before the removal.
         require_no_seat(&*self.load_manifest()?, id, role)?;
@@ -260,17 +266,17 @@ impl ClusterDirectory {
     /// Removes `host` in the cell at `cell_index`, and then in the directory.
     pub(crate) fn submit_removal(
         &self,
-        survey: &Survey,
+        manifest: &TrustedManifest,
         cell_index: usize,
         host: NodeId,
         timeout: Duration,
     ) -> Result<(), ClusterError> {
         let removal = MembershipChange::Remove(self.sign_removal(host)?);
-        self.submit_change(&survey.manifest, cell_index, &removal, timeout)?;
+        self.submit_change(manifest, cell_index, &removal, timeout)?;
         self.record_removals([host])
     }
 
-    fn sign_removal(&self, host: NodeId) -> Result<Signed<Removal>, ClusterError> {
+    pub(crate) fn sign_removal(&self, host: NodeId) -> Result<Signed<Removal>, ClusterError> {
         let removal = Removal { cluster_id: self.root_key.to_cluster_id(), host: host.to_host() };
         Ok(Signed::new(removal, &self.load_root_private_key()?.to_signing_key()))
     }

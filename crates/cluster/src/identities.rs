@@ -14,7 +14,10 @@ use freshledger_transport::{
 
 use crate::directory::{NODES_DIRECTORY, get_node};
 use crate::error::WithPath;
-use crate::files::{create_private_directory, is_present, sync_directory, sync_parent_directory};
+use crate::files::{
+    create_private_directory, is_present, remove_file_durably, sync_directory,
+    sync_parent_directory,
+};
 use crate::inventory::{find_seat, list_unused_ids};
 use crate::replace::PEER_TIMEOUT;
 use crate::{ClusterDirectory, ClusterError};
@@ -131,6 +134,16 @@ impl ClusterDirectory {
         Signed::new(Identity { cluster_id, member }, &root.to_signing_key())
             .save(&directory.join(IDENTITY_FILE))?;
         Ok(directory)
+    }
+
+    /// Durably deletes the keys of the identity `id` that are in this directory.
+    pub(crate) fn delete_identity(&self, id: NodeId) -> Result<(), ClusterError> {
+        let first_directory = (id == id.to_host()).then(|| self.node_directory(id));
+        for directory in first_directory.into_iter().chain([self.get_identity_directory(id)]) {
+            remove_file_durably(&directory.join(SIGNING_KEY_FILE))?;
+            remove_file_durably(&directory.join(TLS_IDENTITY_FILE))?;
+        }
+        Ok(())
     }
 
     /// Durably deletes the keys of all identities of `host` that are in this directory.

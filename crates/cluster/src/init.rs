@@ -12,7 +12,6 @@ use freshledger_protocol::{
 };
 use freshledger_transport::{PrivateKey, TextFile};
 
-use crate::copied_manifest::STAMP_FILE;
 use crate::directory::{
     ADMIN_CONFIG_FILE, CLIENT_CONFIG_FILE, CLIENTS_DIRECTORY, ClusterRecord, FORMAT_VERSION,
     MANIFEST_FILE, NODES_DIRECTORY, READER_CONFIG_FILE, RECORD_FILE, ROOT_KEY_FILE,
@@ -24,12 +23,11 @@ use crate::ports::probe_address;
 use crate::{ClusterDirectory, ClusterError, CredentialRecord, Topology};
 
 /// Every entry that `init` creates in the directory.
-const ENTRIES: [&str; 10] = [
+const ENTRIES: [&str; 9] = [
     HOSTS_FILE,
     RECORD_FILE,
     ROOT_KEY_FILE,
     MANIFEST_FILE,
-    STAMP_FILE,
     CLIENT_CONFIG_FILE,
     READER_CONFIG_FILE,
     ADMIN_CONFIG_FILE,
@@ -130,7 +128,6 @@ impl ClusterDirectory {
         let manifest = SignedManifest::new(manifest, &root.to_signing_key());
         root.save(&self.path.join(ROOT_KEY_FILE))?;
         manifest.save(&self.path.join(MANIFEST_FILE))?;
-        self.stamp_manifest()?;
         for node in nodes {
             let mut config = self.write_node_files(node, root, &manifest, settings)?;
             if !node.placement.address.is_loopback() {

@@ -99,6 +99,11 @@ impl ClusterDirectory {
         SignedLearnerList::load(&path)?.open(&self.root_key).cloned().with_path(&path)
     }
 
+    /// Lists the enrolled learners, and those of [`Self::load_learners`] that are not removed.
+    pub fn list_learners(&self) -> Result<Vec<NodeLocation>, ClusterError> {
+        Ok(self.load_hosts()?.list_learners(Some(&self.load_learners()?)))
+    }
+
     /// Adds `hosts` to the directory's copy.
     pub(crate) fn store_hosts(&self, hosts: &HostList) -> Result<(), ClusterError> {
         let _lock = self.lock_copies()?;
@@ -163,6 +168,15 @@ pub(crate) fn list_hosts(
     hosts: &HostList,
     learners: &LearnerList,
 ) -> Vec<Host> {
+    let removals_only;
+    let hosts = match manifest.is_chained {
+        true => hosts,
+        // After a restore of a backup from before format 5, no cell has an enrollment.
+        false => {
+            removals_only = HostList { removals: hosts.removals.clone(), ..HostList::default() };
+            &removals_only
+        }
+    };
     let learners = hosts.list_learners(Some(learners)).into_iter();
     let learners = learners.map(|learner| Host::from_location(learner, CurrentRole::Learner));
     let enrolled = hosts.list_hosts().filter(|enrollment| match enrollment.role {

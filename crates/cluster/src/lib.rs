@@ -3,31 +3,32 @@
 //! [`ClusterDirectory`] is the operator's handle. [`TemporaryCluster`] wraps one for tests and
 //! benchmarks.
 
-mod abandonment;
 mod address;
 mod admin;
 mod backup;
 mod cell_changes;
-mod copied_manifest;
+mod cell_report;
 mod credentials;
 mod directory;
 mod enrollment;
 mod error;
 mod files;
+mod holds;
 mod hosts;
 mod identities;
 mod init;
 mod inventory;
 mod launcher;
-mod learners;
 mod lifecycle;
 mod new_cell;
 mod new_settings;
 mod node;
 mod node_files;
+mod old_clusters;
 mod ownership;
 mod ports;
 mod process;
+mod promotion;
 mod quorum;
 mod replace;
 mod restart;
@@ -42,6 +43,7 @@ mod wait;
 
 pub use address::Address;
 pub use backup::{BackupStore, BackupSummary, ConcurrentMove, RestoreSummary, VerifiedBackup};
+pub use cell_report::{CellReport, ReplacementReport};
 pub use credentials::CredentialRecord;
 pub use directory::ClusterDirectory;
 pub use enrollment::{HostChange, HostOptions};
@@ -50,10 +52,9 @@ pub use identities::Renewal;
 pub use init::InitOptions;
 pub use inventory::{CurrentRole, Host};
 pub use launcher::{Launcher, Watchdog};
-pub use learners::LearnerOptions;
 pub use node::{get_node_pid, run_node_process, survey_disks, vouch_for_node};
 pub use ports::PortReservation;
-pub use status::{CellReport, ClusterStatus, MoveReport, NodeReport, NodeState, ShardReport};
+pub use status::{ClusterStatus, MoveReport, NodeReport, NodeState, ShardReport};
 pub use successor::SuccessorOptions;
 pub use temporary::TemporaryCluster;
 pub use topology::{Topology, TopologyNode};

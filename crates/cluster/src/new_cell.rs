@@ -5,14 +5,16 @@ use std::fs;
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::CELL_SIZE;
-use freshledger_protocol::{Cell, FormatVersion, InputError, Manifest, NodeId, SignedManifest};
+use freshledger_protocol::{Cell, FormatVersion, InputError, Manifest, NodeId, Signed};
+use freshledger_transport::{ENROLLMENT_FILE, TextFile};
 
 use crate::error::WithPath;
-use crate::files::require_empty_directory;
+use crate::files::{is_present, require_empty_directory};
 use crate::hosts::validate_hosts;
 use crate::lifecycle::require_loopback;
 use crate::node_files::{DATA_DIRECTORY, NewNode};
 use crate::ports::probe_address;
+use crate::survey::Survey;
 use crate::topology::{Placement, count_zone_nodes};
 use crate::{Address, ClusterDirectory, ClusterError, Topology, TopologyNode};
 
@@ -20,9 +22,10 @@ impl ClusterDirectory {
     /// Writes the files of the new nodes, and returns the manifest in which they copy their shards.
     pub(crate) fn create_cell(
         &self,
-        manifest: &TrustedManifest,
+        survey: &Survey,
         topology: Option<&Topology>,
-    ) -> Result<SignedManifest, ClusterError> {
+    ) -> Result<Manifest, ClusterError> {
+        let manifest = &survey.manifest;
         let topology = match topology {
             Some(topology) => select_new_nodes(topology, &manifest.cells)?,
             None => self.build_loopback_cell(manifest)?,
@@ -39,16 +42,26 @@ impl ClusterDirectory {
         validate_hosts(&grown.cells, |member| member >= first_id)?;
         let (root, settings) =
             (self.load_root_private_key()?, self.inherit_cell_settings(manifest, topology)?);
-        let next = SignedManifest::new(next, &root.to_signing_key());
         for node in &nodes {
-            self.write_node_files(node, &root, &next, &settings)?;
+            self.write_node_files(node, &root, manifest.signed(), &settings)?;
         }
         Ok(next)
     }
 
     /// Formats the data directories of the founding members of `cell`, unless one has run here.
-    pub(crate) fn format_cell(&self, cell: &Cell) -> Result<(), ClusterError> {
+    /// They get `manifest`. Another directory may have their files instead.
+    pub(crate) fn format_cell(
+        &self,
+        cell: &Cell,
+        manifest: &TrustedManifest,
+    ) -> Result<(), ClusterError> {
         for member in cell.members.iter().filter(|member| !self.has_hosted_node(member.id)) {
+            let path = self.node_directory(member.id).join(ENROLLMENT_FILE);
+            if !is_present(&path)? {
+                continue;
+            }
+            self.record_enrollments([Signed::load(&path)?])?;
+            self.update_node_manifest(member.id, manifest)?;
             let mut config = self.load_node_config(member.id)?;
             if require_loopback(member).is_err() {
                 config.data_directory = self.node_directory(member.id).join(DATA_DIRECTORY);

@@ -17,6 +17,7 @@ use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_at
 
 use crate::files::{is_present, remove_file_durably};
 use crate::quorum::list_member_ids;
+use crate::survey::Survey;
 use crate::{ClusterDirectory, ClusterError, NodeReport, Topology};
 
 pub(crate) const GENERATION_PREFIX: &str = "generation-";
@@ -32,8 +33,9 @@ impl ClusterDirectory {
         cell: usize,
         node: NodeId,
     ) -> Result<toml::Table, ClusterError> {
-        let members = self.list_configured_members(manifest)?;
-        let peer = members.into_iter().rfind(|id| manifest.find_node_cell(*id) == Some(cell));
+        let (members, node) = (self.list_configured_members(manifest)?, node.to_host());
+        let peer =
+            members.into_iter().rfind(|id| list_member_ids(&manifest.cells[cell]).contains(id));
         let is_configured = is_present(&self.node_config_path(node))?;
         let source = peer.filter(|_| !is_configured).unwrap_or(node);
         let settings = self.load_current_settings(manifest, source)?;
@@ -154,10 +156,10 @@ impl ClusterDirectory {
     /// Marks each configuration here that names another archive than its running node uses. The nodes
     /// are stopped during a restore, which can therefore not ask them. Returns the marked nodes.
     pub fn mark_outdated_archives(&self) -> Result<Vec<NodeId>, ClusterError> {
-        let (manifest, mut marked_nodes) = (self.load_manifest()?, Vec::new());
-        let mut nodes = self.list_node_ids()?;
-        nodes.retain(|node| self.node_config_path(*node).exists());
-        for NodeReport { id, details, .. } in self.query_nodes(&manifest, &nodes)? {
+        let (Survey { manifest, mut reports, .. }, mut marked_nodes) =
+            (self.survey_cluster()?, Vec::new());
+        reports.retain(|node| self.node_config_path(node.id).exists());
+        for NodeReport { id, details, .. } in reports {
             let Some(digest) = details.archive_digest else { continue };
             let path = self.node_directory(id).join(OUTDATED_ARCHIVE_FILE);
             if !self.names_archive(&manifest, id, &digest)? {
@@ -207,7 +209,9 @@ impl ClusterDirectory {
     fn list_configured_members(&self, manifest: &Manifest) -> Result<Vec<NodeId>, ClusterError> {
         let mut members = Vec::new();
         for member in manifest.members() {
-            members.extend(is_present(&self.node_config_path(member.id))?.then_some(member.id));
+            members.extend(
+                is_present(&self.node_config_path(member.id))?.then_some(member.id.to_host()),
+            );
         }
         members.sort_unstable();
         Ok(members)

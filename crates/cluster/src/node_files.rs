@@ -23,6 +23,8 @@ use crate::topology::Placement;
 use crate::{ClusterDirectory, ClusterError};
 
 pub(crate) const DATA_DIRECTORY: &str = "data";
+/// Holds the id of the host that a successor was created for.
+pub(crate) const PREDECESSOR_FILE: &str = "predecessor";
 /// Memory-backed, and writable without privileges.
 pub(crate) const LOCAL_RUNTIME_ROOT: &str = "/dev/shm";
 /// The `RuntimeDirectory` of the systemd unit.
@@ -88,7 +90,7 @@ impl ClusterDirectory {
         sync_parent_directory(&directory)?;
         // A killed command may have left these for a node that it never added.
         self.delete_identities(node.id)?;
-        for name in [LEARNERS_FILE, SIGNING_KEY_FILE, TLS_IDENTITY_FILE] {
+        for name in [LEARNERS_FILE, PREDECESSOR_FILE, SIGNING_KEY_FILE, TLS_IDENTITY_FILE] {
             remove_file_durably(&directory.join(name))?;
         }
         let signed = node.sign_enrollment(root);

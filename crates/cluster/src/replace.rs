@@ -1,25 +1,34 @@
-//! Replacement of a member by one with a new id and key.
+//! An operator's replacement of a member by a new host.
 //!
-//! Each step is idempotent, and the files say which comes next, so repeating a call resumes it:
+//! Each step is idempotent, and the cell's state says which comes next, so repeating a call resumes it:
 //!
-//! 1. Write the successor's files, then `manifest.next`. No other manifest of that version is signed.
-//! 2. Wait until three members of the cell have saved it, then rename it to `manifest`.
+//! 1. Write the successor's files, enroll it, and remove the old host, so that none of its identities returns.
+//! 2. Have the cell decide the replacement, and give the successor the link.
 //! 3. Start the successor on an empty data directory or a learner's, and wait until it holds the whole log.
 //! 4. Stop the retired node and delete its keys.
+//!
+//! Before format 5, [a root-signed manifest](crate::old_clusters) takes the place of steps 1 and 2.
 
-use std::slice;
 use std::time::Duration;
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, InputError, Manifest, Member, NodeId, SignedManifest};
-use freshledger_transport::{SIGNING_KEY_FILE, TLS_IDENTITY_FILE, TextFile};
+use freshledger_protocol::{
+    Cell, Enrollment, HostRole, Identity, InputError, Manifest, Member, MembershipChange,
+    MovePhase, NodeId, Signed,
+};
+use freshledger_transport::{
+    FileAccess, PrivateKey, SIGNING_KEY_FILE, TextFile, read_text_file, write_file_atomically,
+};
 
-use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY, get_member};
-use crate::files::remove_file_durably;
+use crate::cell_changes::select_host_id;
+use crate::directory::{MANIFEST_FILE, NODES_DIRECTORY, get_member};
 use crate::hosts::validate_hosts;
+use crate::inventory::find_seat;
 use crate::lifecycle::require_loopback;
-use crate::node_files::NewNode;
+use crate::node_files::{NewNode, PREDECESSOR_FILE};
+use crate::status::require_accepted_credential;
+use crate::survey::Survey;
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, SuccessorOptions};
 
@@ -27,7 +36,8 @@ use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, Suc
 pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ClusterDirectory {
-    /// Performs steps 1 and 2 for the member `retired`, and returns its successor.
+    /// Performs steps 1 and 2 for the member on the host `retired`, and returns its successor. That
+    /// is a former spare if the cell has replaced the member by itself.
     pub fn begin_replacement(
         &self,
         retired: NodeId,
@@ -35,37 +45,146 @@ impl ClusterDirectory {
         timeout: Duration,
     ) -> Result<Member, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
-        let current = self.load_manifest()?;
-        let require_match = |successor: &Member| {
-            options.learner.map_or(Ok(()), |learner| self.require_promotion(successor, learner))?;
-            options.require_match(successor)
-        };
-        if let Some(successor) = find_successor(&current, retired) {
-            if self.is_restored_member(successor)? {
+        let (retired, mut survey) = (retired.to_host(), self.survey_cluster()?);
+        if find_seat(&survey.manifest, retired).is_some() {
+            let result = match survey.manifest.is_chained {
+                true => self.decide_replacement(survey, retired, options, timeout),
+                false => self.sign_replacement(&survey.manifest, retired, options, timeout),
+            };
+            // The cell also refuses if it has just replaced the member by itself.
+            let result = match result {
+                Ok(()) | Err(ClusterError::ChangeRefused { .. }) => result,
+                Err(error) => return Err(error),
+            };
+            survey = self.survey_cluster()?;
+            if find_seat(&survey.manifest, retired).is_some() {
+                result?;
                 let reason = format!(
-                    "a restore has replaced node {retired} by node {id}; to replace that member, \
-                     pass --node {id}",
-                    id = successor.id
+                    "no member reports the successor of node {retired}; repeat the command"
                 );
-                return Err(InputError::new("node", reason).into());
+                return Err(ClusterError::Unavailable { reason });
             }
-            return require_match(successor);
         }
-        get_member(&current, retired)?;
-        let current = self.abandon_blocked_replacement(current, retired)?;
-        if self.load_next_manifest()?.is_none() {
-            let next = self.create_successor(&current, retired, options, timeout)?;
-            next.save(&self.path.join(NEXT_MANIFEST_FILE))?;
-        }
-        let next = self.load_manifest_file(&self.path.join(NEXT_MANIFEST_FILE))?;
-        let Some(successor) = find_successor(&next, retired) else {
-            return Err(InputError::new("node", describe_unfinished(&current, &next)).into());
+        let manifest = &survey.manifest;
+        let Some((cell_index, successor)) = find_successor(manifest, retired) else {
+            return Err(get_member(manifest, retired).expect_err("it has no seat").into());
         };
-        let successor = require_match(successor)?;
-        self.install_on_cell(&current, get_cell(&current, retired), &next, timeout)?;
-        self.record_removals([retired])?;
-        self.rename_next_manifest()?;
-        Ok(successor)
+        if self.is_restored_member(successor)? {
+            let reason = format!(
+                "a restore has replaced node {retired} by node {id}; to replace that member, pass --node {id}",
+                id = successor.id
+            );
+            return Err(InputError::new("node", reason).into());
+        }
+        self.require_options(successor, options)?;
+        if manifest.is_chained && survey.hosts.find_host(retired).is_some() {
+            self.submit_removal(manifest, cell_index, retired, timeout)?;
+        }
+        self.update_node_manifest(successor.id, manifest)?;
+        Ok(successor.clone())
+    }
+
+    pub(crate) fn require_options(
+        &self,
+        successor: &Member,
+        options: &SuccessorOptions,
+    ) -> Result<(), ClusterError> {
+        options.learner.map_or(Ok(()), |learner| self.require_promotion(successor, learner))?;
+        options.require_match(successor)
+    }
+
+    fn decide_replacement(
+        &self,
+        survey: Survey,
+        retired: NodeId,
+        options: &SuccessorOptions,
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        self.require_no_next_manifest()?;
+        let (manifest, root) = (&survey.manifest, self.load_root_private_key()?);
+        let (cell_index, member) = find_seat(manifest, retired).expect("the caller found the seat");
+        if manifest.move_phase != MovePhase::Complete || survey.is_held(cell_index) {
+            let reason = "shards are moving; finish `cluster add-cell`, or cancel it";
+            return Err(InputError::new("cluster state", reason).into());
+        }
+        let (enrollment, successor) = match self
+            .find_pending_successor(&survey, retired, options)?
+        {
+            Some(pending) => self.wait_until_replaceable(manifest, retired).map(|()| pending)?,
+            None => {
+                let id =
+                    select_host_id(manifest, cell_index, self.compute_unused_host_id(manifest)?);
+                let node = self.create_successor(manifest, member.id, id, options)?;
+                let path = self.node_directory(id).join(PREDECESSOR_FILE);
+                write_file_atomically(&path, retired.to_string().as_bytes(), FileAccess::Public)?;
+                (node.sign_enrollment(&root), node.to_member())
+            }
+        };
+        self.synchronize_cell(&survey, cell_index, timeout)?;
+        self.submit_change(
+            manifest,
+            cell_index,
+            &MembershipChange::Enroll(enrollment.clone()),
+            timeout,
+        )?;
+        self.record_enrollments([enrollment])?;
+        self.submit_removal(manifest, cell_index, retired, timeout)?;
+        let identity = Identity { cluster_id: manifest.cluster_id, member: successor };
+        let successor = Signed::new(identity, &root.to_signing_key());
+        let change = MembershipChange::Replace { retired: member.id, successor };
+        self.submit_change(manifest, cell_index, &change, timeout)
+    }
+
+    /// Returns the host that an interrupted call has enrolled in place of `retired`, if it fits `options`.
+    fn find_pending_successor(
+        &self,
+        Survey { manifest, hosts, .. }: &Survey,
+        retired: NodeId,
+        options: &SuccessorOptions,
+    ) -> Result<Option<(Signed<Enrollment>, Member)>, ClusterError> {
+        for enrollment in hosts.list_hosts().filter(|it| it.role == HostRole::Voter) {
+            let Enrollment { host: id, zone, address, peer_address, .. } = enrollment.clone();
+            let directory = self.node_directory(id);
+            if manifest.find_host_cell(id).is_none()
+                && read_text_file(&directory.join(PREDECESSOR_FILE)).ok()
+                    == Some(retired.to_string())
+            {
+                let public_key =
+                    PrivateKey::load(&directory.join(SIGNING_KEY_FILE))?.to_public_key();
+                let member = Member { id, public_key, zone, address, peer_address };
+                if self.require_options(&member, options).is_ok() {
+                    return Ok(Some((hosts.enrollments[&id].clone(), member)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Checks the replacement of the member `retired` by the host `id`, and writes that host's files.
+    pub(crate) fn create_successor(
+        &self,
+        manifest: &TrustedManifest,
+        retired: NodeId,
+        id: NodeId,
+        options: &SuccessorOptions,
+    ) -> Result<NewNode, ClusterError> {
+        let node =
+            NewNode::generate(id, self.compute_successor_placement(manifest, retired, options)?);
+        let leaving_hosts = Vec::from_iter(options.learner.into_iter().chain([retired.to_host()]));
+        self.require_unused_addresses(manifest, &node.placement, &leaving_hosts)?;
+        let mut cell = manifest.cells[node.placement.cell].clone();
+        cell.members.retain(|member| member.id != retired);
+        cell.members.push(node.to_member());
+        validate_spread(&cell, id)?;
+        validate_hosts(&[cell], |member| member == id)?;
+        self.wait_until_replaceable(manifest, retired)?;
+        self.require_no_leftover_data(id)?;
+        let predecessor = options.learner.unwrap_or(retired);
+        let mut settings =
+            self.inherit_node_settings(manifest, node.placement.cell, predecessor)?;
+        settings.extend(options.learner.map(|learner| ("promoted_from".into(), learner.0.into())));
+        self.write_node_files(&node, &self.load_root_private_key()?, manifest.signed(), &settings)?;
+        Ok(node)
     }
 
     /// Performs step 3. A successor on another host is only awaited: the operator starts it.
@@ -78,28 +197,39 @@ impl ClusterDirectory {
     ) -> Result<u64, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let manifest = self.load_manifest()?;
-        let cell = get_cell(&manifest, get_member(&manifest, successor.id)?.id);
-        self.distribute_manifest(&manifest)?;
-        self.finish_promotion(&manifest, successor.id, timeout)?;
+        let (cell_index, _) = find_seat(&manifest, successor.id)
+            .ok_or_else(|| get_member(&manifest, successor.id).expect_err("it has no seat"))?;
+        let cell = &manifest.cells[cell_index];
+        let seat_index =
+            cell.members.iter().position(|it| it.id.to_host() == successor.id.to_host());
+        // A node of another cell that misses this still answers correctly for its own shards.
+        self.offer_manifest(&manifest)?;
+        self.finish_promotion(successor, timeout)?;
+        self.update_clients(&manifest)?;
         if require_loopback(successor).is_ok() && self.find_pid(successor.id)?.is_none() {
             for retired in list_retired(cell).filter(|it| it.address == successor.address) {
                 self.stop_node(retired.id)?;
             }
             self.start_nodes(&[successor.id], launcher, |_| {})?;
         }
-        let nodes = [vec![successor.id], list_peers(&manifest, successor.id)].concat();
         let mut missing_count = 0;
         wait_until_resolved(timeout, || {
-            let mut reports = self.query_nodes(&manifest, &nodes)?;
+            let survey = self.survey_cell(cell_index)?;
+            // The cell gives the seat to a spare if the successor stays silent.
+            let cell = &survey.manifest.cells[cell_index];
+            let successor =
+                cell.members[seat_index.expect("the successor has a seat")].id.to_host();
+            let mut reports = Vec::from_iter(survey.list_voters(cell_index).cloned());
+            reports.sort_by_key(|node| node.id != successor);
             // A member that is down must not block this, or a lost zone could never be replaced.
-            reports.retain(|node| node.id == successor.id || !node.replicas.is_empty());
+            reports.retain(|node| node.id == successor || !node.replicas.is_empty());
             let is_in_epoch =
                 |node: &NodeReport| node.replicas.iter().all(|it| it.epoch == cell.epoch);
             let are_all_in_epoch = reports.iter().all(is_in_epoch);
             // A peer with a damaged file may stay in this state until it is replaced too. It signs
             // and has every segment, so counting it as down is conservative.
             reports.retain(|node| {
-                node.id == successor.id
+                node.id == successor
                     || (node.state, node.missing_segment_count) != (NodeState::Backfilling, Some(0))
             });
             let is_complete = reports.len() > QUORUM && are_all_in_epoch;
@@ -108,7 +238,7 @@ impl ClusterDirectory {
             // Otherwise consecutive replacements could retire every copy of an old segment.
             // If every member lacks as many, it has no source for them, and waiting would never end.
             missing_count = reports[0].missing_segment_count.unwrap_or(u64::MAX);
-            let is_lost = reports.len() == nodes.len()
+            let is_lost = reports.len() == cell.members.len()
                 && reports.iter().all(|node| node.missing_segment_count >= Some(missing_count));
             let backfill = (missing_count > 0 && !is_lost).then(|| reports[0].describe_state());
             Ok(self.describe_inactive(&reports)?.or(pending).or(backfill))
@@ -116,11 +246,30 @@ impl ClusterDirectory {
         Ok(missing_count)
     }
 
-    /// Performs step 4 for every retired node of the cell of `member`. Their data directories stay.
-    pub fn decommission_retired_nodes(&self, member: NodeId) -> Result<(), ClusterError> {
-        let manifest = self.load_manifest()?;
-        for retired in list_retired(get_cell(&manifest, get_member(&manifest, member)?.id)) {
-            self.decommission_node(retired.id)?;
+    /// Performs step 4 for every retired node whose host is not a spare. Their data directories stay.
+    pub fn decommission_retired_nodes(&self) -> Result<(), ClusterError> {
+        let (manifest, hosts) = (self.load_manifest()?, self.load_hosts()?);
+        for retired in manifest.cells.iter().flat_map(list_retired) {
+            if hosts.find_host(retired.id).is_none() && find_seat(&manifest, retired.id).is_none() {
+                self.decommission_node(retired.id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves `manifest` in the directory of `node`, unless that node runs from it or has it already.
+    pub(crate) fn update_node_manifest(
+        &self,
+        node: NodeId,
+        manifest: &TrustedManifest,
+    ) -> Result<(), ClusterError> {
+        let path = self.node_directory(node).join(MANIFEST_FILE);
+        if let Ok(held) = self.load_manifest_file(&path)
+            && let merged = held.merge(manifest).unwrap_or(manifest.clone())
+            && merged != held
+            && self.find_pid(node)?.is_none()
+        {
+            merged.signed().save(&path)?;
         }
         Ok(())
     }
@@ -129,9 +278,7 @@ impl ClusterDirectory {
     pub(crate) fn decommission_node(&self, node: NodeId) -> Result<(), ClusterError> {
         self.stop_node(node)?;
         self.delete_identities(node)?;
-        let paths =
-            [SIGNING_KEY_FILE, TLS_IDENTITY_FILE].map(|it| self.node_directory(node).join(it));
-        paths.iter().try_for_each(|path| remove_file_durably(path))
+        self.delete_identity(node.to_host())
     }
 
     fn wait_until_replaceable(
@@ -139,74 +286,20 @@ impl ClusterDirectory {
         manifest: &TrustedManifest,
         retired: NodeId,
     ) -> Result<(), ClusterError> {
-        let find_unmet_condition = || match self.check_replaceable(manifest, retired) {
-            Err(ClusterError::Unavailable { reason }) => Ok(Some(reason)),
-            result => result.map(|()| None),
-        };
-        wait_until_resolved(PEER_TIMEOUT, find_unmet_condition)
-    }
-
-    fn check_replaceable(
-        &self,
-        manifest: &TrustedManifest,
-        retired: NodeId,
-    ) -> Result<(), ClusterError> {
-        let others = manifest.members().map(|member| member.id).filter(|id| *id != retired);
-        let reports = self.query_nodes(manifest, &others.collect::<Vec<_>>())?;
-        self.require_newest_manifest(manifest, &reports)?;
-        let peers = list_peers(manifest, retired);
-        let is_active_peer =
-            |node: &&NodeReport| node.state == NodeState::Active && peers.contains(&node.id);
-        match reports.iter().filter(is_active_peer).count() {
-            QUORUM.. => Ok(()),
-            count => Err(ClusterError::Unavailable {
-                reason: format!(
+        let (cell_index, _) = find_seat(manifest, retired).expect("the caller found the seat");
+        wait_until_resolved(PEER_TIMEOUT, || {
+            let is_peer =
+                |host: &crate::Host| host.cell == Some(cell_index) && host.id != retired.to_host();
+            let survey = self.survey_hosts(is_peer)?;
+            require_accepted_credential(&survey.reports)?;
+            let count =
+                survey.list_voters(cell_index).filter(|it| it.state == NodeState::Active).count();
+            Ok((count < QUORUM).then(|| {
+                format!(
                     "{count} of the cell's other nodes are active; a replacement needs {QUORUM}"
-                ),
-            }),
-        }
-    }
-
-    /// Fails if any node of `reports` has a newer manifest than this directory's.
-    pub(crate) fn require_newest_manifest(
-        &self,
-        manifest: &Manifest,
-        reports: &[NodeReport],
-    ) -> Result<(), ClusterError> {
-        let newer = reports.iter().find(|node| node.manifest_version > Some(manifest.version));
-        newer.map_or(Ok(()), |node| Err(self.build_outdated_error(node.id, MANIFEST_FILE)))
-    }
-
-    fn create_successor(
-        &self,
-        manifest: &TrustedManifest,
-        retired: NodeId,
-        options: &SuccessorOptions,
-        timeout: Duration,
-    ) -> Result<SignedManifest, ClusterError> {
-        let root = self.load_root_private_key()?;
-        let placement = self.compute_successor_placement(manifest, retired, options)?;
-        let node = NewNode::generate(self.compute_unused_host_id(manifest)?, placement);
-        let next = manifest.replace_member(retired, node.to_member())?;
-        validate_spread(get_cell(&next, node.id), node.id)?;
-        validate_hosts(&next.cells, |member| member == node.id)?;
-        self.wait_until_replaceable(manifest, retired)?;
-        self.confirm_directory(manifest, slice::from_ref(get_cell(manifest, retired)), timeout)?;
-        self.confirm_copied_manifest(manifest)?;
-        self.require_no_leftover_data(node.id)?;
-        let next = SignedManifest::new(next, &root.to_signing_key());
-        let (cell, predecessor) = (node.placement.cell, options.learner.unwrap_or(retired));
-        let mut settings = self.inherit_node_settings(manifest, cell, predecessor)?;
-        settings.extend(options.learner.map(|learner| ("promoted_from".into(), learner.0.into())));
-        self.write_node_files(&node, &root, &next, &settings)?;
-        Ok(next)
-    }
-
-    /// Gives `manifest` to this directory's clients, and to the other cells so that they serve it.
-    fn distribute_manifest(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
-        // A node of another cell that misses this still answers correctly for its own shards.
-        self.offer_manifest(manifest)?;
-        self.update_clients(manifest)
+                )
+            }))
+        })
     }
 }
 
@@ -223,39 +316,20 @@ fn validate_spread(cell: &Cell, successor: NodeId) -> Result<(), InputError> {
     Err(InputError::new("zone", reason))
 }
 
-/// Returns the member of `current` that `next` replaces, if any.
-pub(crate) fn find_retired<'a>(current: &'a Manifest, next: &Manifest) -> Option<&'a Member> {
-    current.members().find(|member| next.find_node_cell(member.id).is_none())
-}
-
-/// Names the command that has signed `next`, which follows `current`.
-pub(crate) fn describe_unfinished(current: &Manifest, next: &Manifest) -> String {
-    let operation = find_retired(current, next).map_or("`cluster add-cell`".to_owned(), |member| {
-        format!("the replacement of node {}", member.id)
-    });
-    format!("{operation} is unfinished; repeat it first")
-}
-
-pub(crate) fn get_cell(manifest: &Manifest, member: NodeId) -> &Cell {
-    &manifest.cells[manifest.find_node_cell(member).expect("a member has a cell")]
-}
-
-fn list_peers(manifest: &Manifest, member: NodeId) -> Vec<NodeId> {
-    get_cell(manifest, member)
-        .members
-        .iter()
-        .map(|peer| peer.id)
-        .filter(|id| *id != member)
-        .collect()
-}
-
 fn list_retired(cell: &Cell) -> impl Iterator<Item = &Member> {
     cell.replacements.iter().map(|replacement| &replacement.retired)
 }
 
-/// Returns the current member, if any, that directly replaced `retired`.
-pub(crate) fn find_successor(manifest: &Manifest, retired: NodeId) -> Option<&Member> {
-    manifest.cells.iter().find_map(|cell| {
-        cell.find_member(cell.replacements.iter().find(|it| it.retired.id == retired)?.successor)
+/// Returns the member that now has the last seat of the host `retired`, and the index of its cell.
+pub(crate) fn find_successor(manifest: &Manifest, retired: NodeId) -> Option<(usize, &Member)> {
+    manifest.cells.iter().enumerate().find_map(|(cell_index, cell)| {
+        let index = cell.replacements.iter().rposition(|it| it.retired.id.to_host() == retired)?;
+        let successor = cell.replacements[index..].iter().fold(
+            cell.replacements[index].retired.id,
+            |id, it| {
+                if it.retired.id == id { it.successor } else { id }
+            },
+        );
+        Some((cell_index, cell.find_member(successor)?))
     })
 }

@@ -1,7 +1,7 @@
 //! The move of an even share of the shards to a new cell.
 //!
-//! Each step signs one manifest, saves it as `manifest.next`, installs it and renames it to
-//! `manifest`. So no two manifests have one version. Each step first installs the directory's
+//! Each step [holds](crate::holds) the cells, signs one manifest, saves it as `manifest.next`, installs
+//! it and renames it to `manifest`. The last one releases the holds. Each step first installs the directory's
 //! manifest again, so repeating the calls resumes a move even if nodes have lost that manifest:
 //!
 //! 1. The new nodes get their files, and copy their shards once they are started.
@@ -12,16 +12,15 @@ use std::time::Duration;
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::{CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
-use freshledger_protocol::{
-    Cell, InputError, Manifest, MovePhase, NodeId, ReplicaState, SignedManifest,
-};
-use freshledger_transport::TextFile;
+use freshledger_protocol::{Cell, InputError, Manifest, MovePhase, NodeId, ReplicaState};
 
-use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
+use crate::cell_changes::require_chained;
+use crate::directory::{NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::lifecycle::require_loopback;
 use crate::new_cell::describes_newest_cell;
 use crate::quorum::list_member_ids;
 use crate::replace::PEER_TIMEOUT;
+use crate::survey::Survey;
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, Topology};
 
@@ -40,11 +39,10 @@ impl ClusterDirectory {
         timeout: Duration,
     ) -> Result<(usize, Cell), ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
-        let (current, next) = (self.load_manifest()?, self.load_next_manifest()?);
+        let survey = self.resume_held_manifest()?;
+        let (current, next) = (survey.manifest.clone(), self.load_next_manifest()?);
+        require_chained(&current)?;
         let is_complete = current.move_phase == MovePhase::Complete;
-        if next.as_ref().is_some_and(|next| next.move_phase == current.move_phase) {
-            return Err(build_state_error("a replacement is unfinished; repeat it first"));
-        }
         let newest = next.as_ref().unwrap_or(&current);
         let is_same_cell = topology.map(|topology| describes_newest_cell(topology, newest));
         if !is_complete || next.is_some() {
@@ -53,14 +51,24 @@ impl ClusterDirectory {
                 return Err(InputError::new("topology", reason).into());
             }
         } else if is_same_cell != Some(true) || current.moves.is_empty() {
-            self.check_movable(&current)?;
-            self.confirm_directory(&current, &current.cells, timeout)?;
-            self.create_cell(&current, topology)?.save(&self.path.join(NEXT_MANIFEST_FILE))?;
+            check_movable(&survey)?;
+            let version = survey.get_last_version() + 1;
+            let next = Manifest { version, ..self.create_cell(&survey, topology)? };
+            if let Err(error) = self.hold_and_sign(&current, next, timeout) {
+                // Without a move, nothing may keep the cells from healing. Cell 0 refuses if it has committed.
+                _ = self.release_holds(
+                    &current,
+                    version,
+                    0..current.cells.len(),
+                    timeout.min(PEER_TIMEOUT),
+                );
+                return Err(error);
+            }
         }
         if let Some(next) = self.load_next_manifest()? {
             match (&current.move_phase, &next.move_phase) {
                 (_, MovePhase::Copying(cell)) => {
-                    self.format_cell(cell)?;
+                    self.format_cell(cell, &next)?;
                     self.commit_next_manifest(&next, timeout)?;
                 }
                 (MovePhase::Copying(_), MovePhase::Complete) => {
@@ -103,7 +111,12 @@ impl ClusterDirectory {
             })?;
             self.wait_for_fence_reports(&current, timeout)
         };
-        let next = self.sign_next_manifest(current.hand_over_shards()?, wait_until_copied)?;
+        let next = self.sign_next_manifest(
+            &current,
+            current.hand_over_shards()?,
+            timeout,
+            wait_until_copied,
+        )?;
         self.commit_next_manifest(&next, timeout)
     }
 
@@ -138,7 +151,12 @@ impl ClusterDirectory {
             // A member may have lost its disk during the delay.
             wait_until_resolved(timeout, describe_incomplete)
         };
-        let next = self.sign_next_manifest(current.finish_move()?, wait_until_complete)?;
+        let next = self.sign_next_manifest(
+            &current,
+            current.finish_move()?,
+            timeout,
+            wait_until_complete,
+        )?;
         self.commit_next_manifest(&next, timeout)
     }
 
@@ -146,7 +164,8 @@ impl ClusterDirectory {
     /// the indexes of the other cells. Their members that do answer also get the manifest.
     pub fn reinstall_manifest(&self, timeout: Duration) -> Result<Vec<usize>, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
-        let (current, mut skipped_indexes) = (self.load_manifest()?, Vec::new());
+        let survey = self.survey_cluster()?;
+        let (current, mut skipped_indexes) = (survey.manifest.clone(), Vec::new());
         for (index, cell) in current.cells.iter().enumerate() {
             match self.install_on_cell(&current, cell, &current, timeout.min(PEER_TIMEOUT)) {
                 Err(ClusterError::Timeout { .. }) => {
@@ -160,12 +179,17 @@ impl ClusterDirectory {
                 result => result?,
             }
         }
+        if current.is_chained && skipped_indexes.is_empty() {
+            self.release_leftover_holds(&survey, timeout)?;
+        }
         Ok(skipped_indexes)
     }
 
     /// Ends a move whose handover is not signed, and returns the nodes of the discarded cell.
     pub fn cancel_move(&self, timeout: Duration) -> Result<Vec<NodeId>, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let survey = self.resume_held_manifest()?;
+        require_chained(&survey.manifest)?;
         if let Some(next) = self.load_next_manifest()?
             && matches!(next.move_phase, MovePhase::Copying(_))
         {
@@ -173,15 +197,19 @@ impl ClusterDirectory {
         }
         let current = self.load_manifest()?;
         let MovePhase::Copying(cell) = &current.move_phase else {
-            self.require_not_outdated(&current)?;
+            if current.move_phase == MovePhase::Complete
+                && self.release_leftover_holds(&survey, timeout)?
+            {
+                return Ok(Vec::new());
+            }
             return Err(build_state_error("no cell is copying shards, and a handover is final"));
         };
-        // An outdated copy of the directory must not cancel a move that was handed over.
-        let confirm_directory = || self.confirm_directory(&current, &current.cells, timeout);
-        let next = self.sign_next_manifest(current.finish_move()?, confirm_directory)?;
-        // The nodes get the discarded ids first, so that they survive the loss of this directory.
-        self.reserve_cell_ids(cell)?;
-        self.distribute_learners(&current, &current.cells, timeout)?;
+        // Cell 0 refuses this hold if it has committed the handover.
+        let next = self.sign_next_manifest(&current, current.finish_move()?, timeout, || Ok(()))?;
+        // The cells get the discarded ids first, so that they survive the loss of this directory.
+        self.record_removals(list_member_ids(cell))?;
+        (0..current.cells.len())
+            .try_for_each(|index| self.synchronize_cell(&survey, index, timeout))?;
         // From here on, too few members of each source would accept a handover.
         self.install_on_all_cells(&next, timeout)?;
         self.discard_cell(cell)?;
@@ -199,12 +227,8 @@ impl ClusterDirectory {
 
     /// Stops the members of a `cell` that will not join, deletes their keys and retires their ids.
     pub(crate) fn discard_cell(&self, cell: &Cell) -> Result<(), ClusterError> {
-        self.reserve_cell_ids(cell)?;
+        self.record_removals(list_member_ids(cell))?;
         cell.members.iter().try_for_each(|member| self.decommission_node(member.id))
-    }
-
-    fn reserve_cell_ids(&self, cell: &Cell) -> Result<(), ClusterError> {
-        self.reserve_node_ids(&list_member_ids(cell))
     }
 
     fn query_members(&self, manifest: &TrustedManifest) -> Result<Vec<NodeReport>, ClusterError> {
@@ -228,38 +252,26 @@ impl ClusterDirectory {
         })
     }
 
-    fn check_movable(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
-        let reports = self.query_members(manifest)?;
-        self.require_newest_manifest(manifest, &reports)?;
-        require_unfenced(&reports)?;
-        for cell_index in 0..manifest.cells.len() {
-            let is_ready = |node: &&NodeReport| {
-                (node.cell, node.state) == (Some(cell_index), NodeState::Active)
-            };
-            let ready_count = reports.iter().filter(is_ready).count();
-            if ready_count < QUORUM {
-                let reason = format!(
-                    "{ready_count} nodes of cell {cell_index} are active; a move needs {QUORUM}"
-                );
-                return Err(ClusterError::Unavailable { reason });
-            }
-        }
-        Ok(())
-    }
-
     /// Saves `manifest` as `manifest.next` after `wait_until_ready`, unless an earlier run has.
     fn sign_next_manifest(
         &self,
+        current: &TrustedManifest,
         manifest: Manifest,
+        timeout: Duration,
         wait_until_ready: impl FnOnce() -> Result<(), ClusterError>,
     ) -> Result<TrustedManifest, ClusterError> {
         let path = self.path.join(NEXT_MANIFEST_FILE);
         if self.load_next_manifest()?.is_none() {
-            let key = self.load_root_private_key()?.to_signing_key();
+            self.load_root_private_key()?;
             wait_until_ready()?;
-            SignedManifest::new(manifest.clone(), &key).save(&path)?;
+            let version = self.resume_held_manifest()?.get_last_version() + 1;
+            if self.load_next_manifest()?.is_none() {
+                self.hold_and_sign(current, Manifest { version, ..manifest.clone() }, timeout)?;
+            }
         }
-        Some(self.load_manifest_file(&path)?).filter(|next| **next == manifest).ok_or_else(|| {
+        let is_same_step =
+            |next: &TrustedManifest| **next == Manifest { version: next.version, ..manifest };
+        Some(self.load_manifest_file(&path)?).filter(is_same_step).ok_or_else(|| {
             build_state_error("another step is already signed; repeat the interrupted command")
         })
     }
@@ -274,30 +286,47 @@ impl ClusterDirectory {
         cells.try_for_each(|cell| self.install_on_cell(manifest, cell, manifest, timeout))
     }
 
-    pub(crate) fn commit_next_manifest(
+    fn commit_next_manifest(
         &self,
         next: &TrustedManifest,
         timeout: Duration,
     ) -> Result<(), ClusterError> {
-        self.install_on_all_cells(next, timeout)?;
-        self.update_clients(next)?;
-        self.update_node_manifests(next)?;
-        self.rename_next_manifest()
+        self.publish_manifest(next, timeout)?;
+        if next.move_phase != MovePhase::Complete {
+            return self.rename_next_manifest();
+        }
+        self.release_holds(next, next.version, 0..next.cells.len(), timeout)?;
+        self.rename_next_manifest()?;
+        // A new cell lacks the removals, the gateways and the empty spares.
+        self.synchronize_cells(timeout).map(drop)
     }
 
-    /// Saves `manifest` in the directory of each member that does not run from it. A source cell that is
-    /// reinstalled from those directories may have no other record of the move.
-    fn update_node_manifests(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
-        for member in manifest.members() {
-            let path = self.node_directory(member.id).join(MANIFEST_FILE);
-            if self.load_manifest_file(&path).is_ok_and(|held| held.version < manifest.version)
-                && self.find_pid(member.id)?.is_none()
-            {
-                manifest.signed().save(&path)?;
-            }
-        }
-        Ok(())
+    /// Gives `manifest` to the cells, and to the clients and the stopped members in this directory. A
+    /// source cell that is reinstalled from here may have no other record of a move.
+    pub(crate) fn publish_manifest(
+        &self,
+        manifest: &TrustedManifest,
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        self.install_on_all_cells(manifest, timeout)?;
+        self.update_clients(manifest)?;
+        manifest.members().try_for_each(|member| self.update_node_manifest(member.id, manifest))
     }
+}
+
+fn check_movable(survey: &Survey) -> Result<(), ClusterError> {
+    require_unfenced(&survey.reports)?;
+    for cell_index in 0..survey.manifest.cells.len() {
+        let voters = survey.list_voters(cell_index);
+        let ready_count = voters.filter(|node| node.state == NodeState::Active).count();
+        if ready_count < QUORUM {
+            let reason = format!(
+                "{ready_count} nodes of cell {cell_index} are active; a move needs {QUORUM}"
+            );
+            return Err(ClusterError::Unavailable { reason });
+        }
+    }
+    Ok(())
 }
 
 /// A fenced shard is never activated in the new cell, so its move could not end after the handover.

@@ -7,11 +7,12 @@ use std::time::Duration;
 use freshledger_client::{Error as ClientError, HostList, TrustedManifest};
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    Cell, Epoch, Manifest, MovePhase, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
+    HostState, Manifest, MovePhase, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
     SlowMember, StatusDetails,
 };
 use serde::Serialize;
 
+use crate::cell_report::{CellReport, build_cell_report};
 use crate::directory::get_node;
 use crate::inventory::{find_seat, list_unused_ids};
 use crate::process::is_paused;
@@ -123,6 +124,9 @@ pub struct NodeReport {
     pub runtime_directory: Option<PathBuf>,
     /// Where it serves metrics, unless its configuration was moved away.
     pub metrics_address: Option<String>,
+    /// The id under which it answered.
+    #[serde(skip)]
+    pub running_id: Option<NodeId>,
     /// Its replicas; empty if it did not answer.
     #[serde(skip)]
     pub replicas: Vec<ReplicaStatus>,
@@ -132,23 +136,6 @@ pub struct NodeReport {
     /// Why it refused the admin credential, if it did. This proves that it is running.
     #[serde(skip)]
     pub credential_refusal: Option<String>,
-}
-
-/// The status of one cell.
-#[derive(Debug, Clone, Serialize)]
-pub struct CellReport {
-    /// The cell's index.
-    pub cell: usize,
-    /// Its epoch.
-    pub epoch: Epoch,
-    /// The lowest number of active replicas, neither fenced nor isolated, that any of its shards has.
-    pub active_replica_count: usize,
-    /// Whether every shard has a majority of replicas that sign.
-    pub available: bool,
-    /// How many more nodes can fail before a shard loses its active majority or its last whole log.
-    /// A node with a hung disk counts as failed. So does one of the nodes without a runtime mark,
-    /// which could not restart as one of the last three.
-    pub tolerated_failure_count: usize,
 }
 
 /// The status of one shard.
@@ -180,6 +167,10 @@ impl NodeReport {
         self.role == CurrentRole::Voter && self.cell == Some(cell_index)
     }
 
+    pub(crate) fn find_host_state(&self) -> Option<HostState> {
+        self.details.host.map(|host| host.state)
+    }
+
     pub(crate) fn is_signing(&self) -> bool {
         matches!(self.state, NodeState::Active | NodeState::Backfilling)
     }
@@ -188,7 +179,25 @@ impl NodeReport {
     fn is_ready(&self) -> bool {
         let is_copied =
             self.state == NodeState::CatchingUp && self.missing_segment_count == Some(0);
-        self.state == NodeState::Active || (self.is_copying && is_copied)
+        let is_changing =
+            matches!(self.find_host_state(), Some(HostState::Copying | HostState::Retired));
+        (self.state == NodeState::Active && !is_changing) || (self.is_copying && is_copied)
+    }
+
+    fn describe_role(&self, details: &StatusDetails) -> Option<&'static str> {
+        Some(match (self.role, details.host.map(|host| host.state)) {
+            (CurrentRole::Gateway, _) if details.is_isolated => {
+                "no cell has confirmed its enrollment"
+            }
+            (CurrentRole::Spare, Some(HostState::Empty)) => "empty; any cell can claim it",
+            (CurrentRole::Spare, Some(HostState::Copying)) => {
+                "not ready; it copies its cell's data"
+            }
+            (CurrentRole::Spare, Some(HostState::Ready)) => "ready",
+            (CurrentRole::Spare, Some(HostState::Voter)) => "it does not know that it is retired",
+            (CurrentRole::Spare, Some(HostState::Retired)) => "retired; it waits for its successor",
+            _ => return None,
+        })
     }
 
     fn apply_status(&mut self, mut status: NodeStatus, manifest: &Manifest) {
@@ -197,12 +206,17 @@ impl NodeReport {
         if status.manifest_version <= manifest.version && status.waiting_for.iter().any(is_member) {
             status.waiting_for.retain(is_member);
         }
+        self.running_id = Some(status.node);
+        if let Some(host) = status.details.host {
+            self.cell = self.cell.or(host.cell);
+        }
         status.waiting_for.iter_mut().for_each(|node| *node = node.to_host());
         for replica in &mut status.replicas {
             replica.leader = replica.leader.map(NodeId::to_host);
         }
         status.details.slow_members.iter_mut().for_each(|it| it.node = it.node.to_host());
         self.state = match status.replicas.iter().map(|replica| replica.state).min() {
+            None if status.details.is_isolated => NodeState::Isolated,
             None if self.cell.is_none() => NodeState::Active,
             None | Some(ReplicaState::Waiting) => NodeState::Waiting,
             Some(ReplicaState::Recovering) => NodeState::Recovering,
@@ -213,6 +227,7 @@ impl NodeReport {
         };
         let peers: Vec<_> = status.waiting_for.iter().map(NodeId::to_string).collect();
         self.detail = match self.state {
+            _ if let Some(detail) = self.describe_role(&status.details) => Some(detail.to_owned()),
             NodeState::Isolated => Some("it reaches no majority of its cell".to_owned()),
             NodeState::Active if status.missing_segment_count == 0 => None,
             NodeState::Backfilling if status.missing_segment_count == 0 => {
@@ -277,7 +292,7 @@ impl ClusterDirectory {
         let shards = manifest.shards().iter();
         let shards = shards.map(|shard| build_shard_report(&manifest, shard, &voters)).collect();
         let cells = manifest.cells.iter().enumerate();
-        let cells = cells.map(|(index, cell)| build_cell_report(index, cell, &voters)).collect();
+        let cells = cells.map(|(index, cell)| build_cell_report(&survey, index, cell)).collect();
         let shard_move = build_move_report(&manifest);
         let active_nodes = nodes.iter().filter(|node| node.state == NodeState::Active);
         let format_version = active_nodes.filter_map(|node| node.details.format_version).min();
@@ -385,7 +400,11 @@ impl ClusterDirectory {
         }
         match response {
             // A member's incarnation is at least 1.
-            Ok(status) if status.incarnation == 0 && report.role == CurrentRole::Voter => {
+            Ok(status)
+                if status.incarnation == 0
+                    && report.role == CurrentRole::Voter
+                    && status.details.host.is_none() =>
+            {
                 report.state = NodeState::Unreachable;
                 report.detail = Some("a learner answers with its id; replace it".to_owned());
             }
@@ -432,6 +451,7 @@ impl ClusterDirectory {
             runtime_directory: config.map(|config| config.runtime_directory.clone()),
             metrics_address: config
                 .map(|config| address.with_port(config.metrics_listen_address.port()).to_string()),
+            running_id: None,
             replicas: Vec::new(),
             is_copying: member.cell >= Some(manifest.cells.len()),
             credential_refusal: None,
@@ -478,43 +498,5 @@ fn build_shard_report(manifest: &Manifest, shard: ShardId, nodes: &[NodeReport])
         leader,
         size: replicas.iter().map(|replica| replica.size).max(),
         active_replica_count,
-    }
-}
-
-fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellReport {
-    let count_weakest_shard = |is_counted: fn(&NodeReport, ReplicaState) -> bool| {
-        let counts = cell.shards.iter().map(|shard| {
-            let has_replica = |node: &&NodeReport| {
-                !node.details.is_isolated
-                    && !node.details.fenced_shards.contains(&shard)
-                    && node
-                        .replicas
-                        .iter()
-                        .any(|it| it.shard == shard && is_counted(node, it.state))
-            };
-            nodes.iter().filter(|node| node.cell == Some(index)).filter(has_replica).count()
-        });
-        counts.min().expect("a cell has a shard")
-    };
-    let signer_count = count_weakest_shard(|_, state| state >= ReplicaState::Backfilling);
-    let working_count = count_weakest_shard(|node, state| {
-        state == ReplicaState::Active && !node.details.is_disk_hung()
-    });
-    let whole_log_count = count_weakest_shard(|node, state| {
-        state == ReplicaState::Active && node.missing_segment_count == Some(0)
-    });
-    let active_replica_count = count_weakest_shard(|_, state| state == ReplicaState::Active);
-    let unmarked_count = count_weakest_shard(|node, state| {
-        state == ReplicaState::Active && node.details.lacks_runtime_mark
-    });
-    CellReport {
-        cell: index,
-        epoch: cell.epoch,
-        active_replica_count,
-        available: signer_count >= QUORUM,
-        // A backfilling replica signs, but its disk may not survive a restart.
-        tolerated_failure_count: working_count
-            .saturating_sub(QUORUM + unmarked_count.min(1))
-            .min(whole_log_count.saturating_sub(1)),
     }
 }

@@ -26,8 +26,8 @@ pub struct SuccessorOptions {
 }
 
 impl SuccessorOptions {
-    /// Returns `successor` unless an earlier run has signed it with other options.
-    pub(crate) fn require_match(&self, successor: &Member) -> Result<Member, ClusterError> {
+    /// Fails if an earlier run, or the cell itself, has chosen a `successor` that differs from these.
+    pub(crate) fn require_match(&self, successor: &Member) -> Result<(), ClusterError> {
         for (field, requested, signed) in [
             ("address", self.address.as_ref().map(Address::to_string), &successor.address),
             (
@@ -40,12 +40,12 @@ impl SuccessorOptions {
             if requested.is_some_and(|requested| requested != *signed) {
                 let reason = format!(
                     "the successor is node {} with {signed:?}; to change that, replace it too",
-                    successor.id
+                    successor.id.to_host()
                 );
                 return Err(InputError::new(field, reason).into());
             }
         }
-        Ok(successor.clone())
+        Ok(())
     }
 }
 
@@ -97,8 +97,9 @@ impl ClusterDirectory {
         retired: NodeId,
         learner: NodeId,
     ) -> Result<Placement, ClusterError> {
-        let (list, cell) = (self.load_learners()?, manifest.find_node_cell(retired));
-        let Some(location) = list.find_learner(learner).filter(|it| Some(it.cell) == cell) else {
+        let (list, cell) = (self.list_learners()?, manifest.find_node_cell(retired));
+        let Some(location) = list.iter().find(|it| it.id == learner && Some(it.cell) == cell)
+        else {
             let reason = format!("{learner} is not a learner in the cell of node {retired}");
             return Err(InputError::new("learner", reason).into());
         };

@@ -45,6 +45,13 @@ impl ClusterDirectory {
         self.store_survey(&survey).map(|()| survey)
     }
 
+    /// Like [`Self::survey_cluster`], but waits for no host of another cell than that at `cell_index`.
+    pub(crate) fn survey_cell(&self, cell_index: usize) -> Result<Survey, ClusterError> {
+        let survey = self.survey_hosts(|host| host.cell == Some(cell_index))?;
+        require_accepted_credential(&survey.reports)?;
+        self.store_survey(&survey).map(|()| survey)
+    }
+
     pub(crate) fn store_survey(&self, survey: &Survey) -> Result<(), ClusterError> {
         self.store_manifest(&survey.manifest)?;
         self.store_hosts(&survey.hosts)
@@ -90,7 +97,7 @@ impl ClusterDirectory {
             for (node, (chain, roster)) in
                 answering.into_iter().zip(results).filter_map(|(node, it)| Some((node, it?)))
             {
-                if next_rank.is_none_or(|next_rank| chain.get_rank() < next_rank) {
+                if next_rank.is_none_or(|next_rank| chain.get_rank() != next_rank) {
                     // A node may have another history, as a learner has after a restore.
                     manifest = manifest.merge(&chain).unwrap_or(manifest);
                 }

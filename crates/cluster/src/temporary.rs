@@ -14,7 +14,7 @@ use crate::{ClusterDirectory, ClusterError, InitOptions, Launcher, PortReservati
 /// Reached only by a defect or on a badly overloaded machine.
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// Ports are reserved for this many later nodes: successors, learners and new cells.
-const SPARE_NODE_COUNT: usize = 37;
+const LATER_NODE_COUNT: usize = 37;
 const PRINTED_LOG_LINE_COUNT: usize = 15;
 
 /// A cluster on free loopback ports in a new directory under `TMPDIR`.
@@ -33,8 +33,17 @@ impl TemporaryCluster {
     ///
     /// `program` must answer `node --config FILE` with [`run_node_process`](crate::run_node_process).
     pub fn create(program: impl Into<PathBuf>, options: InitOptions) -> Result<Self, ClusterError> {
+        Self::create_for_hosts(program, options, 0)
+    }
+
+    /// Like [`Self::create`], and reserves ports for `host_count` further hosts.
+    pub fn create_for_hosts(
+        program: impl Into<PathBuf>,
+        options: InitOptions,
+        host_count: usize,
+    ) -> Result<Self, ClusterError> {
         validate_node_count(options.node_count)?;
-        let ports = PortReservation::new(3 * (options.node_count + SPARE_NODE_COUNT))?;
+        let ports = PortReservation::new(3 * (options.node_count + host_count + LATER_NODE_COUNT))?;
         let guard =
             tempfile::TempDir::with_prefix("freshledger-").with_path(&std::env::temp_dir())?;
         let options = InitOptions { base_port: ports.base_port(), ..options };

@@ -26,8 +26,8 @@ impl ClusterDirectory {
         if !manifest.is_chained {
             let has_next = self.load_next_manifest()?.is_some_and(|next| !next.is_chained);
             if has_next || manifest.move_phase != MovePhase::Complete {
-                let reason = "a replacement or a move is unfinished; repeat its command first, with \
-                              the program of release 0.3.0";
+                let reason = "a replacement or a move is unfinished; repeat its command first, and \
+                              that of a move with the program of release 0.3.0";
                 return Err(InputError::new("cluster state", reason).into());
             }
             require_support(&reports)?;
@@ -65,7 +65,7 @@ impl ClusterDirectory {
         manifest: &TrustedManifest,
         timeout: Duration,
     ) -> Result<(), ClusterError> {
-        self.require_newest_learners(manifest, timeout)?;
+        self.confirm_old_directory(manifest, timeout)?;
         let (key, nodes) =
             (self.load_root_private_key()?.to_signing_key(), self.list_nodes(manifest)?);
         self.record_enrollments(nodes.iter().cloned().filter_map(|host| {
@@ -81,7 +81,15 @@ impl ClusterDirectory {
             Some(Signed::new(enrollment, &key))
         }))?;
         let assigned_ids = (1..self.compute_unused_host_id(manifest)?.0).map(NodeId);
-        self.record_removals(assigned_ids.filter(|id| nodes.iter().all(|node| node.id != *id)))?;
+        let hosts = self.load_hosts()?;
+        let is_gone = |id: &NodeId| {
+            // A restore of an older backup leaves the later spares, learners and gateways enrolled.
+            let is_enrolled = hosts
+                .find_host(*id)
+                .is_some_and(|it| it.role != HostRole::Voter || it.last_id > *id);
+            !is_enrolled && nodes.iter().all(|node| node.id != *id)
+        };
+        self.record_removals(assigned_ids.filter(is_gone))?;
         let next = Manifest {
             version: manifest.version + 1,
             is_chained: true,
@@ -89,7 +97,8 @@ impl ClusterDirectory {
         };
         let path = self.path.join(NEXT_MANIFEST_FILE);
         SignedManifest::new(next, &key).save(&path)?;
-        self.commit_next_manifest(&self.load_manifest_file(&path)?, timeout)
+        self.publish_manifest(&self.load_manifest_file(&path)?, timeout)?;
+        self.rename_next_manifest()
     }
 }
 
@@ -152,6 +161,7 @@ mod tests {
             data_directory: None,
             runtime_directory: None,
             metrics_address: None,
+            running_id: None,
             replicas: Vec::new(),
             is_copying: false,
             credential_refusal: None,

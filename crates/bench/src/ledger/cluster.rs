@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use freshledger_cluster::{ClusterDirectory, InitOptions, LearnerOptions, TemporaryCluster};
-use freshledger_protocol::{Cell, NodeId};
+use freshledger_cluster::{ClusterDirectory, HostOptions, InitOptions, TemporaryCluster};
+use freshledger_protocol::{Cell, HostRole, NodeId};
 
 use super::{load_client_parts, load_part};
 use crate::dataset::DatasetOptions;
@@ -65,15 +65,19 @@ impl LedgerCluster {
             settings: options.node_settings.join("\n").parse().context("invalid --node-setting")?,
             ..InitOptions::default()
         };
-        let cluster = TemporaryCluster::start(std::env::current_exe()?, init_options)?;
+        let host_count = options.learners + options.spares + options.gateways;
+        let cluster =
+            TemporaryCluster::create_for_hosts(std::env::current_exe()?, init_options, host_count)?;
+        cluster.start_stopped_nodes()?;
         eprintln!("  started {} nodes in {:?}", options.nodes, cluster.path());
         let manifest = cluster.load_manifest()?;
         let zone = &manifest.cells[0].members[0].zone;
-        for cell in (0..manifest.cells.len()).cycle().take(options.learners) {
-            cluster.add_learner(
-                &LearnerOptions { cell, ..LearnerOptions::default() },
-                PREPARATION_TIMEOUT,
-            )?;
+        let cells = (0..manifest.cells.len() as u32).cycle();
+        let learners = cells.clone().take(options.learners).map(HostRole::Learner);
+        let spares = cells.take(options.spares).map(|cell| HostRole::Spare(Some(cell)));
+        let gateways = std::iter::repeat_n(HostRole::Gateway, options.gateways);
+        for role in learners.chain(spares).chain(gateways) {
+            cluster.add_host(&HostOptions::new(role), PREPARATION_TIMEOUT)?;
         }
         cluster.start_stopped_nodes()?;
         let (inside, outside): (Vec<_>, Vec<_>) =

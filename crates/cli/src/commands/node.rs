@@ -73,7 +73,7 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
     Ok(Report::new(text, json!({ "vouched": id, "damaged_nodes": damaged_nodes })))
 }
 
-fn describe_survey(DiskSurvey { voucher, silent_peers, .. }: &DiskSurvey) -> String {
+fn describe_survey(DiskSurvey { voucher, silent_peers, silent_hosts }: &DiskSurvey) -> String {
     let format_ids = |ids: Vec<&NodeId>| match ids.is_empty() {
         true => "none".to_owned(),
         false => Vec::from_iter(ids.iter().map(ToString::to_string)).join(", "),
@@ -82,8 +82,16 @@ fn describe_survey(DiskSurvey { voucher, silent_peers, .. }: &DiskSurvey) -> Str
         true => "The voucher discards every write that only the damaged disks held.",
         false => "If three disks turn out to be damaged, the cell waits for a new voucher.",
     };
+    let hosts = match silent_hosts.is_empty() {
+        true => String::new(),
+        false => format!(
+            "\nSpares that do not answer: {}. If the cell promoted any of them without this node, \
+             the voucher revives a retired configuration; start them first.",
+            format_ids(silent_hosts.iter().collect())
+        ),
+    };
     format!(
-        "Nodes with damaged disks: {}. Nodes that do not answer: {}.\n{consequence}",
+        "Nodes with damaged disks: {}. Nodes that do not answer: {}.\n{consequence}{hosts}",
         format_ids(voucher.damaged_disks.keys().collect()),
         format_ids(silent_peers.iter().collect()),
     )

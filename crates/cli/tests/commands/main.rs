@@ -32,6 +32,7 @@ mod fencing;
 mod final_deletions;
 mod fixtures;
 mod full_new_cell;
+mod hosts;
 mod idle_connections;
 mod import;
 mod import_failures;

@@ -3,8 +3,8 @@
 use std::fs;
 use std::process::Stdio;
 
-use freshledger_cluster::{InitOptions, PortReservation, SuccessorOptions};
-use freshledger_protocol::{NodeId, SignedLearnerList};
+use freshledger_cluster::{HostOptions, InitOptions, PortReservation, SuccessorOptions};
+use freshledger_protocol::{HostRole, NodeId, SignedLearnerList};
 use freshledger_transport::{PrivateKey, TextFile};
 
 use crate::support::{
@@ -144,13 +144,12 @@ fn promotion_resumes_without_another_cell_and_not_with_an_unreadable_configurati
     cluster.run_successfully(&format!("{ADD_LEARNER} --zone a"));
     cluster.kill_nodes(&[6, 7, 8, 9, 10].map(NodeId)).unwrap();
     let options = SuccessorOptions { learner: Some(learner), ..SuccessorOptions::default() };
-    let successor = cluster.begin_replacement(NodeId(1), &options, TIMEOUT).unwrap().id;
-    let (manifest, config) =
-        (cluster.load_manifest().unwrap(), cluster.read_file("nodes/12/node.toml"));
-    cluster.write_file("nodes/12/node.toml", "damaged");
-    cluster.finish_promotion(&manifest, successor, TIMEOUT).unwrap_err();
-    cluster.write_file("nodes/12/node.toml", config);
-    cluster.finish_promotion(&manifest, successor, TIMEOUT).unwrap();
+    let successor = cluster.begin_replacement(NodeId(1), &options, TIMEOUT).unwrap();
+    let (path, config) = ("nodes/13/node.toml", cluster.read_file("nodes/13/node.toml"));
+    cluster.write_file(path, "damaged");
+    cluster.finish_promotion(&successor, TIMEOUT).unwrap_err();
+    cluster.write_file(path, config);
+    cluster.finish_promotion(&successor, TIMEOUT).unwrap();
     cluster.run_successfully("cluster replace --dir . --node 1 --learner 11");
     assert_eq!(list_field(&cluster.read_status()["nodes"], "role"), ["voter"; 10]);
 }
@@ -210,11 +209,11 @@ fn learner_with_the_id_of_a_retired_member_is_removed() {
 fn repeated_addition_of_a_learner_at_one_address_resumes() {
     let (cluster, ports) = (TestCluster::start_one_shard(), PortReservation::new(3).unwrap());
     let address = format!("127.0.0.1:{}", ports.base_port());
-    let options = freshledger_cluster::LearnerOptions {
+    let options = HostOptions {
         address: Some(address.parse().unwrap()),
-        ..Default::default()
+        ..HostOptions::new(HostRole::Learner(0))
     };
-    cluster.add_learner(&options, TIMEOUT).unwrap();
+    cluster.add_host(&options, TIMEOUT).unwrap();
     for _ in 0..2 {
         assert_eq!(
             cluster.run_successfully(&format!("{ADD_LEARNER} --address {address}"))["id"],

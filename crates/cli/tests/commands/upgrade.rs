@@ -5,10 +5,13 @@ use std::fs;
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::wire::{Hello, Refusal, Request, Response, ResponseFrame, ShardRequest};
 use freshledger_protocol::{
-    FormatVersion, Manifest, NodeId, RequestId, ShardId, SignedManifest, Write, WriteBody,
+    FormatVersion, LearnerList, Manifest, NodeId, NodeLocation, RequestId, ShardId,
+    SignedLearnerList, SignedManifest, Write, WriteBody,
 };
 use freshledger_server::{format_node, get_wal_directory};
-use freshledger_transport::{PrivateKey, TextFile, append_frame};
+use freshledger_transport::{
+    CERTIFICATE_VALIDITY_DEFAULT, PrivateKey, TextFile, TlsIdentity, append_frame,
+};
 
 use crate::backup::{lose_all_disks, restore_and_start};
 use crate::raw_connection::{NODE, RawConnection, build_request, load_credential};
@@ -48,6 +51,40 @@ pub(crate) fn start_old_cluster(node_count: usize) -> TestCluster {
     cluster
 }
 
+/// Like [`start_old_cluster`], with one cell and with learner 6 in the list of that release.
+pub(crate) fn start_old_cluster_with_learner() -> TestCluster {
+    let cluster = TestCluster::create(InitOptions { shard_count: 2, ..Default::default() });
+    revert_to_old_release(&cluster);
+    let (config, manifest) =
+        (cluster.load_node_config(NodeId(1)).unwrap(), cluster.load_manifest().unwrap());
+    let mut table: toml::Table = cluster.read_file("nodes/1/node.toml").parse().unwrap();
+    let [address, peer_address, metrics_address] =
+        [15, 16, 17].map(|offset| format!("127.0.0.1:{}", config.listen_address.port() + offset));
+    let runtime_directory = config.runtime_directory.to_str().unwrap().replace("node-1", "node-6");
+    table.remove("signing_key_file");
+    table.extend(toml::toml! {
+        id = 6
+        runtime_directory = runtime_directory
+        listen_address = (address.clone())
+        peer_listen_address = (peer_address.clone())
+        metrics_listen_address = metrics_address
+    });
+    fs::create_dir(cluster.node_directory(LEARNER)).unwrap();
+    cluster.write_file("nodes/6/node.toml", table.to_string());
+    cluster.write_file("nodes/6/manifest", cluster.read_file("manifest"));
+    let root = PrivateKey::load(&cluster.path().join("root.key")).unwrap();
+    let identity = TlsIdentity::issue(&root, LEARNER, CERTIFICATE_VALIDITY_DEFAULT);
+    identity.save(&cluster.path().join("nodes/6/tls.pem")).unwrap();
+    let learner = NodeLocation { id: LEARNER, cell: 0, zone: "a".into(), address, peer_address };
+    let list = LearnerList::new(manifest.cluster_id).add_learner(learner, &manifest).unwrap();
+    let text = SignedLearnerList::new(list, &root.to_signing_key()).to_text() + "\n";
+    (1..=6).for_each(|node| cluster.write_file(&format!("nodes/{node}/learners"), &text));
+    cluster.write_file("learners", &text);
+    cluster.write_file("clients/writer/learners", &text);
+    cluster.run_script("cluster up --dir .; grant plan user:ann editor");
+    cluster
+}
+
 async fn open_connection(cluster: &TestCluster, node: NodeId, wire_version: u16) -> RawConnection {
     let mut connection = RawConnection::connect(cluster, node).await.unwrap();
     let (mut bytes, credential) = (Vec::new(), load_credential(cluster, "reader"));
@@ -73,8 +110,7 @@ fn assert_version(cluster: &TestCluster, expected: u8) {
 
 #[tokio::test]
 async fn upgrade_needs_every_node_and_then_closes_the_connections_of_older_clients() {
-    let cluster = start_old_cluster(5);
-    cluster.run_script("cluster add-learner --dir . --cell 0");
+    let cluster = start_old_cluster_with_learner();
     for node in [NodeId(2), LEARNER] {
         cluster.kill_node(node).unwrap();
     }
@@ -170,4 +206,38 @@ fn added_cell_has_the_version_of_the_cluster() {
         cluster.run_script(&format!("{script}; cluster add-cell --dir ."));
         assert_version(&cluster, expected);
     }
+}
+
+#[test]
+fn lost_nodes_are_replaced_and_removed_before_the_upgrade() {
+    let cluster = start_old_cluster_with_learner();
+    for command in
+        ["add-learner --cell 0", "add-spare", "add-gateway", "replace --node 1 --learner 6"]
+    {
+        cluster.run_json(&format!("cluster {command} --dir .")).expect_error(2, "cluster upgrade");
+    }
+    cluster.kill_nodes(&[NodeId(2), LEARNER]).unwrap();
+    cluster.run_script("cluster replace --dir . --node 2; cluster remove-learner --dir . --node 6");
+    cluster.run_script(&format!("{UPGRADE}; cluster replace --dir . --node 7; audit"));
+    assert_eq!(list_field(&cluster.read_status()["nodes"], "id"), [1, 3, 4, 5, 8]);
+    assert_eq!(
+        Vec::from_iter(cluster.load_hosts().unwrap().removals.into_keys()),
+        [2, 6, 7].map(NodeId)
+    );
+}
+
+#[test]
+fn upgraded_voter_gets_identities_and_an_upgraded_learner_is_removed() {
+    let cluster = start_old_cluster_with_learner();
+    let count_identities = || cluster.read_status()["nodes"][0]["unused_identity_count"].clone();
+    cluster.run_script(UPGRADE);
+    assert_eq!(count_identities(), 0);
+    cluster.run_command("cluster renew-certificates --dir .").expect_code(0);
+    assert_eq!(count_identities(), 7);
+    assert_eq!(cluster.check_access("plan user:ann --node 6"), "editor");
+    cluster
+        .run_script("cluster remove-learner --dir . --node 6; cluster add-spare --dir . --cell 0");
+    crate::hosts::lose_voters(&cluster, &[1]);
+    cluster.run_script("cluster up --dir .");
+    assert_eq!(crate::hosts::list_hosts_of_role(&cluster, "spare"), [1]);
 }

@@ -7,13 +7,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshledger_client::HostList;
 use freshledger_protocol::account_filter::{
     ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
 };
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
-    CredentialId, FormatVersion, Leaf, LeafContent, ObjectKey, ObjectKind, Outcome, RecoveryReset,
-    ShardId, ShardMask, WriteBody,
+    CredentialId, FormatVersion, Leaf, LeafContent, MembershipCommand, ObjectKey, ObjectKind,
+    Outcome, RecoveryReset, ShardId, ShardMask, WriteBody,
 };
 
 #[derive(Debug, Default)]
@@ -24,12 +25,22 @@ pub(super) struct CrossShardState {
     revocations: BTreeMap<CredentialId, ShardMask>,
     has_reset: bool,
     format_version: FormatVersion,
+    hosts: HostList,
 }
 
 impl CrossShardState {
     /// The order of the leaves does not matter.
     pub(super) fn record_leaf(&mut self, leaf: &Leaf) {
         self.format_version = self.format_version.max(leaf.format_version);
+        if let LeafContent::Membership(command) = &leaf.content {
+            match &**command {
+                MembershipCommand::Enroll(signed) => self.hosts.insert_enrollment(signed),
+                MembershipCommand::Remove(signed) => {
+                    self.hosts.removals.insert(signed.get_unverified().host, signed.clone());
+                }
+                _ => {}
+            }
+        }
         let LeafContent::Write {
             credential,
             write,
@@ -66,6 +77,11 @@ impl CrossShardState {
     /// the clients of its time.
     pub(super) fn get_format_version(&self) -> FormatVersion {
         self.format_version.max(FormatVersion::OLDEST_ACTIVE)
+    }
+
+    /// Returns the hosts that any cell has enrolled or removed.
+    pub(super) fn get_hosts(&self) -> &HostList {
+        &self.hosts
     }
 
     /// Adds a revocation that no leaf may hold.

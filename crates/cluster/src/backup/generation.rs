@@ -13,10 +13,10 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use freshledger_client::TrustedManifest;
+use freshledger_client::{HostList, TrustedManifest};
 use freshledger_protocol::{
-    Cell, Command, DocumentChange, EpochStatement, Head, IndexWrite, Principal, RequestId,
-    SigningKey, Write, WriteBody,
+    Cell, Command, DocumentChange, EpochStatement, Head, IndexWrite, MembershipChange,
+    MembershipCommand, Principal, RequestId, SigningKey, Write, WriteBody,
 };
 use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
 
@@ -24,11 +24,14 @@ use super::narrowings::{ParentCycle, build_narrowing, find_change};
 use super::store::LogPrefix;
 use super::{VerifiedBackup, map_in_parallel};
 use crate::ClusterError;
+use crate::cell_changes::list_missing_records;
 use crate::error::WithPath;
 use crate::files::create_private_directory;
 
 pub(super) struct Generation<'a> {
     pub(super) backup: &'a VerifiedBackup<'a>,
+    /// The enrollments and removals that the cells begin with.
+    pub(super) hosts: &'a HostList,
     /// It has no member of the backup's manifest.
     pub(super) manifest: &'a TrustedManifest,
     /// The backup's root key, except in a rehearsal.
@@ -77,6 +80,25 @@ impl Generation<'_> {
         builder.save_checkpoint().with_path(directory)
     }
 
+    /// Lists what an ordering shard lacks to serve the hosts besides its members, and to refuse the old ones.
+    fn list_roster_commands(&self, builder: &ShardBuilder) -> Vec<MembershipCommand> {
+        let (manifest, roster) = (self.manifest, builder.get_roster());
+        let shard = builder.get_head().shard;
+        let cell_index = manifest.cells.iter().position(|it| it.get_ordering_shard() == shard);
+        let has_other_hosts = !roster.enrollments.is_empty()
+            || self.hosts.list_hosts().any(|host| manifest.find_node_cell(host.host).is_none());
+        let Some(cell_index) = cell_index.filter(|_| manifest.is_chained && has_other_hosts) else {
+            return Vec::new();
+        };
+        let records = list_missing_records(manifest, self.hosts, cell_index, &[roster]).into_iter();
+        let records = records.filter_map(|change| match change {
+            MembershipChange::Enroll(signed) => Some(MembershipCommand::Enroll(signed)),
+            MembershipChange::Remove(signed) => Some(MembershipCommand::Remove(signed)),
+            _ => None,
+        });
+        [MembershipCommand::Members(manifest.signed().clone())].into_iter().chain(records).collect()
+    }
+
     /// Brings the shard to the epoch of its cell, completes the operations that span shards, and
     /// appends the narrowings of the backup's cut.
     fn append_leaves(&self, builder: &mut ShardBuilder) -> Result<(), ShardBuildError> {
@@ -100,6 +122,9 @@ impl Generation<'_> {
                 version,
                 timestamp_ms,
             )?;
+        }
+        for command in self.list_roster_commands(builder) {
+            builder.append_command(&command.into(), version, timestamp_ms)?;
         }
         let (credential, shard_count) =
             (cross_shard.choose_credential(), self.manifest.shard_count);

@@ -7,14 +7,14 @@
 use std::fs;
 use std::path::PathBuf;
 
-use freshledger_client::{ClientConfig, TrustedManifest, load_cursor};
+use freshledger_client::{ClientConfig, HostList, TrustedManifest, load_cursor};
 use freshledger_protocol::{
-    FormatVersion, Head, InputError, Manifest, MovePhase, NodeId, NodeLocation, SignedLearnerList,
+    FormatVersion, Head, InputError, Manifest, MovePhase, NodeId, NodeLocation, Signed,
     SignedManifest, encode,
 };
 use freshledger_server::NodeConfig;
 use freshledger_transport::{
-    FileAccess, LEARNERS_FILE, PrivateKey, TextFile, write_file_atomically,
+    ENROLLMENT_FILE, FileAccess, PrivateKey, TextFile, write_file_atomically,
 };
 
 use super::VerifiedBackup;
@@ -27,9 +27,10 @@ use crate::error::WithPath;
 use crate::files::{
     is_present, read_toml, remove_file_durably, require_empty_directory, write_toml,
 };
+use crate::inventory::list_hosts;
 use crate::lifecycle::require_loopback;
 use crate::node_files::{DATA_DIRECTORY, NewNode};
-use crate::{ClusterDirectory, ClusterError};
+use crate::{ClusterDirectory, ClusterError, CurrentRole};
 
 /// Exists from just before the commit until the nodes' and clients' directories have the manifest.
 const MARKER_FILE: &str = "restore.pending";
@@ -61,6 +62,8 @@ impl ClusterDirectory {
     ) -> Result<RestoreSummary, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let previous = self.select_newest_manifest(backup)?;
+        // This directory may be older than the backup.
+        self.store_hosts(backup.cross_shard.get_hosts())?;
         self.require_stopped(&previous, destroyed_nodes)?;
         let directories = self.list_local_data_directories(&previous)?;
         directories.iter().try_for_each(|it| self.move_interrupted_build(it))?;
@@ -90,7 +93,8 @@ impl ClusterDirectory {
             (manifest, successors) = self.replace_all_members(&manifest)?;
         }
         // Clients from the time of an older backup cannot decode a chained manifest.
-        manifest.is_chained &= backup.cross_shard.get_format_version() >= FormatVersion::V5;
+        manifest.is_chained = (manifest.is_chained || backup.heads.manifest().is_chained)
+            && backup.cross_shard.get_format_version() >= FormatVersion::V5;
         manifest.validate()?;
         if let MovePhase::Copying(cell) = &previous.move_phase {
             self.discard_cell(cell)?;
@@ -98,7 +102,13 @@ impl ClusterDirectory {
         let signed = SignedManifest::new(manifest.clone(), &root.to_signing_key());
         let trusted =
             TrustedManifest::open(&self.root_key, signed.clone()).with_path(&self.path)?;
-        let generation = Generation { backup, manifest: &trusted, root: root.to_signing_key() };
+        let mut hosts = self.load_hosts()?;
+        successors.iter().for_each(|it| hosts.insert_enrollment(&it.node.sign_enrollment(&root)));
+        for host in self.list_displaced_hosts(&manifest)? {
+            hosts.removals.insert(host, self.sign_removal(host)?);
+        }
+        let generation =
+            Generation { backup, hosts: &hosts, manifest: &trusted, root: root.to_signing_key() };
         let archive_name = ArchiveName::new(manifest.version, &successors[0].node.to_member());
         for (cell_index, cell) in manifest.cells.iter().enumerate() {
             let members = successors.iter().filter(|it| it.node.placement.cell == cell_index);
@@ -112,17 +122,16 @@ impl ClusterDirectory {
             }
             generation.build_cell(cell, &configs)?;
         }
-        self.remove_promoted_learners(&manifest, &root)?;
-        self.update_learner_archives(&archive_name)?;
+        self.update_host_archives(&manifest, &hosts, &archive_name)?;
+        hosts.removals.keys().try_for_each(|host| self.decommission_node(*host))?;
         for replacement in manifest.cells.iter().flat_map(|cell| &cell.replacements) {
-            self.decommission_node(replacement.retired.id)?;
+            self.delete_identity(replacement.retired.id)?;
         }
         self.save_restored_heads(&manifest, &backup.heads)?;
         let marker = build_marker(&trusted, backup);
         write_file_atomically(&self.path.join(MARKER_FILE), &marker, FileAccess::Private)?;
         // This also ends an unfinished replacement, whose manifest the new one extends.
-        self.replace_manifest_file(|| Ok(signed.save(&self.path.join(MANIFEST_FILE))?))?;
-        self.stamp_manifest()?;
+        self.lock_copies().and_then(|_lock| Ok(signed.save(&self.path.join(MANIFEST_FILE))?))?;
         let newer_head_files = self.list_newer_head_files(backup)?;
         self.finish_commit(&trusted)?;
         Ok(RestoreSummary { manifest, newer_head_files })
@@ -146,15 +155,28 @@ impl ClusterDirectory {
         &self,
         backup: &VerifiedBackup,
     ) -> Result<TrustedManifest, ClusterError> {
-        let mut manifests = vec![backup.heads.manifest().clone(), self.load_manifest()?];
-        manifests.extend(self.load_next_manifest()?);
-        manifests.sort_by_key(|manifest| manifest.version);
-        let newest = manifests.pop().expect("there are two or more manifests");
-        for older in manifests {
-            if !newest.cells.iter().zip(&older.cells).all(|(cell, older)| cell.extends(older)) {
-                let reason =
-                    "its manifest and this directory's have different histories of members";
-                return Err(InputError::new("backup", reason).into());
+        let mut newest = self.load_manifest()?;
+        for other in self.load_next_manifest()?.into_iter().chain([backup.heads.manifest().clone()])
+        {
+            // A restore of a backup from before format 5 succeeds a chained manifest only by its version.
+            let has_history = |a: &Manifest, b: &Manifest| {
+                a.version >= b.version && a.cells.iter().zip(&b.cells).all(|(a, b)| a.extends(b))
+            };
+            newest = match newest.merge(&other) {
+                _ if has_history(&newest, &other) => newest,
+                _ if has_history(&other, &newest) => other,
+                result => result.map_err(|_| {
+                    let reason =
+                        "its manifest and this directory's have different histories of members";
+                    InputError::new("backup", reason)
+                })?,
+            };
+        }
+        // A cell may have replaced members since the last command. Clients would refuse a manifest without those.
+        let hosts = self.list_nodes(&newest)?.into_iter().map(|host| self.node_directory(host.id));
+        for directory in hosts.chain(self.list_client_directories()?) {
+            if let Ok(held) = self.load_manifest_file(&directory.join(MANIFEST_FILE)) {
+                newest = newest.append_links(held.signed().get_links()).unwrap_or(newest);
             }
         }
         Ok(newest)
@@ -178,11 +200,9 @@ impl ClusterDirectory {
         let (mut manifest, mut successors) = (previous.clone(), Vec::new());
         // Every cell is built from the backup, so an unfinished move needs no further step.
         manifest.move_phase = MovePhase::Complete;
-        let learners = self.load_learners()?;
-        learners
-            .learners
-            .iter()
-            .try_for_each(|learner| self.require_current_archive(learner.id))?;
+        for host in self.list_nodes(previous)?.iter().filter(|it| it.role != CurrentRole::Voter) {
+            self.require_current_archive(host.id)?;
+        }
         for member in previous.members() {
             // Only `previous` has the ids of a copying cell.
             let id =
@@ -241,27 +261,27 @@ impl ClusterDirectory {
         require_empty_directory(&config.data_directory).map(|()| config)
     }
 
-    /// Ends each unfinished promotion, whose learner has the address of a member of `manifest`.
-    fn remove_promoted_learners(
-        &self,
-        manifest: &Manifest,
-        root: &PrivateKey,
-    ) -> Result<(), ClusterError> {
-        for learner in self.load_learners()?.learners {
-            if manifest.members().any(|member| member.address == learner.address) {
-                self.decommission_node(learner.id)?;
-                let list = self.load_learners()?.remove_learner(learner.id);
-                SignedLearnerList::new(list, &root.to_signing_key())
-                    .save(&self.path.join(LEARNERS_FILE))?;
-            }
-        }
-        Ok(())
+    /// Lists the hosts whose addresses the members of the restored `manifest` have taken: those of the
+    /// old members, and the learner of an unfinished promotion.
+    fn list_displaced_hosts(&self, manifest: &Manifest) -> Result<Vec<NodeId>, ClusterError> {
+        let retired = manifest.cells.iter().flat_map(|cell| &cell.replacements);
+        let retired = retired.map(|it| (it.retired.id.to_host(), it.retired.address.clone()));
+        let learners = self.list_learners()?.into_iter().map(|it| (it.id, it.address));
+        let is_displaced = |address: &String| manifest.members().any(|it| it.address == *address);
+        Ok(retired.chain(learners).filter(|it| is_displaced(&it.1)).map(|it| it.0).collect())
     }
 
-    /// A learner keeps its id and its configuration, but must use the new generation's archive.
-    fn update_learner_archives(&self, archive_name: &ArchiveName) -> Result<(), ClusterError> {
-        let learners = self.load_learners()?.learners;
-        let paths = learners.iter().map(|learner| self.node_config_path(learner.id));
+    /// Any other host keeps its id and its configuration, but must use the new generation's archive.
+    fn update_host_archives(
+        &self,
+        manifest: &Manifest,
+        hosts: &HostList,
+        archive_name: &ArchiveName,
+    ) -> Result<(), ClusterError> {
+        let chained = Manifest { is_chained: true, ..manifest.clone() };
+        let others = list_hosts(&chained, hosts, &self.load_learners()?).into_iter();
+        let others = others.filter(|host| host.role != CurrentRole::Voter);
+        let paths = others.map(|host| self.node_config_path(host.id));
         for path in paths.filter(|path| path.exists()) {
             let mut config = read_toml(&path)?;
             if archive_name.append_to_settings(&mut config) {
@@ -288,8 +308,10 @@ impl ClusterDirectory {
     /// Performs the steps that follow the commit of `manifest`.
     fn finish_commit(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
         remove_file_durably(&self.path.join(NEXT_MANIFEST_FILE))?;
-        let replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
-        self.record_removals(replacements.map(|it| it.retired.id))?;
+        self.record_removals(self.list_displaced_hosts(manifest)?)?;
+        let paths = manifest.members().map(|it| self.node_directory(it.id).join(ENROLLMENT_FILE));
+        let enrollments = paths.filter(|path| path.exists()).map(|path| Signed::load(&path));
+        self.record_enrollments(enrollments.collect::<Result<Vec<_>, _>>()?)?;
         for node in self.list_node_ids()? {
             let directory = self.node_directory(node);
             if directory.exists() {

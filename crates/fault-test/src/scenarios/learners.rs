@@ -4,7 +4,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use freshledger_cluster::{LearnerOptions, SuccessorOptions};
+use freshledger_cluster::{CurrentRole, HostOptions, SuccessorOptions};
+use freshledger_protocol::HostRole;
 
 use super::harness::{Harness, PROGRESS_TIMEOUT};
 use super::membership::{begin_replacement, shuffle_for_replacement};
@@ -12,16 +13,22 @@ use super::probes::REVOCATION;
 use crate::history::Effect;
 use crate::injection::Damage;
 
-/// Each learner takes a node id, and with it reserved ports. It raises the list's version by 2.
-const LIST_VERSION_MAX: u64 = 12;
+/// Each learner takes a node id, and with it reserved ports.
+const LEARNER_COUNT_MAX: usize = 6;
+const LEARNER: HostRole = HostRole::Learner(0);
+
+fn are_ids_used_up(harness: &Harness) -> Result<bool> {
+    let enrollments = harness.cluster.load_hosts()?.enrollments.into_values();
+    Ok(enrollments.filter(|it| it.get_unverified().role == LEARNER).count() >= LEARNER_COUNT_MAX)
+}
 
 pub(super) fn fail_learners(harness: &mut Harness) -> Result<()> {
-    if harness.cluster.load_learners()?.version >= LIST_VERSION_MAX {
+    if are_ids_used_up(harness)? {
         return harness.log_action("skip learners, whose ids are used up");
     }
     let (document, voters) = (harness.create_granted_document()?, harness.shuffle_members());
-    let options = LearnerOptions { zone: Some("learners".into()), ..LearnerOptions::default() };
-    let add_learner = || harness.cluster.add_learner(&options, PROGRESS_TIMEOUT).map(|it| it.id);
+    let options = HostOptions { zone: Some("learners".into()), ..HostOptions::new(LEARNER) };
+    let add_learner = || harness.cluster.add_host(&options, PROGRESS_TIMEOUT).map(|it| it.id);
     let learners @ [relay, other] = [add_learner()?, add_learner()?];
     harness.adopt_members()?;
     harness.start_nodes(&learners)?;
@@ -54,7 +61,7 @@ pub(super) fn fail_learners(harness: &mut Harness) -> Result<()> {
         "a learner signed"
     );
     for learner in learners {
-        harness.cluster.remove_learner(learner, PROGRESS_TIMEOUT)?;
+        harness.cluster.remove_host(learner, CurrentRole::Learner, PROGRESS_TIMEOUT)?;
         harness.discard_disk(learner)?;
     }
     Ok(())
@@ -62,14 +69,14 @@ pub(super) fn fail_learners(harness: &mut Harness) -> Result<()> {
 
 /// The promoted disk lacks a revocation, and the new member is then needed for every majority.
 pub(super) fn promote_learner(harness: &mut Harness) -> Result<()> {
-    if harness.cluster.load_learners()?.version >= LIST_VERSION_MAX {
+    if are_ids_used_up(harness)? {
         return harness.log_action("skip the promotion, since the learners' ids are used up");
     }
     let (document, voters) = (harness.create_granted_document()?, shuffle_for_replacement(harness));
     let manifest = harness.cluster.load_manifest()?;
     let zone = manifest.cells[0].find_member(voters[0]).map(|member| member.zone.clone());
-    let options = LearnerOptions { zone, ..LearnerOptions::default() };
-    let learner = harness.cluster.add_learner(&options, PROGRESS_TIMEOUT)?.id;
+    let options = HostOptions { zone, ..HostOptions::new(LEARNER) };
+    let learner = harness.cluster.add_host(&options, PROGRESS_TIMEOUT)?.id;
     harness.adopt_members()?;
     harness.start_nodes(&[learner])?;
     harness.expect_service(&[learner])?;
@@ -80,8 +87,7 @@ pub(super) fn promote_learner(harness: &mut Harness) -> Result<()> {
     harness.kill_nodes(&voters[1..2])?;
     let options = SuccessorOptions { learner: Some(learner), ..SuccessorOptions::default() };
     let successor = begin_replacement(harness, voters[0], &options)?;
-    let manifest = harness.cluster.load_manifest()?;
-    harness.cluster.finish_promotion(&manifest, successor.id, PROGRESS_TIMEOUT)?;
+    harness.cluster.finish_promotion(&successor, PROGRESS_TIMEOUT)?;
     harness.network.remove_node(learner);
     harness.adopt_members()?;
     harness.start_nodes(&[successor.id])?;
@@ -89,7 +95,7 @@ pub(super) fn promote_learner(harness: &mut Harness) -> Result<()> {
     harness.start_nodes(&[successor.id])?;
     harness.probe_coordinator(successor.id, document)?;
     harness.cluster.activate_successor(&successor, harness.cluster.launcher(), PROGRESS_TIMEOUT)?;
-    harness.cluster.decommission_retired_nodes(successor.id)?;
+    harness.cluster.decommission_retired_nodes()?;
     harness.discard_disk(voters[0])?;
     harness.kill_nodes(&voters[2..3])?;
     harness.expect_denial(&[successor.id, voters[3], voters[4]], document)

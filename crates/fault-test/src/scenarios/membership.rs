@@ -38,7 +38,7 @@ pub(super) fn begin_replacement(
     harness.log_action(&format!("replace {retired:?}"))?;
     wait_until("the cell accepts the replacement", || {
         match harness.cluster.begin_replacement(retired, options, PROGRESS_TIMEOUT) {
-            Err(ClusterError::Unavailable { .. }) => Ok(None),
+            Err(ClusterError::Unavailable { .. } | ClusterError::ChangeRefused { .. }) => Ok(None),
             result => Ok(Some(result?)),
         }
     })
@@ -71,7 +71,7 @@ pub(super) fn replace_member(harness: &mut Harness, interruption: Interruption) 
     harness.expect_answer(&outdated_client, document, DENIED)?;
     harness.heal_cluster()?;
     harness.cluster.activate_successor(&successor, harness.cluster.launcher(), PROGRESS_TIMEOUT)?;
-    harness.cluster.decommission_retired_nodes(successor.id)?;
+    harness.cluster.decommission_retired_nodes()?;
     harness.discard_disk(nodes[0])?;
     harness.expect_denial(&harness.list_members(), document)
 }

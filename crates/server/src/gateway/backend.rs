@@ -25,6 +25,7 @@ impl GatewayBackend {
         let details = StatusDetails {
             release: Some(RELEASE.to_owned()),
             supported_format_version: Some(FormatVersion::NEWEST.0),
+            is_isolated: !self.context.is_enrolled.load(std::sync::atomic::Ordering::Relaxed),
             ..StatusDetails::default()
         };
         NodeStatus {

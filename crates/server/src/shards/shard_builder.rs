@@ -7,7 +7,7 @@ use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
     Access, Command, Entry, EntryPosition, FormatVersion, Head, Identifier, Manifest, NodeId,
-    ObjectKey, Principal, PublicKey, ReverseRecord, ShardId, decode, encode,
+    ObjectKey, Principal, PublicKey, ReverseRecord, Roster, ShardId, decode, encode,
 };
 use freshledger_replica::state_machine::{ReplayError, StateMachine};
 use freshledger_replica::{CommittedEntry, EntryData, RaftIndex, RaftPosition};
@@ -74,6 +74,11 @@ impl ShardBuilder {
     /// Returns the head after the last leaf.
     pub fn get_head(&self) -> Head {
         self.machine.version().head
+    }
+
+    /// Returns the roster after the last leaf. Only an ordering shard's is not empty.
+    pub fn get_roster(&self) -> &Roster {
+        &self.machine.version().roster
     }
 
     /// Returns the grant or the membership that `principal` has in `object`.

@@ -92,7 +92,7 @@ fn find_added_cell(
     cluster: &ClusterDirectory,
     cell_count: usize,
 ) -> anyhow::Result<Option<(usize, Cell)>> {
-    let manifest = cluster.load_manifest()?;
+    let manifest = cluster.fetch_manifest()?;
     let is_complete = manifest.move_phase == MovePhase::Complete;
     if is_complete && manifest.cells.len() == cell_count {
         return Ok(manifest.cells.iter().cloned().enumerate().next_back());
@@ -120,10 +120,13 @@ fn print_remote_steps(cluster: &ClusterDirectory, cell: &Cell) -> anyhow::Result
 
 fn cancel_move(cluster: &ClusterDirectory, timeout: Duration) -> anyhow::Result<Report> {
     let nodes = cluster.cancel_move(timeout)?;
-    let text = format!(
-        "The move is canceled. Stop nodes {} if they still run, and delete their directories.",
-        join_values(&nodes)
-    );
+    let text = match nodes.is_empty() {
+        true => "No move had begun. The cells replace members again.".to_owned(),
+        false => format!(
+            "The move is canceled. Stop nodes {} if they still run, and delete their directories.",
+            join_values(&nodes)
+        ),
+    };
     Ok(Report::new(text, json!({ "discarded": nodes })))
 }
 

@@ -96,10 +96,9 @@ pub(crate) struct RestoreArguments {
 pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     let store = BackupStore::open(&arguments.to)?;
-    let summary = update_backup(&cluster, &store, arguments.timeout)?;
+    // This also gives the directory the links that a restore must continue.
     mark_outdated_archives(&cluster);
-    // A backup needs no write access to the directory.
-    _ = cluster.create_missing_stamp();
+    let summary = update_backup(&cluster, &store, arguments.timeout)?;
     if arguments.verify_all {
         store.verify_backup(&cluster.root_key())?;
     }

@@ -4,7 +4,6 @@ mod add_cell;
 mod backup;
 mod certificates;
 mod hosts;
-mod learners;
 mod replace;
 mod restart;
 mod start;
@@ -32,9 +31,15 @@ pub(crate) enum ClusterCommand {
     /// Add five nodes and move a share of the shards to them, online; repeat the command to resume
     AddCell(add_cell::AddCellArguments),
     /// Add a node that serves a cell's clients without a vote, online
-    AddLearner(learners::AddArguments),
+    AddLearner {
+        #[command(flatten)]
+        host: hosts::AddArguments,
+        /// The cell to follow, numbered from 0 as in `cluster status`
+        #[arg(long, value_name = "N")]
+        cell: u32,
+    },
     /// Remove a learner, online
-    RemoveLearner(learners::RemoveArguments),
+    RemoveLearner(hosts::RemoveArguments),
     /// Add a node that a cell promotes by itself in place of a failed voter, online
     AddSpare {
         #[command(flatten)]
@@ -45,6 +50,10 @@ pub(crate) enum ClusterCommand {
     },
     /// Remove a spare, or a voter that its cell has retired, online
     RemoveSpare(hosts::RemoveArguments),
+    /// Add a node without data or a signing key that merges clients' calls, online
+    AddGateway(hosts::AddArguments),
+    /// Remove a gateway, online
+    RemoveGateway(hosts::RemoveArguments),
     /// Restart the nodes one at a time
     Restart(restart::RestartArguments),
     /// Activate the newest format once all nodes run this release; repeat the command to resume
@@ -70,11 +79,17 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
         }
         ClusterCommand::Replace(arguments) => replace::run_replace(arguments),
         ClusterCommand::AddCell(arguments) => add_cell::add_cell(arguments),
-        ClusterCommand::AddLearner(arguments) => learners::add_learner(arguments),
-        ClusterCommand::RemoveLearner(arguments) => learners::remove_learner(&arguments),
+        ClusterCommand::AddLearner { host, cell } => hosts::add_host(host, HostRole::Learner(cell)),
+        ClusterCommand::RemoveLearner(arguments) => {
+            hosts::remove_host(&arguments, CurrentRole::Learner)
+        }
         ClusterCommand::AddSpare { host, cell } => hosts::add_host(host, HostRole::Spare(cell)),
         ClusterCommand::RemoveSpare(arguments) => {
             hosts::remove_host(&arguments, CurrentRole::Spare)
+        }
+        ClusterCommand::AddGateway(host) => hosts::add_host(host, HostRole::Gateway),
+        ClusterCommand::RemoveGateway(arguments) => {
+            hosts::remove_host(&arguments, CurrentRole::Gateway)
         }
         ClusterCommand::Restart(arguments) => restart::run_restart(&arguments),
         ClusterCommand::Upgrade(arguments) => upgrade::run_upgrade(&arguments),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use freshledger_cluster::{Address, SuccessorOptions};
-use freshledger_protocol::{Member, NodeId};
+use freshledger_protocol::NodeId;
 use serde_json::json;
 
 use crate::cluster_arguments::{DirectoryArgument, LocationArguments, build_launcher};
@@ -36,7 +36,7 @@ pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report>
     let cluster = directory.open_cluster()?;
     let options = SuccessorOptions { address, peer_address, zone, learner };
     let successor = cluster.begin_replacement(retired, &options, timeout)?;
-    let Member { id, address, .. } = &successor;
+    let (retired, id, address) = (retired.to_host(), &successor.id.to_host(), &successor.address);
     if !address.parse::<Address>()?.is_loopback() {
         let data = learner.map_or("an empty data directory".to_owned(), |learner| format!("the data directory of learner {learner}, after stopping that and deleting its TLS key"));
         print_diagnostic(&format!(
@@ -46,7 +46,7 @@ pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report>
     }
     let lost_segment_count = cluster
         .activate_successor(&successor, &build_launcher()?, timeout)
-        .and_then(|count| cluster.decommission_retired_nodes(*id).map(|()| count))
+        .and_then(|count| cluster.decommission_retired_nodes().map(|()| count))
         .context("the replacement is unfinished; repeat the command to resume it")?;
     if lost_segment_count > 0 {
         print_diagnostic(&format!(
@@ -56,7 +56,7 @@ pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report>
     let manifest = cluster.load_manifest()?;
     let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
     let keeps_address =
-        replacements.any(|it| it.retired.id == retired && it.retired.address == *address);
+        replacements.any(|it| it.retired.id.to_host() == retired && it.retired.address == *address);
     let next_step = match (cluster.has_hosted_node(retired), lost_segment_count) {
         (true, 0) => format!(
             "Node {retired} is stopped and its keys are deleted; its data may now be deleted."

@@ -28,7 +28,7 @@ pub(crate) struct RestartArguments {
 pub(super) fn run_restart(arguments: &RestartArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     if arguments.command.is_none() {
-        for Host { id, address, .. } in cluster.list_nodes(&*cluster.load_manifest()?)? {
+        for Host { id, address, .. } in cluster.list_nodes(&*cluster.fetch_manifest()?)? {
             ensure!(
                 address.parse::<Address>()?.is_loopback(),
                 "node {id} is at {address}, not on loopback; pass --command to restart it"

@@ -1,15 +1,18 @@
 //! The text and the exit code of `cluster status`.
 
 use freshledger_cluster::{
-    CellReport, ClusterStatus, CurrentRole, MoveReport, NodeReport, NodeState,
+    CellReport, ClusterStatus, CurrentRole, MoveReport, NodeReport, NodeState, ReplacementReport,
 };
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM};
 use freshledger_protocol::{
-    ClockStatus, FormatVersion, ShardId, SlowCause, SlowMember, StatusDetails,
+    ClockStatus, FormatVersion, HealingBlocker, ShardId, SlowCause, SlowMember, StatusDetails,
 };
 
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, format_value};
+
+/// The JSON has all replacements.
+const PRINTED_REPLACEMENT_COUNT: usize = 5;
 
 pub(crate) fn build_report(status: ClusterStatus) -> Report {
     let is_available = status.cells.iter().all(|cell| cell.available);
@@ -36,8 +39,14 @@ fn format_status(status: &ClusterStatus) -> String {
         .iter()
         .flat_map(|node| [describe_clock(node), describe_slowness(node), describe_mark(node)]);
     let fences = status.shards.iter().map(|shard| describe_fence(shard.shard, &status.nodes));
-    let mut cells: Vec<_> =
-        problems.chain(fences).flatten().chain(status.cells.iter().map(describe_cell)).collect();
+    let mut cells: Vec<_> = problems
+        .chain(fences)
+        .flatten()
+        .chain(status.cells.iter().map(|cell| describe_cell(cell, status)))
+        .collect();
+    cells.extend(status.cells.iter().flat_map(describe_replacements));
+    cells.extend(status.cells.iter().flat_map(describe_suspects));
+    cells.extend(status.nodes.iter().filter_map(describe_identities));
     cells.extend(describe_older_manifests(status));
     cells.extend(status.format_version.and_then(describe_format));
     cells.extend(status.shard_move.as_ref().map(describe_move));
@@ -143,14 +152,78 @@ fn describe_move(MoveReport { cell, shards, is_handed_over }: &MoveReport) -> St
     format!("cell {cell} is {step} {shard_count} shards; `cluster add-cell` finishes the move")
 }
 
-fn describe_cell(report: &CellReport) -> String {
+/// Returns a line for each of the cell's last replacements, and for each key that may still exist.
+fn describe_replacements(report: &CellReport) -> impl Iterator<Item = String> {
+    let first_index = report.replacements.len().saturating_sub(PRINTED_REPLACEMENT_COUNT);
+    let replacements = report.replacements.iter().enumerate();
+    let printed =
+        replacements.filter(move |(index, it)| *index >= first_index || it.has_unconfirmed_key);
+    printed.map(
+        |(_, ReplacementReport { epoch, retired, successor, reason, has_unconfirmed_key, .. })| {
+            let reason = reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
+            let key = if *has_unconfirmed_key {
+                "; the deletion of the retired key is unconfirmed"
+            } else {
+                ""
+            };
+            format!(
+                "cell {}, epoch {epoch}: node {successor} replaced node {retired}{reason}{key}",
+                report.cell
+            )
+        },
+    )
+}
+
+/// Returns a line for each member that its cell is about to replace.
+fn describe_suspects(report: &CellReport) -> impl Iterator<Item = String> {
+    let obstacle = match report.blocker {
+        None => "",
+        Some(HealingBlocker::Hold) => ", but `cluster add-cell` holds the cell",
+        Some(HealingBlocker::TooFewActiveMembers) => ", but too few other members are active",
+        Some(HealingBlocker::RecoveringMember) => ", once another member has recovered",
+        Some(HealingBlocker::NoToken) => ", but the cell has replaced too many members recently",
+        Some(HealingBlocker::NoSpare) => {
+            ", but no spare is ready; use `cluster add-spare` or `cluster replace`"
+        }
+    };
+    (report.suspects.iter())
+        .map(move |(node, reason)| format!("node {node}: due for replacement ({reason}){obstacle}"))
+}
+
+/// Returns a line for a spare that can be promoted only once more.
+fn describe_identities(node: &NodeReport) -> Option<String> {
+    (node.role == CurrentRole::Spare && node.unused_identity_count <= 1).then(|| {
+        format!("node {}: this is its last identity; run `cluster renew-certificates`", node.id)
+    })
+}
+
+fn describe_cell(report: &CellReport, status: &ClusterStatus) -> String {
     let CellReport { cell, epoch, active_replica_count, .. } = report;
     let tolerance = match report.tolerated_failure_count {
         _ if !report.available => format!("UNAVAILABLE until {QUORUM} are active"),
         1 => "tolerates 1 more failure".to_owned(),
         count => format!("tolerates {count} more failures"),
     };
+    let zones = match &report.critical_zones[..] {
+        _ if !report.available => String::new(),
+        [] => "; survives the loss of any zone".to_owned(),
+        zones => format!("; the loss of zone {} stops it", zones.join(" or ").escape_debug()),
+    };
+    let is_empty_spare = |node: &&NodeReport| {
+        node.role == CurrentRole::Spare && node.cell.is_none() && node.state == NodeState::Active
+    };
+    let spares = format!(
+        "spares: {} of {} ready, {} empty",
+        report.ready_spare_count,
+        report.spare_count,
+        status.nodes.iter().filter(is_empty_spare).count()
+    );
+    let hold = match (report.is_held, &status.shard_move) {
+        (false, _) => "",
+        (true, Some(_)) => "; HELD, so it replaces no member",
+        (true, None) => "; HELD, so it replaces no member until `cluster add-cell --cancel`",
+    };
     format!(
-        "cell {cell} (epoch {epoch}): {active_replica_count} of {CELL_SIZE} replicas active, {tolerance}"
+        "cell {cell} (epoch {epoch}): {active_replica_count} of {CELL_SIZE} replicas active, {tolerance}{zones}; {spares}{hold}"
     )
 }
