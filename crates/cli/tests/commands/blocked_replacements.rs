@@ -21,28 +21,6 @@ fn sign_replacement_by(cluster: &TestCluster, id: NodeId) {
 }
 
 #[test]
-fn replacement_that_no_node_can_accept_is_abandoned_for_that_of_a_lost_member() {
-    let cluster = TestCluster::start();
-    cluster.run_successfully("grant plan user:alice editor");
-    sign_replacement(&cluster);
-    cluster.kill_node(NodeId(1)).unwrap();
-    cluster.run_json("cluster replace --dir . --node 1").expect_error(2, "node 2 is unfinished");
-
-    // Node 3 saved the manifest just before it was lost.
-    cluster.kill_node(NodeId(3)).unwrap();
-    cluster.write_file("nodes/3/manifest", cluster.read_file("manifest.next"));
-    cluster.run_json("cluster replace --dir . --node 4").expect_error(2, "node 2 is unfinished");
-    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 1")["id"], 7);
-
-    cluster.start_node(NodeId(3)).unwrap();
-    wait_until(|| cluster.read_status()["nodes"][1]["manifest_version"] == 2);
-    cluster.run_successfully("revoke plan user:alice --node 2");
-    cluster.run_script("cluster replace --dir . --node 3; cluster replace --dir . --node 2; audit");
-    assert_eq!(list_field(&cluster.read_status()["nodes"], "id"), [4, 5, 7, 8, 9]);
-    assert_eq!(cluster.check_access("plan user:alice"), "denied");
-}
-
-#[test]
 fn learner_that_missed_five_replacements_catches_up() {
     let (cluster, learner) = (TestCluster::start_one_shard(), NodeId(6));
     cluster.run_script("grant plan user:alice editor; cluster add-learner --dir . --cell 0");

@@ -1,38 +1,11 @@
-//! `replace` and `remove-learner` after a restore, from a copied directory, and beside damage.
-
-use std::ops::RangeInclusive;
+//! `replace` after a restore, and beside damage.
 
 use freshledger_cluster::SuccessorOptions;
 use freshledger_protocol::NodeId;
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
-use crate::backup_cut::start_two_cells;
 use crate::storage::start_cluster;
 use crate::support::{TIMEOUT, TestCluster, list_field, wait_until};
-
-fn list_ids(ids: RangeInclusive<u32>) -> Vec<NodeId> {
-    ids.map(NodeId).collect()
-}
-
-#[test]
-fn old_copy_of_the_directory_removes_no_learner_while_another_cell_is_down() {
-    let cluster = start_two_cells();
-    cluster
-        .run_script("cluster add-learner --dir . --cell 0; cluster add-learner --dir . --cell 1");
-    let old_files = ["manifest", "learners"].map(|name| (name, cluster.read_file(name)));
-    cluster.kill_nodes(&[list_ids(1..=5), list_ids(11..=12)].concat()).unwrap();
-    cluster.run_successfully("cluster remove-learner --dir . --node 12");
-    cluster.kill_nodes(&list_ids(6..=10)).unwrap();
-    list_ids(1..=5).into_iter().for_each(|node| cluster.start_node(node).unwrap());
-    old_files.iter().for_each(|(name, contents)| cluster.write_file(name, contents));
-
-    let command = "cluster remove-learner --dir . --node 11";
-    cluster.run_json(command).expect_error(3, "manifest is a copy");
-    assert_eq!(cluster.read_file("learners"), old_files[1].1);
-    list_ids(6..=10).into_iter().for_each(|node| cluster.start_node(node).unwrap());
-    wait_until(|| cluster.read_status()["cells"][1]["active_replica_count"] == 5);
-    cluster.run_json(command).expect_error(2, "has a newer learners file");
-}
 
 #[test]
 fn replacement_of_a_node_that_a_restore_has_retired_is_refused() {

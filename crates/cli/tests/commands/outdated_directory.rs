@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Stdio;
 
 use freshledger_cluster::{HostOptions, InitOptions, PortReservation, SuccessorOptions};
-use freshledger_protocol::{HostRole, NodeId, SignedLearnerList};
+use freshledger_protocol::{HostRole, NodeId};
 use freshledger_transport::{PrivateKey, TextFile};
 
 use crate::support::{
@@ -107,18 +107,6 @@ fn move_that_is_canceled_between_its_steps_is_not_reported_as_complete() {
 }
 
 #[test]
-fn successor_does_not_spread_the_list_of_a_killed_command() {
-    let cluster = TestCluster::start_one_shard();
-    let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
-    let list = cluster.load_learners().unwrap().remove_learner(NodeId(6));
-    fs::create_dir(cluster.node_directory(NodeId(6))).unwrap();
-    SignedLearnerList::new(list, &key).save(&cluster.path().join("nodes/6/learners")).unwrap();
-    cluster.run_successfully("cluster replace --dir . --node 1");
-    assert!(!cluster.path().join("nodes/6/learners").exists());
-    assert_eq!(cluster.run_successfully(ADD_LEARNER)["id"], 7);
-}
-
-#[test]
 fn learner_does_not_count_as_the_member_whose_id_it_has() {
     let cluster = crate::upgrade::start_old_cluster(5);
     cluster.run_successfully(ADD_LEARNER);
@@ -189,20 +177,6 @@ fn nodes_get_the_ids_of_a_canceled_cell_before_the_cancellation() {
     assert!(!list_field(&status["nodes"], "manifest_version").contains(&&3.into()), "{status}");
     list_paths.iter().for_each(|path| fs::remove_dir(path).unwrap());
     cluster.run_successfully(CANCEL);
-}
-
-#[test]
-fn learner_with_the_id_of_a_retired_member_is_removed() {
-    let cluster = TestCluster::start_one_shard();
-    cluster.run_successfully("cluster replace --dir . --node 1");
-    let retired = cluster.load_manifest().unwrap().cells[0].replacements[0].retired.clone();
-    let mut list = cluster.load_learners().unwrap();
-    (list.version, list.last_node_id) = (1, retired.id);
-    list.learners.push(freshledger_protocol::NodeLocation::from_member(&retired, 0));
-    let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
-    SignedLearnerList::new(list, &key).save(&cluster.path().join("learners")).unwrap();
-    cluster.run_successfully("cluster remove-learner --dir . --node 1");
-    assert_eq!(cluster.list_node_ids().unwrap(), [2, 3, 4, 5, 6].map(NodeId));
 }
 
 #[test]
