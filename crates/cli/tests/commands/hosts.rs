@@ -9,7 +9,7 @@ use freshledger_transport::TextFile;
 use serde_json::{Value, json};
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
-use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, run_command, wait_until};
+use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
 const ADD_SPARE: &str = "cluster add-spare --dir . --cell 0";
 
@@ -218,11 +218,6 @@ async fn client_follows_links_in_its_first_request_and_saves_them() {
     let heads = freshledger_client::load_cursor(&config.head_file, &config.root_key).unwrap();
     assert_eq!(heads.manifest().signed().get_links().len(), 2);
 
-    let nonce = "ab".repeat(32);
-    cluster.run_successfully(&format!(
-        "check plan user:alice --nonce {nonce} --save-proof proof.json"
-    ));
-    let root_key = hex::encode(cluster.root_key().0);
-    let command = format!("verify proof.json --root-key {root_key} --nonce {nonce}");
-    run_command(cluster.path(), &command).expect_code(0);
+    let saved = cluster.run_successfully("check plan user:alice --save-proof proof");
+    cluster.run_successfully(&format!("verify proof --nonce {}", saved["nonce"].as_str().unwrap()));
 }
