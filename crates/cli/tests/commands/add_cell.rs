@@ -219,8 +219,8 @@ fn unconfirmed_restore_leaves_a_copying_cell_unchanged() {
     cluster.run_successfully(BACKUP);
     let read_state = || {
         let has_identity = cluster.path().join("nodes/6/tls.pem").exists();
-        let list_version = cluster.load_learners().unwrap().version;
-        (cluster.find_pid(NodeId(6)).unwrap(), has_identity, list_version)
+        let removals = cluster.load_hosts().unwrap().removals;
+        (cluster.find_pid(NodeId(6)).unwrap(), has_identity, Vec::from_iter(removals.into_keys()))
     };
     let expected = read_state();
     cluster.run_command("cluster restore --dir . --from backup").expect_error(2, "--yes");
@@ -228,7 +228,7 @@ fn unconfirmed_restore_leaves_a_copying_cell_unchanged() {
 
     lose_all_disks(&cluster);
     assert_eq!(restore_and_start(&cluster)["nodes"], json!([11, 12, 13, 14, 15]));
-    assert_eq!(read_state(), (None, false, expected.2 + 10));
+    assert_eq!(read_state(), (None, false, Vec::from_iter((1..=10).map(NodeId))));
 }
 
 /// A deleted file keeps its disk space while it is open.

@@ -1,10 +1,11 @@
 //! Replacements during which other nodes are lost or down.
 
 use freshledger_client::{SavedHeads, TrustedManifest, save_cursor};
-use freshledger_protocol::{Manifest, Member, NodeId, SignedManifest};
+use freshledger_protocol::{Manifest, Member, NodeId, SignedLearnerList, SignedManifest};
 use freshledger_transport::{PrivateKey, TextFile};
 
-use crate::support::{TestCluster, list_field, wait_until};
+use crate::support::{TestCluster, wait_until};
+use crate::upgrade::{start_old_cluster, start_old_cluster_with_learner};
 
 /// Signs the replacement of node 2 by node 6, as a command does before it asks any node.
 fn sign_replacement(cluster: &TestCluster) {
@@ -35,7 +36,7 @@ fn learner_that_missed_five_replacements_catches_up() {
 
 #[test]
 fn member_with_another_manifest_of_the_same_version_is_replaced() {
-    let cluster = TestCluster::start_one_shard();
+    let cluster = start_old_cluster(5);
     // Only node 3 saved this manifest before it failed, and the directory was then restored.
     sign_replacement(&cluster);
     cluster.kill_node(NodeId(3)).unwrap();
@@ -57,14 +58,19 @@ fn member_with_another_manifest_of_the_same_version_is_replaced() {
     assert_eq!(cluster.run_successfully("cluster replace --dir . --node 3")["id"], 7);
 }
 
-/// Returns a cluster that has abandoned a replacement, whose manifest is in the file `abandoned`.
-/// Learner 6 is stopped.
+/// Returns a cluster that has abandoned a replacement as release 0.3.0 does, by a higher version with
+/// the same members. The abandoned manifest is in the file `abandoned`. Learner 6 is stopped.
 fn abandon_replacement() -> TestCluster {
-    let cluster = crate::upgrade::start_old_cluster(5);
-    cluster.run_script("grant plan user:alice editor; cluster add-learner --dir . --cell 0");
+    let cluster = start_old_cluster_with_learner();
+    cluster.run_script("grant plan user:alice editor");
     cluster.kill_nodes(&[NodeId(1), NodeId(3), NodeId(6)]).unwrap();
     sign_replacement_by(&cluster, NodeId(7));
     cluster.write_file("abandoned", cluster.read_file("manifest.next"));
+    let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
+    let manifest = Manifest { version: 3, ..Manifest::clone(&cluster.load_manifest().unwrap()) };
+    SignedManifest::new(manifest, &key).save(&cluster.path().join("manifest")).unwrap();
+    let list = cluster.load_learners().unwrap().reserve_node_ids(&[NodeId(7)]).unwrap();
+    SignedLearnerList::new(list, &key).save(&cluster.path().join("learners")).unwrap();
     cluster.run_script("cluster replace --dir . --node 1; cluster replace --dir . --node 3");
     cluster
 }

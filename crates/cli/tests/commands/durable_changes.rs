@@ -31,15 +31,18 @@ fn start_with_hanging_majority() -> TestCluster {
 }
 
 #[test]
-fn learner_is_removed_only_when_a_majority_has_saved_the_list() {
+fn learner_is_removed_only_when_a_majority_has_saved_the_removal() {
     let (cluster, command) =
         (start_with_hanging_majority(), "cluster remove-learner --dir . --node 6");
+    let old_hosts = cluster.read_file("hosts");
     cluster.run_command(&format!("{command} --timeout 1s")).expect_code(3);
     fs::remove_file(cluster.path().join("hung")).unwrap();
     cluster.run_successfully(command);
-    let expected = cluster.read_file("learners");
-    let is_saved = |node: &u32| cluster.read_file(&format!("nodes/{node}/learners")) == expected;
-    assert!((1..=5).filter(is_saved).count() >= 3);
+    // Only the cell's log can tell this directory of the removal.
+    cluster.simulate_power_loss();
+    cluster.write_file("hosts", old_hosts);
+    (1..=5).for_each(|node| cluster.start_node(NodeId(node)).unwrap());
+    wait_until(|| list_field(&cluster.read_status()["nodes"], "id") == [1, 2, 3, 4, 5]);
 }
 
 #[test]
@@ -118,6 +121,8 @@ fn commands_sync_each_rename_and_removal_in_the_directory() {
     let (library, trace_path) =
         (compile_library(&cluster, "traced_files"), cluster.path().join("trace"));
     cluster.run_successfully("cluster add-learner --dir . --cell 0 --zone a");
+    // A running node deletes its own key.
+    cluster.kill_node(NodeId(1)).unwrap();
     for (arguments, expected_paths) in [
         ("cluster replace --dir . --node 1 --learner 6", &["7/data", "1/signing.key"][..]),
         (ADD_CELL, &["manifest"]),

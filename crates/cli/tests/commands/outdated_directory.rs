@@ -25,60 +25,64 @@ fn undo_rename(cluster: &TestCluster, step: impl FnOnce()) {
 #[test]
 fn learner_does_not_take_the_id_of_an_unfinished_successor_or_cell() {
     let cluster = TestCluster::start();
-    let options = SuccessorOptions::default();
-    undo_rename(&cluster, || {
-        drop(cluster.begin_replacement(NodeId(1), &options, TIMEOUT).unwrap())
-    });
-    cluster.run_json(ADD_LEARNER).expect_error(2, "the replacement of node 1 is unfinished");
+    let old_manifest = cluster.read_file("manifest");
+    cluster.begin_replacement(NodeId(1), &SuccessorOptions::default(), TIMEOUT).unwrap();
+    cluster.write_file("manifest", old_manifest);
+    assert_eq!(cluster.run_successfully(ADD_LEARNER)["id"], 7);
     cluster.run_successfully("cluster replace --dir . --node 1");
     undo_rename(&cluster, || drop(cluster.begin_move(None, TIMEOUT).unwrap()));
     cluster.run_json(ADD_LEARNER).expect_error(2, "`cluster add-cell` is unfinished");
     cluster.run_successfully(CANCEL);
-    assert_eq!(cluster.run_successfully(ADD_LEARNER)["id"], 12);
+    assert_eq!(cluster.run_successfully(ADD_LEARNER)["id"], 13);
 }
 
 #[test]
-fn directory_with_an_old_manifest_signs_no_list() {
-    let cluster = TestCluster::start_one_shard();
-    cluster.run_successfully(ADD_LEARNER);
-    let (old_manifest, list) = (cluster.read_file("manifest"), cluster.read_file("learners"));
-    cluster.run_successfully("cluster replace --dir . --node 1");
-    let successor_config = cluster.read_file("nodes/7/node.toml");
-    cluster.write_file("manifest", old_manifest);
-    for command in [ADD_LEARNER, "cluster remove-learner --dir . --node 6"] {
-        cluster.run_json(command).expect_error(2, "has a newer manifest");
-    }
-    assert_eq!(cluster.read_file("nodes/7/node.toml"), successor_config);
-    assert_eq!(cluster.read_file("learners"), list);
-}
-
-#[test]
-fn directory_with_an_old_list_gives_no_node_the_id_of_a_learner() {
+fn outdated_directory_gives_no_node_the_id_of_another() {
     let cluster = TestCluster::start();
-    cluster.run_successfully(ADD_LEARNER);
-    let (identity, list) = (cluster.read_file("nodes/6/tls.pem"), cluster.read_file("learners"));
-    fs::remove_file(cluster.path().join("learners")).unwrap();
-    for command in ["cluster replace --dir . --node 1", "cluster add-cell --dir .", ADD_LEARNER] {
-        cluster.run_json(command).expect_error(2, "has a newer learners file");
+    let old_files = ["manifest", "hosts"].map(|name| (name, cluster.read_file(name)));
+    let mut identities = Vec::new();
+    for (command, expected_id) in [
+        (ADD_LEARNER, 6),
+        ("cluster replace --dir . --node 1", 7),
+        (ADD_LEARNER, 8),
+        ("cluster add-cell --dir .", 9),
+    ] {
+        old_files.iter().for_each(|(name, contents)| cluster.write_file(name, contents));
+        let report = cluster.run_successfully(command);
+        assert_eq!(*report.get("id").unwrap_or(&report["nodes"][0]["id"]), expected_id);
+        let path = format!("nodes/{expected_id}/tls.pem");
+        identities.push((cluster.read_file(&path), path));
+        assert!(identities.iter().all(|(identity, path)| cluster.read_file(path) == *identity));
     }
-    assert_eq!(cluster.read_file("nodes/6/tls.pem"), identity);
-    cluster.write_file("learners", list);
-    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 1")["id"], 7);
+}
+
+#[test]
+fn directory_with_an_old_list_upgrades_and_removes_nothing() {
+    let cluster = crate::upgrade::start_old_cluster_with_learner();
+    fs::remove_file(cluster.path().join("learners")).unwrap();
+    for command in ["replace --node 1", "remove-learner --node 6", "upgrade"] {
+        cluster
+            .run_json(&format!("cluster {command} --dir ."))
+            .expect_error(2, "has a newer learners file");
+    }
+    assert_eq!(cluster.load_manifest().unwrap().get_rank(), (false, 1));
 }
 
 #[test]
 fn cancellation_signs_and_deletes_nothing_without_a_majority() {
     let cluster = TestCluster::start();
+    let old_hosts = cluster.read_file("hosts");
     cluster.begin_move(None, TIMEOUT).unwrap();
     cluster.kill_nodes(&[1, 2, 3].map(NodeId)).unwrap();
     cluster.run_command(&format!("{CANCEL} --timeout 1s")).expect_error(3, "expected 3");
     assert!(cluster.path().join("nodes/6/signing.key").exists());
     assert!(!cluster.path().join("manifest.next").exists());
 
-    // The nodes keep the discarded ids for a directory that has lost its list.
+    // The nodes keep the discarded ids for a directory that has lost its copy.
     cluster.start_node(NodeId(1)).unwrap();
     cluster.run_successfully(CANCEL);
-    assert_eq!(cluster.read_file("nodes/1/learners"), cluster.read_file("learners"));
+    cluster.write_file("hosts", old_hosts);
+    assert_eq!(cluster.run_successfully(ADD_LEARNER)["id"], 11);
 }
 
 #[test]
@@ -108,8 +112,7 @@ fn move_that_is_canceled_between_its_steps_is_not_reported_as_complete() {
 
 #[test]
 fn learner_does_not_count_as_the_member_whose_id_it_has() {
-    let cluster = crate::upgrade::start_old_cluster(5);
-    cluster.run_successfully(ADD_LEARNER);
+    let cluster = crate::upgrade::start_old_cluster_with_learner();
     // Release 0.2.0 could give a successor and a learner the same id and addresses.
     let (manifest, list) = (cluster.load_manifest().unwrap(), cluster.load_learners().unwrap());
     let mut successor = manifest.cells[0].members[0].clone();
@@ -169,13 +172,16 @@ fn outdated_directory_renews_no_certificate_of_a_retired_node() {
 fn nodes_get_the_ids_of_a_canceled_cell_before_the_cancellation() {
     let cluster = TestCluster::start();
     cluster.begin_move(None, TIMEOUT).unwrap();
-    // No voter can save a list over a directory.
-    let list_paths = [1, 2, 3, 4, 5].map(|it| cluster.path().join(format!("nodes/{it}/learners")));
-    list_paths.iter().for_each(|path| fs::create_dir(path).unwrap());
-    cluster.run_command(&format!("{CANCEL} --timeout 1s")).expect_code(3);
+    // The directory cannot record the ids, so the cell does not get them.
+    let (hosts, path) = (cluster.read_file("hosts"), cluster.path().join("hosts"));
+    fs::remove_file(&path)
+        .and_then(|()| std::os::unix::fs::symlink("missing/hosts", &path))
+        .unwrap();
+    cluster.run_json(CANCEL).expect_error(2, "hosts");
+    fs::remove_file(path).unwrap();
+    cluster.write_file("hosts", hosts);
     let status = cluster.read_status();
     assert!(!list_field(&status["nodes"], "manifest_version").contains(&&3.into()), "{status}");
-    list_paths.iter().for_each(|path| fs::remove_dir(path).unwrap());
     cluster.run_successfully(CANCEL);
 }
 

@@ -51,7 +51,7 @@ async fn client_sends_no_credential_to_a_removed_learner() {
     cluster.run_successfully("cluster add-learner --dir . --cell 0");
     let tls = load_tls(&cluster, LEARNER);
     cluster.run_successfully("cluster remove-learner --dir . --node 6");
-    cluster.write_file("clients/reader/learners", cluster.read_file("learners"));
+    cluster.write_file("clients/reader/hosts", cluster.read_file("hosts"));
     assert_eq!(receive_first_byte(&cluster, tls).await, None);
 }
 
@@ -64,7 +64,7 @@ fn learner_list_does_not_hide_a_seed_that_is_newer_than_the_manifest() {
     }
     cluster.run_successfully("cluster add-learner --dir . --cell 0");
     cluster.run_successfully("cluster remove-learner --dir . --node 11");
-    cluster.write_file("clients/reader/learners", cluster.read_file("learners"));
+    cluster.write_file("clients/reader/hosts", cluster.read_file("hosts"));
     let seed = cluster.load_node_config(NodeId(10)).unwrap().listen_address;
     let config = cluster.read_file("reader.toml");
     let lines = config.lines().filter(|line| !line.starts_with("manifest_file"));
@@ -83,7 +83,7 @@ async fn client_sends_no_credential_to_a_removed_learner_after_ids_were_reserved
     // The cancellation reserves the five ids of the discarded cell.
     cluster.begin_move(None, TIMEOUT).unwrap();
     cluster.run_successfully("cluster add-cell --dir . --cancel");
-    for name in ["learners", "manifest"] {
+    for name in ["hosts", "manifest"] {
         cluster.write_file(&format!("clients/reader/{name}"), cluster.read_file(name));
     }
     assert_eq!(receive_first_byte(&cluster, tls).await, None, "the client sent its credential");
@@ -95,9 +95,9 @@ async fn client_sends_no_credential_to_a_removed_learner_after_ids_were_reserved
 async fn client_with_an_old_list_sends_no_credential_to_a_removed_learner() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_successfully("cluster add-learner --dir . --cell 0");
-    let (tls, old_list) = (load_tls(&cluster, LEARNER), cluster.read_file("learners"));
+    let (tls, old_list) = (load_tls(&cluster, LEARNER), cluster.read_file("hosts"));
     cluster.run_successfully("cluster remove-learner --dir . --node 6");
-    cluster.write_file("clients/reader/learners", old_list);
+    cluster.write_file("clients/reader/hosts", old_list);
     let first_byte = receive_first_byte(&cluster, tls).await;
     assert_eq!(first_byte, None, "known issue: the client sent its credential");
 }

@@ -6,7 +6,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use freshledger_cluster::{InitOptions, PortReservation, SuccessorOptions, Watchdog};
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, SignedManifest};
+use freshledger_transport::TextFile;
 use serde_json::json;
 
 use crate::support::{
@@ -23,7 +24,11 @@ async fn replacement_under_load_fails_no_request() {
 
     let nodes = &cluster.read_status()["nodes"];
     assert_eq!(list_field(nodes, "id"), [1, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
-    assert_eq!(list_field(nodes, "manifest_version"), [2; 10]);
+    let has_link = |node: &&serde_json::Value| {
+        let path = cluster.path().join(format!("nodes/{node}/manifest"));
+        SignedManifest::load(&path).unwrap().get_links().len() == 1
+    };
+    assert!(list_field(nodes, "id").iter().all(has_link));
     assert_eq!(
         json!([nodes[9]["cell"], nodes[9]["zone"], nodes[9]["state"]]),
         json!([0, "a", "active"])
@@ -93,18 +98,16 @@ fn replacement_resumes_after_each_step() {
     let old_manifest = cluster.read_file("manifest");
     let replace = |node: u32| cluster.run_json(&format!("cluster replace --dir . --node {node}"));
 
-    // The cell has the new manifest. An outdated copy of the directory must not sign another.
+    // This is the directory after a crash between the cell's decision and its answer.
     cluster.begin_replacement(NodeId(1), &SuccessorOptions::default(), TIMEOUT).unwrap();
-    let new_manifest = cluster.read_file("manifest");
-    cluster.write_file("manifest", old_manifest);
-    replace(2).expect_error(2, "has a newer manifest");
-    // This is the directory after a crash between the installation and the rename.
-    cluster.write_file("manifest.next", &new_manifest);
-    replace(2).expect_error(2, "the replacement of node 1 is unfinished");
-    replace(1).expect_code(0);
-    assert_eq!(cluster.read_file("manifest"), new_manifest);
+    let new_manifest = cluster.load_manifest().unwrap();
+    cluster.write_file("manifest", &old_manifest);
+    cluster.write_file("nodes/6/manifest", &old_manifest);
+    assert_eq!(replace(1).expect_json(0)["id"], 6);
+    assert_eq!(cluster.load_manifest().unwrap(), new_manifest);
 
-    for (node, last_file) in [(2, "nodes/7/tls.pem"), (3, "nodes/8/node.toml"), (4, "nodes/9/data")]
+    for (node, last_file) in
+        [(2, "nodes/7/tls.pem"), (3, "nodes/8/predecessor"), (4, "nodes/9/data")]
     {
         let mut command =
             build_command(cluster.path(), &format!("cluster replace --dir . --node {node}"));

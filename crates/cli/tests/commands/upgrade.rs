@@ -201,11 +201,10 @@ fn restored_cluster_has_the_version_of_its_backup() {
 
 #[test]
 fn added_cell_has_the_version_of_the_cluster() {
-    for (script, expected) in [("heads", 3), (UPGRADE, 5)] {
-        let cluster = start_old_cluster(5);
-        cluster.run_script(&format!("{script}; cluster add-cell --dir ."));
-        assert_version(&cluster, expected);
-    }
+    let cluster = start_old_cluster(5);
+    cluster.run_json("cluster add-cell --dir .").expect_error(2, "run `cluster upgrade` first");
+    cluster.run_script(&format!("{UPGRADE}; cluster add-cell --dir ."));
+    assert_version(&cluster, 5);
 }
 
 #[test]
