@@ -294,7 +294,9 @@ impl ClusterDirectory {
         let cells = manifest.cells.iter().enumerate();
         let cells = cells.map(|(index, cell)| build_cell_report(&survey, index, cell)).collect();
         let shard_move = build_move_report(&manifest);
-        let active_nodes = nodes.iter().filter(|node| node.state == NodeState::Active);
+        // An empty spare has heard of no version.
+        let active_nodes =
+            nodes.iter().filter(|it| it.state == NodeState::Active && it.cell.is_some());
         let format_version = active_nodes.filter_map(|node| node.details.format_version).min();
         Ok(ClusterStatus {
             manifest_version: manifest.version,

@@ -1,10 +1,9 @@
-"""Known issues of changes to members, and the way out of a move whose source cell is lost."""
+"""Changes of members from old files, and the way out of a move whose source cell is lost."""
 
 import shutil
 import subprocess
 
 from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, start_operator
-from known_issue import expect_result, known_issue
 from local_cluster import PROGRAM, run_program, wait_until
 
 SECOND_CELL = range(6, 11)
@@ -38,22 +37,19 @@ def test_old_client_uses_its_seeds_beside_a_returned_retired_member(tmp_path):
         assert exit_code == 0
 
 
-@known_issue
 def test_directory_from_a_snapshot_reuses_no_id_while_the_changed_cell_is_down():
     with start_operator(node_count=10) as operator:
         manifest_path = operator.directory / "manifest"
-        old_manifest = manifest_path.read_bytes()
+        hosts_path = operator.directory / "hosts"
+        old_manifest, old_hosts = manifest_path.read_bytes(), hosts_path.read_bytes()
         operator.stop_nodes(FIRST_CELL)
         successor_id = operator.run_command("cluster", "replace", "--node", 6)["id"]
         operator.stop_nodes([*SECOND_CELL[1:], successor_id])
         operator.start_nodes(FIRST_CELL)
         manifest_path.write_bytes(old_manifest)
-        # A rolled-back file system has a matching stamp, which is equivalent to none.
-        (operator.directory / "manifest.stamp").unlink()
+        hosts_path.write_bytes(old_hosts)
         shutil.rmtree(operator.get_node_path(successor_id, ""))
-        arguments = ("cluster", "replace", "--node", 1)
-        result = operator.run_command(*arguments, exit_codes=ANY_EXIT_CODE)
-        expect_result(result.get("id") == successor_id, right=False, known=True)
+        assert operator.run_command("cluster", "replace", "--node", 1)["id"] != successor_id
 
 
 def test_restore_ends_a_move_whose_source_cell_is_lost():
