@@ -13,9 +13,11 @@ use crate::CallId;
 use crate::downstream::{Downstream, ShardSizes};
 use crate::upstream::{Certification, ShardState};
 
-/// Its leaves are the nonces of its calls, and then its anchors. It never changes, so a call that
-/// arrives later belongs to another round.
+/// Its leaves are the nonces of its calls, its anchors, and its id. It never changes, so a call that
+/// arrives later belongs to another round. The id tells apart two rounds of one call, whose follow-ups
+/// name their heads by the nonce.
 pub(crate) struct RoundTree {
+    pub(crate) id: u64,
     pub(crate) nonce: Nonce,
     /// The latest of its calls' deadlines.
     pub(crate) deadline: Instant,
@@ -32,7 +34,12 @@ pub(crate) struct RoundTree {
 
 impl RoundTree {
     /// Builds the tree of the open `calls`, which are not empty, and of the anchors of `shards`.
-    pub(crate) fn new(downstream: &Downstream, calls: &[CallId], shards: &[ShardState]) -> Self {
+    pub(crate) fn new(
+        id: u64,
+        downstream: &Downstream,
+        calls: &[CallId],
+        shards: &[ShardState],
+    ) -> Self {
         let open_calls =
             calls.iter().map(|id| downstream.find_call(*id).expect("the call is open"));
         let (mut credentials, mut credential_indexes) = (Vec::new(), HashMap::new());
@@ -53,9 +60,12 @@ impl RoundTree {
         }
         let leaves = open_calls.clone().map(|call| call.nonce.hash_leaf());
         let leaves = leaves.chain(anchors.iter().map(|(anchor, _)| anchor.anchor_leaf));
-        let tree = MemoryTree::from_leaf_hashes(leaves.collect());
+        let tree = MemoryTree::from_leaf_hashes(
+            leaves.chain([log::hash_leaf(&id.to_le_bytes())]).collect(),
+        );
         let deadline = open_calls.map(|call| call.deadline).max().expect("a round has a call");
         Self {
+            id,
             nonce: Nonce(tree.root()),
             deadline,
             credentials,

@@ -211,7 +211,7 @@ impl Checks {
             if !items.is_empty() {
                 let mut round = CheckRound::start(context, class, lane, items);
                 if !round.release_memory(context) {
-                    self.rounds.insert(round.id, round);
+                    self.rounds.insert(round.tree.id, round);
                 }
             }
         }

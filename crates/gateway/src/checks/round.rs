@@ -47,7 +47,6 @@ impl Member {
 }
 
 pub(super) struct CheckRound {
-    pub(super) id: u64,
     pub(super) class: Class,
     pub(super) tree: RoundTree,
     /// By the index of their nonce.
@@ -80,6 +79,7 @@ impl CheckRound {
     ) -> Box<Self> {
         let mut calls = Vec::from_iter(items.iter().map(|item| item.call));
         calls.dedup();
+        let id = context.begin_round();
         let build_member = |&call: &CallId| Member {
             call,
             connection: context.downstream.find_call(call).expect("the call is open").connection,
@@ -90,7 +90,7 @@ impl CheckRound {
             fetched_shards: ShardMask::EMPTY,
             blocked_since: None,
         };
-        let tree = RoundTree::new(&context.downstream, &calls, &context.upstream.shards);
+        let tree = RoundTree::new(id, &context.downstream, &calls, &context.upstream.shards);
         let mut round = Box::new(Self {
             class,
             members: calls.iter().map(build_member).collect(),
@@ -110,7 +110,6 @@ impl CheckRound {
             step_count: 0,
             has_input: false,
             paced_until: context.now,
-            id: context.begin_round(),
         });
         let (mut member_index, mut read_count) = (0, 0);
         for mut item in items {
@@ -268,7 +267,7 @@ impl CheckRound {
             context.upstream.check_silence(context.now, request)
                 || context.now >= self.tree.deadline
         });
-        failed.map(|request| RequestId { round: self.id, index: request.index }).collect()
+        failed.map(|request| RequestId { round: self.tree.id, index: request.index }).collect()
     }
 
     /// Sends each cell the reads of its shards that have no unanswered request.
@@ -337,7 +336,7 @@ impl CheckRound {
         let credentials = self.tree.credentials.clone();
         let forwarded = Forwarded { credentials, write_credentials: Vec::new(), links, request };
         context.send_request(
-            RequestId { round: self.id, index },
+            RequestId { round: self.tree.id, index },
             self.class,
             self.tree.deadline,
             forwarded,

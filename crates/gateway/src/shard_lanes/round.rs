@@ -104,7 +104,7 @@ impl ShardRound {
         queue.extend(blocked.into_iter().chain(ready));
         items.sort_by_key(|(_, item)| item.request.shard);
         let (class, first_shard) = items.first().map(|(_, it)| (it.class, it.request.shard))?;
-        let tree = RoundTree::new(&context.downstream, &calls, &[]);
+        let tree = RoundTree::new(context.begin_round(), &context.downstream, &calls, &[]);
         let request = SentRequest {
             index: 0,
             cell_index: context.get_cell_index(first_shard),
@@ -115,7 +115,7 @@ impl ShardRound {
         };
         let mut round =
             Self { tree, request, links: RoundLinks::default(), has_response: false, items };
-        let (id, forwarded) = (context.begin_round(), round.build_request(context, class));
+        let (id, forwarded) = (round.tree.id, round.build_request(context, class));
         context.send_request(
             RequestId { round: id, index: 0 },
             class,

@@ -88,6 +88,13 @@ impl<Address: Clone> Session<Address> {
             true => GATEWAY_RETAINED_CERTIFICATES_MAX,
             false => RETAINED_CERTIFICATES_MAX,
         };
+        // A shard is certified again only if its earlier head was never sent.
+        for retained in self.retained_versions.iter_mut().filter(|retained| retained.nonce == nonce)
+        {
+            retained
+                .versions
+                .retain(|version| jobs.iter().all(|job| job.request.shard != version.head.shard));
+        }
         if self.retained_versions.len() == count_max {
             self.retained_versions.pop_front();
         }
