@@ -7,6 +7,7 @@ use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::Tuning;
 use freshledger_service::WINDOW_MAX_DEFAULT;
 
+use crate::GatewayForgery;
 use crate::random::Random;
 use crate::workload::build_user;
 
@@ -61,6 +62,12 @@ pub struct Config {
     pub blocked_socket_probability: f64,
     /// Probability that a snapshot transfer fails.
     pub snapshot_failure_probability: f64,
+    /// Whether each node is a gateway, through which the clients make their calls.
+    pub has_gateways: bool,
+    /// Probability that a gateway lies about a call, or in a part.
+    pub gateway_forgery_probability: f64,
+    /// The way in which every gateway always lies.
+    pub gateway_forgery: Option<GatewayForgery>,
     /// Whether to print faults, calls and status changes to standard error.
     pub is_traced: bool,
 }
@@ -92,6 +99,9 @@ impl Default for Config {
             read_error_probability: 0.0,
             blocked_socket_probability: 0.0,
             snapshot_failure_probability: 0.0,
+            has_gateways: false,
+            gateway_forgery_probability: 0.0,
+            gateway_forgery: None,
             is_traced: false,
         }
     }
@@ -161,5 +171,6 @@ impl Config {
         (self.replay_probability, self.snapshot_failure_probability) = (0.0, 0.0);
         (self.response_replay_probability, self.blocked_socket_probability) = (0.0, 0.0);
         (self.cache_miss_probability, self.read_error_probability) = (0.0, 0.0);
+        (self.gateway_forgery_probability, self.gateway_forgery) = (0.0, None);
     }
 }

@@ -1,6 +1,6 @@
 //! What all hosts and clients share: virtual time, randomness, the network and the observer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -36,6 +36,10 @@ pub(crate) struct Environment {
     pub(crate) has_lost_history: bool,
     /// For each voter, when each other voter sent the newest of its frames that has arrived.
     pub(crate) voter_send_times: BTreeMap<NodeId, BTreeMap<NodeId, Duration>>,
+    /// The nodes that have ever run a lying coordinator.
+    pub(crate) forging_nodes: BTreeSet<NodeId>,
+    /// The connections on which a gateway has lied.
+    pub(crate) forged_connections: BTreeSet<ConnectionId>,
     /// Ordered by time in nanoseconds, then by creation.
     events: BTreeMap<(u64, u64), Box<Event>>,
     last_id: u64,
@@ -57,6 +61,8 @@ impl Environment {
             observer,
             has_lost_history: false,
             voter_send_times: BTreeMap::new(),
+            forging_nodes: BTreeSet::new(),
+            forged_connections: BTreeSet::new(),
             events: BTreeMap::new(),
             last_id: 0,
             config,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use freshledger_protocol::wire::{RequestFrame, ResponseFrame};
 use freshledger_protocol::{
-    Greeting, HeadEvidence, NodeId, ShardId, SignedLearnerList, SignedManifest,
+    Greeting, HeadEvidence, NodeId, ShardId, ShardMask, SignedLearnerList, SignedManifest,
 };
 use freshledger_replica::{RaftIndex, RequestHandle, ShardVersion};
 use freshledger_service::{AnswerJob, BatchId, Query};
@@ -32,6 +32,10 @@ pub(crate) enum HostEvent {
     /// A late copy of a client's request, on a new connection.
     ReplayedRequest(ConnectionId, RequestFrame),
     ClientConnectionsReset,
+    /// An event of the upstream connections of the gateway in the process with this id.
+    Upstream(u64, ClientEvent),
+    /// The gateway holds its requests for these shards.
+    GatewayHeld(ShardMask),
     /// A client searches for a newer manifest.
     ManifestRequested(ClientAddress),
     StateUnreadable(ShardId),
@@ -113,6 +117,20 @@ pub(crate) enum NodeMessage {
 pub(crate) struct ClientAddress {
     pub(crate) index: usize,
     pub(crate) process_id: u64,
+}
+
+impl ClientAddress {
+    /// No application has this index or a higher one.
+    const FIRST_GATEWAY_INDEX: usize = 1 << 20;
+
+    pub(crate) fn for_gateway(node: NodeId, process_id: u64) -> Self {
+        Self { index: Self::FIRST_GATEWAY_INDEX + node.0 as usize, process_id }
+    }
+
+    /// Returns the node whose gateway this is.
+    pub(crate) fn find_gateway(self) -> Option<NodeId> {
+        self.index.checked_sub(Self::FIRST_GATEWAY_INDEX).map(|id| NodeId(id as u32))
+    }
 }
 
 /// Names a connection between a client and a node.

@@ -142,6 +142,8 @@ pub enum Fault {
     /// Delays the parts for these shards of the requests of the client with this index, as if they
     /// were in a slow cell. An empty mask releases them.
     HoldRequests(usize, ShardMask),
+    /// Holds the requests of this node's gateway for these shards, and releases those for all others.
+    HoldGatewayRequests(u32, ShardMask),
     /// Copies the heads of the client with this index.
     BackUpClient(usize),
     /// Restarts that client from its backup, abandoning its calls.

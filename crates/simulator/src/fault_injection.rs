@@ -88,6 +88,9 @@ impl World {
             Fault::HoldRequests(client, shards) => {
                 clients[client].hold_requests(environment, shards)
             }
+            Fault::HoldGatewayRequests(node, shards) => {
+                hosts[node].handle_event(environment, HostEvent::GatewayHeld(shards))?
+            }
             Fault::BackUpClient(client) => clients[client].back_up_heads(),
             Fault::RestoreClient(client) => clients[client].restore_backup(environment),
         }

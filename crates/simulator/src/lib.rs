@@ -72,11 +72,12 @@ pub use event::CallId;
 pub use evidence::FIRST_EVIDENCE_SEED;
 pub use fault::{CoordinatorFault, CrashKind, DiskFault, Fault, LinkState, StorageStep};
 pub use healing_run::FIRST_HEALING_SEED;
+pub use host::GatewayForgery;
 pub use learners::FIRST_LEARNER_SEED;
 pub use membership::FIRST_MEMBERSHIP_SEED;
 pub use moves::FIRST_MOVE_SEED;
 pub use observer::CANCELLATION_DELAY_MAX;
-pub use random_run::run_seed;
+pub use random_run::{GATEWAY_SEED_BIT, run_seed};
 pub use statistics::{Counter, Statistics};
 #[cfg(feature = "broken-variants")]
 pub use variant::Variant;

@@ -98,6 +98,18 @@ pub enum Counter {
     ForgedGreeting,
     /// A lying coordinator altered its hints, or the proofs of a follow-up.
     ForgedResponse,
+    /// A gateway sent a cell a request.
+    ForwardedRequest,
+    /// A gateway sent a client a part that decides an item.
+    DecidingPart,
+    /// A gateway sent a call heads that another call's were about to pass.
+    LowerHeads,
+    /// An item joined a further round of its gateway.
+    RepeatedItem,
+    /// A part had an anchor.
+    AnchoredPart,
+    /// A lying gateway altered a part.
+    ForgedPart,
     /// A client sent a request to another coordinator than its previous one.
     Failover,
     /// A spare connection began to watch a member.

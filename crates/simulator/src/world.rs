@@ -6,11 +6,11 @@ use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ReplicaStatus};
 
 use crate::application::Application;
 use crate::environment::Environment;
-use crate::event::Event;
+use crate::event::{Event, HostEvent};
 use crate::host::Hosts;
 use crate::random::Random;
 use crate::violation::check_property;
-use crate::{Call, CallId, CallResult, Config, Counter, Statistics, Violation};
+use crate::{Call, CallId, CallResult, Config, Counter, GatewayForgery, Statistics, Violation};
 
 /// Virtual time within which a cell with a healthy majority must do what is asked of it.
 pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
@@ -65,6 +65,11 @@ impl World {
         self.clients[client].sum_statistics()
     }
 
+    /// Makes every gateway lie in this way from now on, or only at random.
+    pub fn set_gateway_forgery(&mut self, forgery: Option<GatewayForgery>) {
+        self.environment.config.gateway_forgery = forgery;
+    }
+
     /// Advances time by `duration`.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         self.run_until(duration, |_| false).map(drop)
@@ -84,6 +89,13 @@ impl World {
             environment.increment_counter(Counter::Event);
             match event {
                 Event::Host(node, event) => self.hosts.handle_event(environment, node, event)?,
+                Event::Client(address, event) if let Some(node) = address.find_gateway() => {
+                    self.hosts.handle_event(
+                        environment,
+                        node,
+                        HostEvent::Upstream(address.process_id, event),
+                    )?
+                }
                 Event::Client(address, event) => {
                     self.clients[address.index].handle_event(environment, address, event)?;
                 }

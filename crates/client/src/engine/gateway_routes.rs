@@ -85,8 +85,10 @@ pub(super) fn send_jobs(
     let gateway_index = cells.len() - 1;
     if context.has_direct_work {
         reserve_nodes(context, cells, false);
-        let has_gateway =
-            cells[gateway_index].pool.is_connected() && !context.state.routes.is_direct();
+        // An unused direct connection may hold the only node that the gateways' pool can reach.
+        let has_gateway = !context.state.routes.is_direct()
+            && (cells[gateway_index].pool.is_connected()
+                || !context.state.routes.is_restore_direct());
         for cell in &mut cells[..gateway_index] {
             if has_gateway {
                 cell.close_if_unused(context);

@@ -16,6 +16,7 @@ use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_verifier::SavedHeads;
 
 use self::process::ClientProcess;
+pub(crate) use self::sockets::Sockets;
 use crate::Violation;
 use crate::environment::Environment;
 use crate::event::{CallId, ClientAddress, ClientEvent};

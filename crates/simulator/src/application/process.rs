@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_client::engine::Action;
-use freshledger_client::{ClientOptions, ClientParts, Statistics};
+use freshledger_client::{ClientOptions, ClientParts, Route, Statistics};
 use freshledger_protocol::account_filter::FilterChange;
+use freshledger_protocol::call::{self, CallKind};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Refusal, Request, RequestFrame, Response, ResponseFrame,
+    ShardRequest,
 };
-use freshledger_protocol::{NodeId, ShardId, decode};
+use freshledger_protocol::{NodeId, Nonce, ShardId, decode};
 use freshledger_verifier::SavedHeads;
 use futures_util::future::{AbortHandle, Abortable, Aborted};
 use rand::RngExt;
@@ -17,7 +19,9 @@ use rand::RngExt;
 use super::call::{Call, CallOutput, CallResult, LiveCall};
 use super::sockets::Sockets;
 use crate::environment::Environment;
-use crate::event::{CallId, ClientAddress, ClientEvent, ClientMessage, Event, NodeMessage};
+use crate::event::{
+    CallId, ClientAddress, ClientEvent, ClientMessage, ConnectionId, Event, NodeMessage,
+};
 use crate::observer::{find_listed_link, remove_hints};
 use crate::violation::{build_violation, check_property};
 use crate::virtual_client::VirtualClient;
@@ -49,8 +53,10 @@ impl ClientProcess {
         coordinators: Option<Vec<NodeId>>,
         heads: SavedHeads,
     ) -> Self {
+        let is_voter = |node: &NodeId| heads.manifest().cells[0].find_member(*node).is_some();
+        let has_voter = coordinators.as_ref().is_none_or(|nodes| nodes.iter().any(is_voter));
         let coordinator = match coordinators.as_deref() {
-            Some(&[node]) if heads.manifest().cells[0].find_member(node).is_some() => Some(node),
+            Some(&[node]) if is_voter(&node) && !environment.config.has_gateways => Some(node),
             _ => None,
         };
         let credential = environment.credential.clone();
@@ -61,6 +67,8 @@ impl ClientProcess {
             environment.random.random(),
         );
         let runtime = runtime.expect("the coordinator is a member");
+        let has_gateway = environment.config.has_gateways && has_voter;
+        runtime.client.set_route(if has_gateway { Route::Gateway } else { Route::Direct });
         // Any other process hears of the learners from a voter.
         let learners = environment
             .learners
@@ -164,7 +172,7 @@ impl ClientProcess {
                 engine.handle_failure(id.node, "connection reset");
             }
             ClientEvent::Message(id, NodeMessage::Response(frame)) => {
-                self.handle_response(environment, id.node, *frame)?;
+                self.handle_response(environment, id, *frame)?;
             }
         }
         self.runtime.flush();
@@ -191,9 +199,10 @@ impl ClientProcess {
     fn handle_response(
         &mut self,
         environment: &mut Environment,
-        node: NodeId,
+        id: ConnectionId,
         mut frame: ResponseFrame,
     ) -> Result<(), Violation> {
+        let node = id.node;
         let is_replayed = self.replay_response(environment, &mut frame);
         let engine = &mut self.runtime.engine;
         let unverified = engine.handle_frame(node, &self.sockets.encode_response(node, &frame));
@@ -214,7 +223,11 @@ impl ClientProcess {
                 );
                 environment.increment_counter(Counter::RejectedReplay);
             }
-            Response::Certified(_) | Response::ConsistencyProof(_) | Response::StateProofs(..)
+            _ if environment.forged_connections.contains(&id) => {}
+            Response::Certified(_)
+            | Response::ConsistencyProof(_)
+            | Response::StateProofs(..)
+            | Response::CallPart(_)
                 if is_rejected =>
             {
                 return Err(build_violation!(ValidResponse, "the client rejected {frame:?}"));
@@ -274,8 +287,12 @@ impl ClientProcess {
             Action::Send(node, payload) => {
                 let frame: RequestFrame = decode(&payload).expect("the engine encoded the frame");
                 match &frame.request {
-                    Request::Certified(request) => {
-                        self.record_request(environment, node, request)?
+                    Request::Certified(CertifiedRequest { nonce, shards, .. })
+                    | Request::Call(call::Call { nonce, kind: CallKind::Shards(shards), .. }) => {
+                        self.record_request(environment, node, *nonce, shards)?
+                    }
+                    Request::Call(call) => {
+                        self.record_request(environment, node, call.nonce, &[])?
                     }
                     Request::WatchMember(_) | Request::WatchMemberSpeed(_) => {
                         environment.increment_counter(Counter::SpareWatch)
@@ -296,15 +313,16 @@ impl ClientProcess {
         &mut self,
         environment: &mut Environment,
         node: NodeId,
-        request: &CertifiedRequest,
+        nonce: Nonce,
+        shards: &[ShardRequest],
     ) -> Result<(), Violation> {
         if self.last_coordinator.replace(node).is_some_and(|previous| previous != node) {
             environment.increment_counter(Counter::Failover);
         }
         let observer = &mut environment.observer;
-        observer.record_nonce(self.address.process_id, request.nonce)?;
+        observer.record_nonce(self.address.process_id, nonce)?;
         let actor = environment.config.build_actor(self.address.process_id);
-        for write in request.shards.iter().flat_map(|request| &request.writes) {
+        for write in shards.iter().flat_map(|request| &request.writes) {
             check_property!(
                 Actor,
                 write.actor.as_deref() == actor.as_ref()

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_compact::ResponseEncoder;
-use freshledger_protocol::wire::{CertifiedRequest, Request, RequestFrame, ResponseFrame};
+use freshledger_protocol::call::{Forwarded, ForwardedRequest};
+use freshledger_protocol::wire::{FollowUpRequest, Request, RequestFrame, ResponseFrame};
 use freshledger_protocol::{NodeId, ShardMask};
 use rand::RngExt;
 
@@ -21,20 +22,20 @@ struct Socket {
     encoder: ResponseEncoder,
 }
 
-pub(super) struct Sockets {
+pub(crate) struct Sockets {
     address: ClientAddress,
     /// The only nodes that the process reaches, apart from their successors. `None` means all.
-    pub(super) coordinators: Option<Vec<NodeId>>,
+    pub(crate) coordinators: Option<Vec<NodeId>>,
     sockets: BTreeMap<NodeId, Socket>,
     held_shards: ShardMask,
 }
 
 impl Sockets {
-    pub(super) fn new(address: ClientAddress, coordinators: Option<Vec<NodeId>>) -> Self {
+    pub(crate) fn new(address: ClientAddress, coordinators: Option<Vec<NodeId>>) -> Self {
         Self { address, coordinators, sockets: BTreeMap::new(), held_shards: ShardMask::EMPTY }
     }
 
-    pub(super) fn is_open(&self, id: ConnectionId) -> bool {
+    pub(crate) fn is_open(&self, id: ConnectionId) -> bool {
         self.sockets.get(&id.node).is_some_and(|socket| socket.id == id)
     }
 
@@ -54,7 +55,7 @@ impl Sockets {
         ConnectionId { number: environment.allocate_id(), client: self.address, node }
     }
 
-    pub(super) fn open_connection(&mut self, environment: &mut Environment, node: NodeId) {
+    pub(crate) fn open_connection(&mut self, environment: &mut Environment, node: NodeId) {
         let id = self.allocate_id(environment, node);
         let socket = Socket {
             id,
@@ -71,13 +72,13 @@ impl Sockets {
         }
     }
 
-    pub(super) fn close_connection(&mut self, environment: &mut Environment, node: NodeId) {
+    pub(crate) fn close_connection(&mut self, environment: &mut Environment, node: NodeId) {
         if let Some(Socket { id, mut stream, .. }) = self.sockets.remove(&node) {
             environment.send_in_order(&mut stream, id.build_host_event(ClientMessage::Close));
         }
     }
 
-    pub(super) fn close_all(mut self, environment: &mut Environment) {
+    pub(crate) fn close_all(mut self, environment: &mut Environment) {
         while let Some(&node) = self.sockets.keys().next() {
             self.close_connection(environment, node);
         }
@@ -87,11 +88,11 @@ impl Sockets {
         self.sockets.get_mut(&node).expect("the engine uses only open connections")
     }
 
-    pub(super) fn encode_response(&mut self, node: NodeId, frame: &ResponseFrame) -> Vec<u8> {
+    pub(crate) fn encode_response(&mut self, node: NodeId, frame: &ResponseFrame) -> Vec<u8> {
         self.get_socket(node).encoder.encode_frame(frame)
     }
 
-    pub(super) fn send_message(
+    pub(crate) fn send_message(
         &mut self,
         environment: &mut Environment,
         node: NodeId,
@@ -102,30 +103,34 @@ impl Sockets {
     }
 
     /// Sends `frame` without its held shards, perhaps with a late copy to any member.
-    pub(super) fn send_request(
+    pub(crate) fn send_request(
         &mut self,
         environment: &mut Environment,
         node: NodeId,
         mut frame: RequestFrame,
     ) {
-        if let Request::FollowUp(request) = &frame.request
-            && request.reads.iter().any(|(shard, _)| self.held_shards.contains(*shard))
+        let held_shards = self.held_shards;
+        if find_follow_up(&frame)
+            .is_some_and(|it| it.reads.iter().any(|(shard, _)| held_shards.contains(*shard)))
         {
             return self.get_socket(node).held_frames.push(frame);
         }
-        if let Request::Certified(request) = &mut frame.request {
-            let held = request.shards.extract_if(.., |part| self.held_shards.contains(part.shard));
-            let held = CertifiedRequest { shards: held.collect(), ..*request };
-            if !held.shards.is_empty() {
-                let (id, schedule, request) = (frame.id, frame.schedule, Request::Certified(held));
-                self.get_socket(node).held_frames.push(RequestFrame {
-                    id,
-                    request,
-                    schedule,
-                    declaration: None,
-                });
+        if let Request::Forwarded(Forwarded {
+            request: ForwardedRequest::Certified(request),
+            write_credentials,
+            ..
+        }) = &frame.request
+            && !write_credentials.is_empty()
+            && request.shards.iter().any(|part| held_shards.contains(part.shard))
+        {
+            return self.get_socket(node).held_frames.push(frame);
+        }
+        if !held_shards.is_empty() {
+            let mut held_frame = RequestFrame { declaration: None, ..frame.clone() };
+            if retain_shards(&mut held_frame, held_shards) == Some(true) {
+                self.get_socket(node).held_frames.push(held_frame);
             }
-            if request.shards.is_empty() {
+            if retain_shards(&mut frame, ShardMask(!held_shards.0)) == Some(false) {
                 return;
             }
         }
@@ -141,7 +146,7 @@ impl Sockets {
     }
 
     /// Holds the requests for `shards` from now on, and sends those held for other shards.
-    pub(super) fn hold_requests(&mut self, environment: &mut Environment, shards: ShardMask) {
+    pub(crate) fn hold_requests(&mut self, environment: &mut Environment, shards: ShardMask) {
         self.held_shards = shards;
         for node in Vec::from_iter(self.sockets.keys().copied()) {
             for frame in std::mem::take(&mut self.get_socket(node).held_frames) {
@@ -151,7 +156,7 @@ impl Sockets {
     }
 
     /// Asks the reachable current members for their manifests, as a client asks its seeds.
-    pub(super) fn request_manifests(&self, environment: &mut Environment) {
+    pub(crate) fn request_manifests(&self, environment: &mut Environment) {
         for member in environment.manifest.clone().members() {
             if self.is_reachable(environment, member.id) {
                 let event = HostEvent::ManifestRequested(self.address);
@@ -159,4 +164,31 @@ impl Sockets {
             }
         }
     }
+}
+
+fn find_follow_up(frame: &RequestFrame) -> Option<&FollowUpRequest> {
+    match &frame.request {
+        Request::FollowUp(request)
+        | Request::Forwarded(Forwarded { request: ForwardedRequest::FollowUp(request), .. }) => {
+            Some(request)
+        }
+        _ => None,
+    }
+}
+
+/// Removes all but `shards` from a certified request, and returns whether any is left. A gateway's
+/// request with writes or links stays whole.
+fn retain_shards(frame: &mut RequestFrame, shards: ShardMask) -> Option<bool> {
+    let request = match &mut frame.request {
+        Request::Certified(request) => request,
+        Request::Forwarded(Forwarded {
+            request: ForwardedRequest::Certified(request),
+            write_credentials,
+            links,
+            ..
+        }) if write_credentials.is_empty() && links.is_empty() => request,
+        _ => return None,
+    };
+    request.shards.retain(|part| shards.contains(part.shard));
+    Some(!request.shards.is_empty())
 }

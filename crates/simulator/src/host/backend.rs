@@ -7,7 +7,7 @@ use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer};
 use freshledger_protocol::{
-    ChainLink, CredentialRole, Greeting, ShardId, ShardMask, SignedCredential,
+    ChainLink, CredentialRole, FormatVersion, Greeting, ShardId, ShardMask, SignedCredential,
 };
 use freshledger_replica::{Node, ShardVersion, VerifiedCredential};
 use freshledger_service::{Answer, AnswerJob, Backend, ChainFollower, Query};
@@ -35,6 +35,10 @@ pub(super) struct NodeBackend<'a> {
 }
 
 impl Backend for NodeBackend<'_> {
+    fn is_gateway(&self) -> bool {
+        self.environment.config.has_gateways && self.node.get_format_version() >= FormatVersion::V5
+    }
+
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal> {
         if version < self.manifest_version {
             return Err(Refusal::ManifestOutdated(Box::new(self.node.manifest().clone())));
@@ -79,8 +83,10 @@ impl NodeBackend<'_> {
             .fold(self.machine.get_cell(self.environment).shards, |shards, it| shards | it.shards);
         self.environment.observer.check_greeting(&greeting, shards)?;
         if let Some(forger) = &mut self.forger {
+            self.environment.forging_nodes.insert(self.machine.node);
             forger.forge_greeting(self.environment, self.machine, &mut greeting);
         }
+        greeting.gateways = self.is_gateway().then(Arc::default);
         Ok(greeting)
     }
 

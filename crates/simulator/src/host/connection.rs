@@ -1,15 +1,18 @@
 //! One client connection: the production [`Session`], its socket, and the checks of its responses.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::call::{Call, CallKind, CallPart, Forwarded, ForwardedRequest};
 use freshledger_protocol::wire::{Request, RequestFrame, Response, ResponseFrame, ShardRequest};
 use freshledger_protocol::{Nonce, ShardId, ShardMask, encode};
-use freshledger_service::{Action, Service, Session};
+use freshledger_service::{Action, Query, Service, Session};
 use rand::RngExt;
 
 use super::backend::NodeBackend;
+use super::gateway::GatewayHost;
+use super::gateway_forgery::GatewayForger;
 use super::node_requests::NodeRequests;
 use crate::deployment::VERIFIED_CREDENTIAL;
 use crate::environment::Environment;
@@ -20,6 +23,11 @@ use crate::{Counter, Violation};
 
 /// The longest disk read, and the longest time that a socket is blocked. Sessions take it for a stall.
 const STALL_DURATION_MAX: Duration = Duration::from_secs(1);
+
+struct OpenCall {
+    call: Call,
+    open_indexes: BTreeSet<u32>,
+}
 
 pub(super) struct Connection {
     id: ConnectionId,
@@ -35,6 +43,8 @@ pub(super) struct Connection {
     unanswered: BTreeMap<(u64, ShardId), (Nonce, ShardRequest)>,
     /// The shards that the session has passed to the node, by nonce.
     submitted_shards: BTreeMap<[u8; 32], ShardMask>,
+    /// By request id.
+    calls: BTreeMap<u64, OpenCall>,
     /// The size of each shard's last head.
     sent_sizes: BTreeMap<ShardId, u64>,
 }
@@ -43,7 +53,12 @@ impl Connection {
     pub(super) fn new(now: Instant, service: Arc<Service<ConnectionId>>, id: ConnectionId) -> Self {
         Self {
             id,
-            session: Session::new(now, service, id, Some(VERIFIED_CREDENTIAL.clone())),
+            session: Session::new(
+                now,
+                service,
+                id,
+                id.client.find_gateway().is_none().then(|| VERIFIED_CREDENTIAL.clone()),
+            ),
             stream: Stream::default(),
             unread_frames: VecDeque::new(),
             blocked_frame: None,
@@ -51,6 +66,7 @@ impl Connection {
             is_replay: false,
             unanswered: BTreeMap::new(),
             submitted_shards: BTreeMap::new(),
+            calls: BTreeMap::new(),
             sent_sizes: BTreeMap::new(),
         }
     }
@@ -69,26 +85,17 @@ impl Connection {
         &mut self,
         backend: &mut NodeBackend,
         requests: &mut NodeRequests,
+        (mut gateway, gateway_forger): (Option<&mut GatewayHost>, &mut GatewayForger),
     ) -> Result<bool, Violation> {
         let now = backend.now;
         self.has_input = false;
         while let Some(frame) = self.unread_frames.pop_front_if(|_| self.blocked_frame.is_none()) {
-            if let Request::Certified(request) = &frame.request {
-                for part in &request.shards {
-                    self.unanswered.insert((frame.id, part.shard), (request.nonce, part.clone()));
-                }
-            }
-            if let Request::FollowUp(request) = &frame.request {
-                for &(shard, _) in &request.reads {
-                    let part = (request.nonce, ShardRequest::new(shard, 0));
-                    self.unanswered.insert((frame.id, shard), part);
-                }
-            }
+            self.record_request(&frame);
             let frame_bytes = encode(&frame).len();
             self.session.handle_request(now, backend, frame, frame_bytes);
         }
         self.session.handle_timeout(now);
-        self.write_responses(backend)?;
+        self.write_responses(backend, gateway_forger)?;
         while let Some(action) = self.session.poll_action() {
             match action {
                 Action::Certify(handle, request) => {
@@ -105,17 +112,29 @@ impl Connection {
                     backend.environment.increment_counter(Counter::DiskAnswer);
                     self.schedule_task(backend, ConnectionTask::ReadDisk(batch, job, deadline));
                 }
+                Action::Query(handle, Query::RelayedConsistencyProof { shard, from, to }) => {
+                    let gateway = gateway.as_ref().expect("only a gateway relays");
+                    gateway.relay_proof(now, (self.id, handle), shard, from, to);
+                }
                 Action::Query(handle, query) => {
                     self.schedule_task(backend, ConnectionTask::Query(handle, query));
                 }
-                Action::Call(_) => unreachable!("the backend is no gateway"),
+                Action::Call(mut incoming) => {
+                    if GatewayForger::forge_call(backend.environment, &mut incoming.call) {
+                        backend.environment.forged_connections.insert(self.id);
+                    }
+                    gateway
+                        .as_mut()
+                        .expect("only a gateway takes calls")
+                        .submit_call(self.id, incoming);
+                }
                 Action::Close => return Ok(false),
             }
         }
         let is_idle = self.session.next_deadline().is_none();
         check_property!(
             Progress,
-            !is_idle || self.unanswered.is_empty(),
+            !is_idle || (self.unanswered.is_empty() && self.calls.is_empty()),
             "the idle session of {:?} has not answered {:?}",
             self.id,
             self.unanswered.keys()
@@ -123,7 +142,98 @@ impl Connection {
         Ok(!(is_idle && self.is_replay))
     }
 
-    fn write_responses(&mut self, backend: &mut NodeBackend) -> Result<(), Violation> {
+    fn record_request(&mut self, RequestFrame { id, request, .. }: &RequestFrame) {
+        match request {
+            Request::Certified(request)
+            | Request::Forwarded(Forwarded {
+                request: ForwardedRequest::Certified(request), ..
+            }) => {
+                let parts = request.shards.iter();
+                self.unanswered
+                    .extend(parts.map(|it| ((*id, it.shard), (request.nonce, it.clone()))));
+            }
+            Request::FollowUp(request)
+            | Request::Forwarded(Forwarded {
+                request: ForwardedRequest::FollowUp(request), ..
+            }) => {
+                for &(shard, _) in &request.reads {
+                    self.unanswered
+                        .insert((*id, shard), (request.nonce, ShardRequest::new(shard, 0)));
+                }
+            }
+            Request::Call(call) => {
+                let open_indexes = (0..call.kind.count_items() as u32).collect();
+                self.calls.insert(*id, OpenCall { call: call.clone(), open_indexes });
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks that an honest gateway's heads are fresh for the call's own nonce and in order, and that it
+    /// ends each item once.
+    fn check_part(
+        &mut self,
+        environment: &mut Environment,
+        id: u64,
+        part: &CallPart,
+    ) -> Result<(), Violation> {
+        let open = self
+            .calls
+            .get_mut(&id)
+            .ok_or_else(|| build_violation!(ValidResponse, "call {id} has ended"))?;
+        for response in &part.heads {
+            for answer in &response.answers {
+                let (head, requests) = (
+                    &answer.head,
+                    if let CallKind::Shards(it) = &open.call.kind { &it[..] } else { &[] },
+                );
+                let request = requests.iter().find(|request| request.shard == head.shard).cloned();
+                let request = request.unwrap_or(ShardRequest::new(head.shard, 0));
+                environment.observer.check_answer(
+                    open.call.nonce,
+                    &request,
+                    &response.certificate,
+                    answer,
+                )?;
+                let previous_size = self.sent_sizes.insert(head.shard, head.size);
+                check_property!(
+                    Consistency,
+                    previous_size <= Some(head.size)
+                        || environment.forged_connections.contains(&self.id),
+                    "a gateway sent {head:?} after size {previous_size:?} on {:?}",
+                    self.id
+                );
+            }
+        }
+        for index in part.decided.iter().chain(part.refused.iter().flat_map(|(indexes, _)| indexes))
+        {
+            check_property!(
+                ValidResponse,
+                open.open_indexes.remove(index),
+                "item {index} of call {id} ended twice"
+            );
+        }
+        if open.open_indexes.is_empty() {
+            self.calls.remove(&id);
+        }
+        let statistics = &mut environment.observer.statistics;
+        statistics.add_count(Counter::DecidingPart, (!part.decided.is_empty()).into());
+        statistics.add_count(
+            Counter::LowerHeads,
+            (part.decided.is_empty() && !part.heads.is_empty()).into(),
+        );
+        statistics.add_count(
+            Counter::AnchoredPart,
+            part.round.iter().any(|it| !it.anchors.is_empty()).into(),
+        );
+        Ok(())
+    }
+
+    fn write_responses(
+        &mut self,
+        backend: &mut NodeBackend,
+        gateway_forger: &mut GatewayForger,
+    ) -> Result<(), Violation> {
         backend.evict_pages();
         while self.blocked_frame.is_none()
             && let Some(mut frame) = self.session.poll_response(backend.now, backend)
@@ -131,7 +241,13 @@ impl Connection {
             let environment = &mut *backend.environment;
             self.check_response(environment, &frame)?;
             if let Some(forger) = &mut backend.forger {
+                environment.forging_nodes.insert(self.id.node);
                 forger.forge_response(environment, &mut frame.response);
+            }
+            if let Response::CallPart(part) = &mut frame.response
+                && gateway_forger.forge_part(environment, part)
+            {
+                environment.forged_connections.insert(self.id);
             }
             if environment.random.random_bool(environment.config.blocked_socket_probability) {
                 environment.increment_counter(Counter::BlockedSocket);
@@ -180,6 +296,11 @@ impl Connection {
         ResponseFrame { id, response, .. }: &ResponseFrame,
     ) -> Result<(), Violation> {
         let ConnectionId { node, client, .. } = self.id;
+        match response {
+            Response::CallPart(part) => return self.check_part(environment, *id, part),
+            Response::Refused(..) => _ = self.calls.remove(id),
+            _ => {}
+        }
         let mut take_request = |shard| {
             self.unanswered.remove(&(*id, shard)).ok_or_else(|| {
                 build_violation!(

@@ -14,6 +14,9 @@ use freshledger_service::{
 
 use super::backend::NodeBackend;
 use super::connection::Connection;
+use super::gateway::{GatewayHost, GatewayOutput};
+use super::gateway_forgery::GatewayForger;
+use super::machine::Machine;
 use super::node_requests::NodeRequests;
 use crate::environment::Environment;
 use crate::event::{ClientMessage, ConnectionId, ConnectionTask, NodeMessage};
@@ -24,13 +27,15 @@ pub(super) struct Connections {
     service: Arc<Service<ConnectionId>>,
     connections: BTreeMap<ConnectionId, Box<Connection>>,
     pub(super) requests: NodeRequests,
+    pub(super) gateway: Option<GatewayHost>,
+    gateway_forger: GatewayForger,
     /// As last reported to the service.
     silent_peers: Vec<NodeId>,
     tick_at: Instant,
 }
 
 impl Connections {
-    pub(super) fn new(environment: &Environment) -> Self {
+    pub(super) fn new(environment: &mut Environment, machine: &Machine) -> Self {
         let config = ServiceConfig {
             shard_count: environment.config.shard_count,
             hosted_shards: environment.manifest.shards(),
@@ -42,6 +47,11 @@ impl Connections {
             service: Arc::new(Service::new(config)),
             connections: BTreeMap::new(),
             requests: NodeRequests::default(),
+            gateway: environment
+                .config
+                .has_gateways
+                .then(|| GatewayHost::new(environment, machine)),
+            gateway_forger: GatewayForger::default(),
             silent_peers: Vec::new(),
             tick_at: environment.origin,
         }
@@ -93,6 +103,11 @@ impl Connections {
         for handle in connection.session.list_handles() {
             self.requests.cancel_request(backend, handle);
         }
+        if let Some((gateway, calls)) =
+            self.gateway.as_mut().zip(connection.session.list_open_calls())
+        {
+            gateway.close_connection(calls);
+        }
     }
 
     pub(super) fn close_all(&mut self, backend: &mut NodeBackend) {
@@ -106,6 +121,7 @@ impl Connections {
         for connection in self.connections.values_mut() {
             connection.send_message(environment, NodeMessage::Reset);
         }
+        self.gateway.into_iter().for_each(|gateway| gateway.sockets.close_all(environment));
     }
 
     /// Returns an open connection, which the next [`Self::poll_sessions`] then polls.
@@ -172,6 +188,7 @@ impl Connections {
             self.check_idle_memory()?;
         }
         loop {
+            self.flush_gateway(backend)?;
             if let Some((id, notification)) = self.service.poll_notification(now) {
                 if matches!(notification, Notification::Decided(_)) {
                     backend.environment.increment_counter(Counter::QueuedRequest);
@@ -187,10 +204,31 @@ impl Connections {
             else {
                 return Ok(());
             };
-            if !connection.poll_session(backend, &mut self.requests)? {
+            if !connection.poll_session(
+                backend,
+                &mut self.requests,
+                (self.gateway.as_mut(), &mut self.gateway_forger),
+            )? {
                 self.close_connection(backend, id);
             }
         }
+    }
+
+    fn flush_gateway(&mut self, backend: &mut NodeBackend) -> Result<(), Violation> {
+        let Some(gateway) = &mut self.gateway else { return Ok(()) };
+        gateway.update_manifest(backend.node.manifest());
+        for (id, output) in gateway.flush(backend.environment)? {
+            let Some(Connection { session, .. }) = self.wake_connection(id) else { continue };
+            match output {
+                GatewayOutput::Delivered(delivery) => {
+                    session.handle_delivery(backend.now, backend, delivery)
+                }
+                GatewayOutput::Answered(handle, response) => {
+                    session.handle_query_response(backend.now, backend, handle, response)
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Checks that no reservation has outlived its request.
@@ -210,6 +248,7 @@ impl Connections {
 
     /// Returns when [`Self::poll_sessions`] is due without any input.
     pub(super) fn next_deadline(&self) -> Instant {
-        self.iter_deadlines().fold(self.tick_at, Instant::min)
+        let gateway_deadline = self.gateway.as_ref().and_then(GatewayHost::next_deadline);
+        self.iter_deadlines().chain(gateway_deadline).fold(self.tick_at, Instant::min)
     }
 }

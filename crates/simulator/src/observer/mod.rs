@@ -121,6 +121,13 @@ impl Observer {
         Ok(())
     }
 
+    /// A gateway sends a round's nonce to each cell, and a replayed call can lead to it again.
+    pub(crate) fn record_round_nonce(&mut self, nonce: Nonce) {
+        let now = self.take_timestamp();
+        self.nonce_times.entry(nonce.0).or_insert(now);
+        self.wall_clocks.record_nonce(u64::MAX, nonce);
+    }
+
     pub(crate) fn record_election(
         &mut self,
         node: NodeId,

@@ -4,15 +4,17 @@
 
 use freshledger_replica::BrokenVariant;
 use freshledger_simulator::records::{CheckRace, LateWrite, RECORD_SEED_BIT};
-use freshledger_simulator::{Property, STOPPED_CLOCK_SEED_BIT, Variant, run_seed};
+use freshledger_simulator::{GatewayForgery, Property, STOPPED_CLOCK_SEED_BIT, Variant, run_seed};
 use freshledger_verifier::BrokenVariant::{
-    IgnoredUntrash, SelfSignedSizes, SinglePassRevokeAll, UnboundedAttemptLifetime,
-    UncheckedReissue, UnfencedRevokeAll, UnvalidatedAccount, UnverifiedSizes,
+    IgnoredUntrash, SelfSignedSizes, SinglePassRevokeAll, TrustedDecidedList, UnboundRoundNonce,
+    UnboundedAttemptLifetime, UncheckedReissue, UncommittedAnchor, UnfencedRevokeAll,
+    UnvalidatedAccount, UnverifiedSizes,
 };
 
 use crate::account_races::*;
 use crate::commit_positions::*;
 use crate::freshness_races::*;
+use crate::gateways::{check_after_revocation, check_during_deletion};
 use crate::late_writes::*;
 use crate::learners::*;
 use crate::records::*;
@@ -365,4 +367,21 @@ fn membership_in_the_log_needs_each_of_its_rules() {
     assert_violation(SignUnappliedTransition, Property::OneSuccessor, script);
     let script = a_decision_that_follows_a_hold_in_the_log_has_no_effect;
     assert_violation(DecideDuringHold, Property::OneSuccessor, script);
+}
+
+#[test]
+fn unbound_round_nonce_shows_a_revoked_grant() {
+    assert_violation(UnboundRoundNonce, Property::Revocation, || {
+        check_after_revocation(GatewayForgery::CachedHeads)
+    });
+}
+
+#[test]
+fn trusting_a_gateway_about_instants_allows_a_user_who_never_had_access() {
+    assert_violation(TrustedDecidedList, Property::AtomicAllow, || {
+        check_during_deletion(Some(GatewayForgery::HiddenRace)).map(drop)
+    });
+    assert_violation(UncommittedAnchor, Property::AtomicAllow, || {
+        check_during_deletion(Some(GatewayForgery::LateAnchors)).map(drop)
+    });
 }

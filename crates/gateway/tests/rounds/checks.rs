@@ -1,0 +1,169 @@
+//! Merged reads, dependent reads, anchors, links and the order of heads.
+
+use std::time::Duration;
+
+use freshledger_protocol::call::ForwardedRequest;
+use freshledger_protocol::{
+    DocumentChange, GroupChange, Identifier, NewParent, ObjectKey, Principal, WriteBody,
+};
+
+use crate::harness::*;
+
+fn build_join(group: &Identifier, user: &Principal) -> WriteBody {
+    WriteBody::Group { group: group.clone(), changes: vec![GroupChange::Add(user.clone())] }
+}
+
+/// Returns a document in cell 0 that `user` views through three folders and a group.
+fn add_hierarchy(harness: &mut Harness, user: &Principal) -> Identifier {
+    let (chain, group) = ([0, 1, 2, 0].into_iter().zip(10..), find_group(1));
+    let chain = Vec::from_iter(chain.map(|(cell, index)| find_document(cell, index)));
+    for (depth, pair) in chain.windows(2).enumerate() {
+        let ancestors = chain[depth + 2..].iter().map(ObjectKey::for_document);
+        let ancestor_hints = ancestors.chain([ObjectKey::for_group(&group)]).collect();
+        let parent = Box::new(NewParent { document: pair[1].clone(), ancestor_hints });
+        harness.cells.write(build_change(&pair[0], DocumentChange::SetParent(parent)));
+    }
+    harness.cells.write(build_grant(&chain[3], &Principal::Group(group.clone())));
+    harness.cells.write(build_join(&group, user));
+    chain[0].clone()
+}
+
+#[test]
+fn equal_checks_of_many_clients_cost_one_read() {
+    let (mut harness, document, user) = (Harness::new(), find_document(0, 0), find_user(1, 0));
+    harness.cells.write(build_grant(&document, &user));
+    assert_eq!(harness.run_checks(1, &[(&document, &user)]), [VIEWER]);
+    let before = harness.gateway.get_statistics();
+    let calls =
+        Vec::from_iter((2..200).map(|client| harness.start_checks(client, &[(&document, &user)])));
+    for call in calls {
+        assert_eq!(harness.finish_call(call), [VIEWER]);
+    }
+    let after = harness.gateway.get_statistics();
+    // The document and the account, and at most one request to each cell.
+    assert_eq!(
+        (after.round_count - before.round_count, after.read_count - before.read_count),
+        (1, 2)
+    );
+    assert!(after.request_count - before.request_count <= 3);
+}
+
+#[test]
+fn inherited_access_takes_one_part_and_two_steps() {
+    let (mut harness, user, stranger) = (Harness::new(), find_user(2, 0), find_user(2, 1));
+    let document = add_hierarchy(&mut harness, &user);
+    // The gateway's first round has no anchors.
+    assert_eq!(harness.run_checks(1, &[(&document, &user)]), [VIEWER]);
+    let call =
+        harness.start_checks(2, &[(&document, &user), (&document, &stranger), (&document, &user)]);
+    harness.flush();
+    (0..2).for_each(|_| assert!(harness.answer_requests(|_| true)));
+    assert_eq!(harness.calls[call].outcomes, [VIEWER, DENIED, VIEWER].map(Some));
+    let [part] = &harness.calls[call].parts[..] else { panic!("expected one part") };
+    assert!(!part.round.as_ref().unwrap().anchors.is_empty());
+}
+
+#[test]
+fn client_with_newer_heads_than_the_records_gets_no_anchor() {
+    let (mut harness, user) = (Harness::new(), find_user(2, 0));
+    let document = add_hierarchy(&mut harness, &user);
+    assert_eq!(harness.run_checks(1, &[(&document, &user)]), [VIEWER]);
+    assert_eq!(harness.run_checks(1, &[(&document, &user)]), [VIEWER]);
+    assert_eq!(harness.calls[1].parts[0].round.as_ref().unwrap().anchors, []);
+}
+
+#[test]
+fn call_that_arrives_during_a_round_sees_a_write_that_the_round_misses() {
+    let (mut harness, document, user) = (Harness::new(), find_document(0, 0), find_user(1, 0));
+    harness.cells.write(build_grant(&document, &user));
+    assert_eq!(harness.run_checks(1, &[(&document, &user)]), [VIEWER]);
+    let first = harness.start_checks(1, &[(&document, &user)]);
+    harness.flush();
+    harness.answer_requests(|request| get_request_cell(request) == 0);
+    harness.cells.write(build_change(&document, DocumentChange::Revoke(user.clone())));
+    let second = harness.start_checks(2, &[(&document, &user)]);
+    assert_eq!([harness.finish_call(first), harness.finish_call(second)], [[VIEWER], [DENIED]]);
+}
+
+#[test]
+fn grant_after_the_read_of_an_account_is_not_combined_with_it() {
+    let (mut harness, document, user) = (Harness::new(), find_document(0, 0), find_user(1, 0));
+    assert_eq!(harness.run_checks(1, &[(&document, &user)]), [DENIED]);
+    let call = harness.start_checks(1, &[(&document, &user)]);
+    harness.flush();
+    harness.answer_requests(|request| get_request_cell(request) == 1);
+    harness.cells.write(WriteBody::DeleteAccount(user.clone()));
+    harness.cells.write(build_grant(&document, &Principal::Anyone));
+    assert_eq!(harness.finish_call(call), [DENIED]);
+    assert_eq!(harness.gateway.get_statistics().repeated_item_count, 1);
+}
+
+#[test]
+fn check_of_a_document_that_changes_in_every_round_returns_to_its_client() {
+    let (mut harness, document, user, group) =
+        (Harness::new(), find_document(0, 0), find_user(1, 0), find_group(2));
+    harness.cells.write(build_grant(&document, &Principal::Group(group.clone())));
+    harness.cells.write(build_join(&group, &user));
+    let call = harness.start_checks(1, &[(&document, &user)]);
+    harness.flush();
+    for index in 1..10 {
+        harness.cells.write(build_grant(&document, &find_user(0, index)));
+        harness.answer_requests(|_| true);
+    }
+    assert_eq!(harness.calls[call].outcomes, [Some(Outcome::Undecided)]);
+    assert_eq!(harness.gateway.get_statistics().round_count, 2);
+}
+
+#[test]
+fn head_that_the_gateway_never_saw_is_linked() {
+    let (mut harness, document, user) = (Harness::new(), find_document(0, 0), find_user(1, 0));
+    for round in 0..3 {
+        (1..8).for_each(|index| {
+            harness.cells.write(build_grant(&document, &find_user(0, 8 * round + index)))
+        });
+        assert_eq!(harness.run_checks(1, &[(&document, &user)]), [DENIED]);
+        assert_eq!(harness.gateway.get_statistics().round_count, 1);
+        harness.restart_gateway();
+    }
+}
+
+#[test]
+fn call_that_a_later_one_overtakes_gets_its_heads_first() {
+    let (mut harness, user) = (Harness::new(), find_user(2, 0));
+    let document = add_hierarchy(&mut harness, &user);
+    assert_eq!(harness.run_checks(1, &[(&document, &user)]), [VIEWER]);
+    let is_first_step = |request: &freshledger_gateway::UpstreamRequest| {
+        matches!(request.forwarded.request, ForwardedRequest::Certified(_))
+    };
+    let slow =
+        harness.start_checks(1, &[(&document, &user), (&document, &user), (&document, &user)]);
+    harness.run_for(Duration::from_millis(20), is_first_step);
+    // It raises the head of the slow call's document.
+    let neighbor = (0..).map(|index| find_document(0, index));
+    let get_shard =
+        |id: &Identifier| ObjectKey::for_document(id).compute_shard(crate::cells::SHARD_COUNT);
+    let neighbor =
+        { neighbor }.find(|id| *id != document && get_shard(id) == get_shard(&document)).unwrap();
+    harness.cells.write(build_grant(&neighbor, &find_user(0, 5)));
+    let before = harness.gateway.get_statistics();
+    let fast = harness.start_checks(1, &[(&neighbor, &user)]);
+    harness.run_for(Duration::from_millis(20), is_first_step);
+    assert_eq!(harness.calls[fast].outcomes, [Some(DENIED)]);
+    assert_eq!(harness.calls[slow].outcomes, [None, None, None]);
+    assert_eq!(harness.finish_call(slow), [VIEWER; 3]);
+    assert_eq!(harness.gateway.get_statistics().repeated_item_count, before.repeated_item_count);
+}
+
+#[test]
+fn call_above_the_size_of_a_round_and_of_a_request_is_answered() {
+    let (mut harness, document) = (Harness::new(), find_document(0, 0));
+    let users = Vec::from_iter(
+        (0..3_000)
+            .map(|it| Principal::User(Identifier::parse("id", format!("user-{it}")).unwrap())),
+    );
+    harness.cells.write(build_grant(&document, &users[2_999]));
+    let outcomes =
+        harness.run_checks(1, &Vec::from_iter(users.iter().map(|user| (&document, user))));
+    assert!(outcomes[..2_999].iter().all(|outcome| *outcome == DENIED));
+    assert_eq!(outcomes[2_999], VIEWER);
+}

@@ -1,0 +1,7 @@
+//! A gateway between verifying clients and three cells, whose answers each test releases itself.
+
+mod cells;
+mod checks;
+mod failures;
+mod harness;
+mod shards;
