@@ -135,10 +135,6 @@ define_variants! {
     SecondDecision,
     /// The ordering shard accepts a decision during a hold.
     DecideDuringHold,
-    /// Cell 0 accepts a release during a move.
-    ReleaseWithoutFirstCell,
-    /// Cell 0 accepts a hold whose manifest does not follow its last one.
-    HoldWithoutPrevious,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

@@ -33,6 +33,17 @@ impl World {
             .collect()
     }
 
+    /// Signs the first chained manifest, as `cluster upgrade` does. No node is told.
+    pub fn sign_chained_manifest(&mut self) {
+        let manifest = self.get_manifest().clone();
+        self.environment.config.is_chained = true;
+        self.environment.publish_manifest(Manifest {
+            version: manifest.version + 1,
+            is_chained: true,
+            ..manifest
+        });
+    }
+
     /// Returns the state of the running host of `node`.
     pub fn find_host_state(&self, node: u32) -> Option<HostState> {
         Some(self.get_status(node)?.details.host?.state)

@@ -105,8 +105,12 @@ impl StateMachine {
         signed: &SignedManifest,
         record: Option<MembersRecord>,
     ) -> Result<bool, PageError> {
-        let Ok(manifest) = signed.open(&self.config.root_key) else { return Ok(false) };
-        if !manifest.is_chained || !signed.get_links().is_empty() {
+        let manifest = signed.get_unverified();
+        if record.as_ref().is_some_and(|record| !record.is_ordering_shard)
+            || !manifest.is_chained
+            || !signed.get_links().is_empty()
+            || signed.open(&self.config.root_key).is_err()
+        {
             return Ok(false);
         }
         let (shard, epoch, is_created) = (self.config.shard, batch.epoch, record.is_none());

@@ -85,8 +85,7 @@ impl RosterRules<'_> {
                 let version = self.open(signed, |it| it.cluster_id)?.version;
                 let is_moving =
                     roster.manifest.iter().any(|it| it.move_phase != MovePhase::Complete)
-                        && self.cell_index == 0
-                        && !BrokenVariant::ReleaseWithoutFirstCell.is_enabled();
+                        && self.cell_index == 0;
                 require(!is_moving, "release", "a move of shards must complete or be canceled")?;
                 next.is_held &= version < roster.hold_version;
                 next.hold_version = version.max(roster.hold_version);
@@ -145,9 +144,8 @@ impl RosterRules<'_> {
             let reason = format!("{} is not above {version_max}", manifest.version);
             return Err(InputError::new("version", reason));
         }
-        let is_successor = self.cell_index != 0
-            || last.is_some_and(|last| last.compute_digest() == *previous)
-            || BrokenVariant::HoldWithoutPrevious.is_enabled();
+        let is_successor =
+            self.cell_index != 0 || last.is_some_and(|last| last.compute_digest() == *previous);
         require(is_successor, "previous", "cell 0 has committed another manifest")
     }
 }

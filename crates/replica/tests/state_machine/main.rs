@@ -6,6 +6,7 @@ mod principal_index;
 mod records;
 mod recovery;
 mod root_activation;
+mod roster;
 mod rules;
 mod send_times;
 mod shard;

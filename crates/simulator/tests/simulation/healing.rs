@@ -6,11 +6,11 @@ use std::time::Duration;
 use freshledger_protocol::TransitionReason::{HungDisk, Operator, Silent, Slow, Spread};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    HealingBlocker, HostState, Manifest, NodeId, ReplicaState, TransitionReason,
+    FormatVersion, HealingBlocker, HostState, Manifest, NodeId, ReplicaState, TransitionReason,
 };
 use freshledger_simulator::workload::build_check;
 use freshledger_simulator::{
-    CallResult, Config, Counter, CrashKind, DiskFault, FIRST_HEALING_SEED, Fault, LinkState,
+    Call, CallResult, Config, Counter, CrashKind, DiskFault, FIRST_HEALING_SEED, Fault, LinkState,
     Statistics, Violation, World, run_seed,
 };
 use rayon::prelude::*;
@@ -303,6 +303,32 @@ fn a_hold_that_follows_a_decision_in_the_log_has_no_effect() -> ScriptResult {
     serve_until_healed(&mut world, 1)?;
     assert!(matches!(world.submit_change(1, &hold), Err(Refusal::Invalid(_))));
     assert!(!world.find_roster(0).unwrap().is_held);
+    Ok(())
+}
+
+#[test]
+fn an_upgraded_cell_heals_and_a_member_that_missed_the_upgrade_catches_up() -> ScriptResult {
+    let mut world =
+        start_with_grant(Config { format_version: FormatVersion::V3, ..Config::default() })?;
+    let successor = world.sign_replacement(5);
+    world.install_manifest(1)?;
+    world.inject_fault(Fault::Start(successor))?;
+    world.wait_until_activated(&[1, 2, 3, 4, successor])?;
+    world.sign_chained_manifest();
+    world.install_manifest(1)?;
+    assert_eq!(world.get_status(1).unwrap().manifest_version, 2);
+    world.complete_call(WRITER, &[1], Call::ActivateFormat)?;
+    crash_nodes(&mut world, &[4, 5])?;
+    world.install_manifest(1)?;
+    world.add_spare(Some(0))?;
+    world.add_spare(None)?;
+    serve_until_healed(&mut world, 1)?;
+    complete_change(&mut world, &[1], build_revocation())?;
+    world.inject_fault(Fault::Start(4))?;
+    crash_nodes(&mut world, &[successor])?;
+    world.wait_until("five active members", |world| is_healed(world, 2))?;
+    assert_eq!(world.get_status(4).unwrap().manifest_version, 3);
+    assert_eq!(run_check(&mut world, &NODES)?, DENIED);
     Ok(())
 }
 
