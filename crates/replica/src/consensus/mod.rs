@@ -150,6 +150,7 @@ impl Consensus {
         if tick.is_multiple_of(ELECTION_TICKS) {
             self.update_peers();
             self.offer_manifest();
+            self.repeat_claims();
             self.offer_manifest_to_sources();
             self.announce_learner_list();
         }

@@ -265,6 +265,19 @@ fn two_cells_that_promote_one_spare_both_heal() -> ScriptResult {
     complete_change(&mut world, &[2], build_grant())
 }
 
+#[test]
+fn a_member_whose_disk_has_lost_its_claim_is_claimed_again() -> ScriptResult {
+    let mut world = start_with_spares(0)?;
+    let spare = world.add_spare(None)?;
+    crash_nodes(&mut world, &[5])?;
+    serve_until_healed(&mut world, 1)?;
+    restart_damaged(&mut world, spare, DiskFault::RollBack)?;
+    assert_eq!(world.find_host_state(spare), Some(HostState::Empty));
+    serve_until_healed(&mut world, 1)?;
+    assert_eq!(list_retirements(&world), [(5, Silent)]);
+    Ok(())
+}
+
 /// Two members propose different replacements, and no replica applies either for a while.
 #[test]
 pub(crate) fn of_two_competing_decisions_only_the_first_is_signed() -> ScriptResult {

@@ -115,18 +115,34 @@ impl Consensus {
             let claim = Claim { start_tick: tick, retry_tick: Some(tick) };
             self.context.learners.spares.claims.insert(host, claim);
         }
-        let context = &mut self.context;
-        for host in Vec::from_iter(context.learners.spares.list_pending_claims(tick)) {
-            let claim = context.learners.spares.claims.get_mut(&host).expect("it was just listed");
+        for host in Vec::from_iter(self.context.learners.spares.list_pending_claims(tick)) {
+            let claim =
+                self.context.learners.spares.claims.get_mut(&host).expect("it was just listed");
             if claim.retry_tick <= Some(tick) {
                 claim.retry_tick = Some(tick + ELECTION_TICKS);
-                let message = LearnerMessage::Claim(
-                    context.cell_index as u32,
-                    context.manifest.clone().into(),
-                );
-                context.learners.outbox.send(host, message);
+                self.send_claim(host);
             }
         }
+    }
+
+    /// Claims each absent host again that has been a member, since its disk may have lost the claim.
+    /// The cell may need its vote, so this does not wait for a leader.
+    pub(in crate::consensus) fn repeat_claims(&mut self) {
+        let context = &self.context;
+        let live_peers = self.peers.iter().copied().filter(|peer| !self.is_silent(*peer));
+        let present = live_peers.chain(context.learners.spares.list_spares()).chain([context.node]);
+        let present_hosts = Vec::from_iter(present.map(NodeId::to_host));
+        let hosts = context.learners.roster.list_shared_spares().map(|it| it.host).filter(|host| {
+            context.cell.find_member_of_any_epoch(*host).is_some() && !present_hosts.contains(host)
+        });
+        Vec::from_iter(hosts).into_iter().for_each(|host| self.send_claim(host));
+    }
+
+    fn send_claim(&mut self, host: NodeId) {
+        let context = &mut self.context;
+        let claim =
+            LearnerMessage::Claim(context.cell_index as u32, context.manifest.clone().into());
+        context.learners.outbox.send(host, claim);
     }
 
     /// Prefers an untried host, then a zone that answers, then the zone with the fewest nodes.
