@@ -355,7 +355,12 @@ pub(super) fn estimate_record_bytes(record: &ProvenRead) -> usize {
         Principal::Anyone | Principal::Link(_) => 0,
     });
     let parent_bytes = record.parent().map_or(0, |parent| parent.document.as_str().len());
-    RESULT_BYTES + size_of_val(record.entries()) + id_bytes.sum::<usize>() + parent_bytes
+    let reverse_bytes =
+        record.reverse_records().iter().map(|it| size_of_val(it) + it.target.as_str().len());
+    RESULT_BYTES
+        + size_of_val(record.entries())
+        + id_bytes.chain(reverse_bytes).sum::<usize>()
+        + parent_bytes
 }
 
 /// Estimates the memory of `check` between two steps.

@@ -1,4 +1,4 @@
-//! The ancestors and memberships that some checks of a call have read, for its other checks.
+//! The ancestors, memberships and reverse records that some checks of a call have read, for its other checks.
 //!
 //! Their nonces were created after the call began, and the verifier applies the interval rule to them
 //! as to a check's own results. Documents and accounts are not kept: a later round's grants are often
@@ -35,19 +35,7 @@ impl SharedResults {
         checks: &[CheckState],
         share: &mut BudgetShare<'_>,
     ) {
-        let (Read::Access { position, .. } | Read::Entry { position, .. }, [_, _, ..]) =
-            (result.read(), checks)
-        else {
-            return;
-        };
-        let repeated_positions = self.repeated_positions.get_or_insert_with(|| {
-            let positions = checks.iter().filter_map(|state| match state {
-                CheckState::Running(running) => Some(running.check.get_query().get_position()),
-                CheckState::Finished(_) => None,
-            });
-            positions.duplicates().collect()
-        });
-        if !repeated_positions.contains(position) {
+        if checks.len() < 2 || !self.is_needed_again(result.read(), checks) {
             return;
         }
         result.cache_group_keys();
@@ -60,6 +48,26 @@ impl SharedResults {
             self.held_bytes + result_bytes - replaced.as_ref().map_or(0, estimate_shared_bytes);
         share.set_held_bytes(&mut self.held_bytes, byte_count);
         self.largest_bytes = self.largest_bytes.max(result_bytes);
+    }
+
+    fn is_needed_again(&mut self, read: &Read, checks: &[CheckState]) -> bool {
+        let position = match read {
+            // The edges between groups serve the checks of any account.
+            Read::Reverse { .. } | Read::Subgroups { .. } => return true,
+            Read::Entry { position, .. } if position.section == EntryPosition::FIRST.section => {
+                return true;
+            }
+            Read::Access { position, .. } | Read::Entry { position, .. } => position,
+            _ => return false,
+        };
+        let repeated_positions = self.repeated_positions.get_or_insert_with(|| {
+            let positions = checks.iter().filter_map(|state| match state {
+                CheckState::Running(running) => Some(running.check.get_query().get_position()),
+                CheckState::Finished(_) => None,
+            });
+            positions.duplicates().collect()
+        });
+        repeated_positions.contains(position)
     }
 
     pub(super) fn clear_results(&mut self, share: &mut BudgetShare<'_>) {
