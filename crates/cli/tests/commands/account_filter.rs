@@ -1,12 +1,17 @@
-//! Accounts' deletions without the account filter.
+//! Accounts' deletions without the account filter, and its end in an upgrade.
 
 use freshledger_client::Decision;
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::account_filter::{FilterChange, FilterStage};
-use freshledger_protocol::{GroupChange, NodeId, Principal, ShardId, WriteBody};
+use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{
+    GroupChange, Identifier, NodeId, ObjectKey, Principal, Read, RequestId, ShardId, Write,
+    WriteBody,
+};
 
-use crate::raw_connection::find_document;
+use crate::raw_connection::{RawConnection, find_document};
 use crate::support::TestCluster;
+use crate::upgrade::start_old_cluster;
 
 const SHARD_COUNT: u8 = 4;
 /// In the first cell. The users' shard is in the second.
@@ -61,4 +66,66 @@ async fn removal_from_a_group_cannot_complete_a_filter_that_lacks_a_deleted_acco
         assert_eq!(client.check(&document, &user).await.unwrap().decision, Decision::Denied);
     }
     output.expect_error(2, "reserved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ledger_with_a_complete_filter_gives_the_same_answers_throughout_its_upgrade() {
+    let cluster = start_old_cluster(10);
+    for (shard, node) in [(ShardId(0), NodeId(1)), (ShardId(1), NodeId(6))] {
+        let body =
+            FilterChange::build_write(shard, 2, &[FilterChange::Raise(FilterStage::Complete)]);
+        let write = Write {
+            request_id: RequestId([1; 16]),
+            base_size: 0,
+            if_version: None,
+            actor: None,
+            body,
+        };
+        let request = ShardRequest { writes: vec![write], ..ShardRequest::new(shard, 0) };
+        RawConnection::open(&cluster, node, "admin").await.fetch_answer(request).await;
+    }
+    cluster.run_script(
+        "set-parent plan team; set-parent team root; grant root group:staff commenter; \
+         group add group:staff user:bob; group add group:staff user:suspended; \
+         grant team user:deleted owner; suspend-account user:suspended; delete-account user:deleted",
+    );
+    let expected = [
+        ("ann", "editor"),
+        ("bob", "commenter"),
+        ("suspended", ""),
+        ("deleted", ""),
+        ("other", ""),
+    ];
+    let checks = expected.map(|(user, _)| {
+        (Identifier::parse("id", "plan").unwrap(), format!("user:{user}").parse().unwrap())
+    });
+    let client = cluster.open_client().await;
+    let assert_answers = async || {
+        let roles =
+            client.check_many(&checks).await.into_iter().map(|it| it.unwrap().decision.role());
+        assert_eq!(Vec::from_iter(roles), expected.map(|(_, role)| role.parse().ok()));
+    };
+    let read_stage = async || {
+        let object = ObjectKey::for_first_account(ShardId(0));
+        let read = Read::Mark { object, fingerprint: Fingerprint::for_account(&object) };
+        client.read(read).await.unwrap().filter_stage().unwrap()
+    };
+    assert_answers().await;
+    assert_eq!(read_stage().await, FilterStage::Complete);
+    std::thread::scope(|scope| {
+        let upgrade = scope.spawn(|| cluster.run_script("cluster upgrade --dir ."));
+        while !upgrade.is_finished() {
+            tokio::task::block_in_place(|| {
+                tokio::runtime::Handle::current().block_on(assert_answers())
+            });
+        }
+    });
+    assert_eq!(read_stage().await, FilterStage::Absent);
+    assert_answers().await;
+    // These writes convert each header.
+    cluster.run_script(
+        "grant plan user:new viewer; grant team user:new viewer; grant root user:new viewer; \
+         group add group:staff user:new; audit",
+    );
+    assert_answers().await;
 }
