@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -11,11 +12,11 @@ import urllib.request
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict, dataclass
+from itertools import cycle
 from pathlib import Path
 
-# The cell and zone of each node. Zone a is the one that fails, which leaves 3, 3 and 4 members.
-LIVE_LAYOUT = [(cell, zone) for cell, zones in enumerate(["bbc", "bcc", "bbcc"]) for zone in zones]
-LOST_LAYOUT = [(cell, "a") for cell in (0, 0, 1, 1, 2)]
+# The zones of each cell's members, which repeat. Zone a is the one that fails.
+CELL_ZONES = ["aabbc", "aabcc", "abbcc"]
 SHARD_COUNT = 64
 SEGMENT_LEAF_COUNT = 65_536
 # About 3.3 GB of leaves.
@@ -30,10 +31,13 @@ S3_IDENTITY = {
 
 @dataclass(frozen=True)
 class Node:
+    """The cluster assigns another id to a spare or a gateway, which `enroll_hosts` returns."""
+
     id: int
     host: str
-    cell: int
+    cell: int | None
     zone: str
+    role: str = "voter"
 
     @property
     def port(self) -> int:
@@ -47,15 +51,19 @@ class Node:
     @property
     def archive_port(self) -> int:
         """The first of the eight ports of the node's S3 server."""
-        return 7500 + 8 * self.id
+        return 10_000 + 8 * self.id
 
 
 @dataclass(frozen=True)
 class Deployment:
     live_servers: list[str]
     lost_servers: list[str]
+    spare_servers: list[str]
+    gateway_servers: list[str]
     load_machines: list[str]
+    cell_count: int
     record_count: int
+    dataset: str
     scale: float
     has_s3_archive: bool
     listen_ip: str
@@ -65,12 +73,38 @@ class Deployment:
         return Deployment(**json.loads((directory / "deployment.json").read_text()))
 
     def list_nodes(self) -> list[Node]:
-        pairs = zip(self.live_servers + self.lost_servers, LIVE_LAYOUT + LOST_LAYOUT, strict=False)
-        return [Node(index + 1, host, *layout) for index, (host, layout) in enumerate(pairs)]
+        """Lists the live voters, the lost ones, the spares and the gateways.
+
+        The live servers alternate between zones b and c, and a zone's servers take turns.
+        """
+        servers = {
+            "a": cycle(self.lost_servers),
+            "b": cycle(self.live_servers[0::2]),
+            "c": cycle(self.live_servers[1::2]),
+        }
+        cells = zip(range(self.cell_count), cycle(CELL_ZONES))
+        seats = sorted(
+            ((cell, zone) for cell, zones in cells for zone in zones), key=lambda it: it[1] == "a"
+        )
+        hosts: list[tuple[str, int | None, str, str]]
+        hosts = [(next(servers[zone]), cell, zone, "voter") for cell, zone in seats]
+        for index, host in enumerate(self.spare_servers):
+            turn, cell = divmod(index, self.cell_count)
+            hosts.append((host, cell, "bca"[turn % 3], "spare"))
+        for index, host in enumerate(self.gateway_servers):
+            hosts.append((host, None, "bc"[index % 2], "gateway"))
+        return [Node(index + 1, *host) for index, host in enumerate(hosts)]
+
+    def list_voters(self) -> list[Node]:
+        return [node for node in self.list_nodes() if node.role == "voter"]
 
     def list_live_nodes(self) -> list[Node]:
         """A server that fails later is added to `lost_servers` in deployment.json."""
         return [node for node in self.list_nodes() if node.host not in self.lost_servers]
+
+    def list_archiving_nodes(self) -> list[Node]:
+        nodes = self.list_live_nodes() if self.has_s3_archive else []
+        return [node for node in nodes if node.role != "gateway"]
 
     def get_archive_host(self, node: Node) -> str:
         return self.load_machines[-node.id % len(self.load_machines)]
@@ -81,13 +115,29 @@ class Deployment:
         topology = directory / "topology.toml"
         entries = (
             f'[[nodes]]\naddress = "{node.host}:{node.port}"\nzone = "{node.zone}"\n'
+            f'peer_address = "{node.host}:{node.port + 1}"\nmetrics_port = {node.port + 2}\n'
             f'cell = {node.cell}\nruntime_root = "{runtime_root}"\n'
-            for node in self.list_nodes()
+            for node in self.list_voters()
         )
         settings = "[settings.storage]\nlocal_leaves_mib = 256\n" if self.has_s3_archive else ""
         topology.write_text("".join(entries) + settings)
         options = [f"--dir={directory}/cluster", f"--shards={SHARD_COUNT}"]
         subprocess.run([program, "cluster", "init", *options, "--topology", topology], check=True)
+
+    def enroll_hosts(self, directory: Path, program: Path) -> dict[int, int]:
+        """Adds the spares and gateways to the running cluster, and returns their ids in it."""
+        host_ids = {}
+        for node in self.list_nodes()[len(self.list_voters()) :]:
+            command = [str(program), "cluster", f"add-{node.role}", f"--dir={directory}/cluster"]
+            command += [f"--address={node.host}:{node.port}", f"--zone={node.zone}", "--json"]
+            command += [f"--peer-address={node.host}:{node.port + 1}"]
+            command += [] if node.cell is None else [f"--cell={node.cell}"]
+            report = json.loads(subprocess.check_output(command))
+            config = Path(report["config"])
+            pattern = r'(?m)^(metrics_listen_address = ".*:)\d+"'
+            config.write_text(re.sub(pattern, rf'\g<1>{node.port + 2}"', config.read_text()))
+            host_ids[node.id] = report["id"]
+        return host_ids
 
 
 def wait_until(is_done: Callable[[], bool], description: str, timeout_seconds: float) -> None:
@@ -195,13 +245,13 @@ class Server:
 
     def __init__(self, deployment: Deployment, node: Node, work_directory: Path) -> None:
         self.deployment, self.node = deployment, node
-        self.process = Daemon(work_directory / "node")
-        self.probe = Daemon(work_directory / "probe")
+        self.process = Daemon(work_directory / f"node-{node.id}")
+        self.probe = Daemon(work_directory / f"probe-{node.id}")
 
-    def install_files(self, cluster_directory: Path) -> None:
+    def install_files(self, node_directory: Path) -> None:
         directory = self.process.directory
-        shutil.copytree(cluster_directory / f"nodes/{self.node.id}", directory)
-        if self.deployment.has_s3_archive and self.node.zone != "a":
+        shutil.copytree(node_directory, directory)
+        if self.node in self.deployment.list_archiving_nodes():
             endpoint = f"{self.deployment.get_archive_host(self.node)}:{self.node.archive_port}"
             with (directory / "node.toml").open("a") as config:
                 config.write(
@@ -212,7 +262,8 @@ class Server:
 
     def move_logs(self, log_directory: Path) -> None:
         """Frees the data volume for the state. The stopped node must have run once."""
-        log_directory.mkdir(parents=True, exist_ok=True)
+        log_directory /= self.process.directory.name
+        log_directory.mkdir(parents=True)
         for shard in self.process.directory.glob("data/shards/*"):
             (shard / "log").symlink_to(shutil.move(shard / "log", log_directory / shard.name))
 
@@ -221,7 +272,7 @@ class Server:
         peers = [
             f"--peer={peer.probe_address}"
             for peer in self.deployment.list_live_nodes()
-            if peer.cell == self.node.cell and peer != self.node
+            if peer.cell == self.node.cell and peer != self.node and peer.role == "voter"
         ]
         listen = f"--listen={self.deployment.listen_ip}:{self.node.port + 3}"
         self.probe.start(programs / "freshledger-bench", "probe", listen, *peers)

@@ -6,6 +6,8 @@ at once, each with its own --host. The first load machine prints and saves the r
 """
 
 import argparse
+import json
+import shutil
 import signal
 import subprocess
 import sys
@@ -14,8 +16,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from deployment import (
-    LIVE_LAYOUT,
-    LOST_LAYOUT,
     Daemon,
     Deployment,
     Server,
@@ -55,7 +55,7 @@ SCENARIOS = {
     # The control for the fleet's latencies: one restore for each load machine.
     "fleet": Scenario(client_count=0, arrival_seconds=5),
 }
-STEPS_HELP = f"""install: start the S3 servers and all 15 nodes, after which you cut off zone a;
+STEPS_HELP = f"""install: start the S3 servers and all nodes, after which you cut off zone a;
 load: write the records; use=DIRECTORY: take other programs; follow it with restart;
 restart: restart the live nodes, and wait until their caches are warm; stop: end all processes;
 a scenario: {", ".join(SCENARIOS)}. `cold` restarts the nodes too"""
@@ -71,14 +71,15 @@ class Host:
         self.parts_directory: Path = options.work_directory / "parts"
         self.parts_directory.mkdir(parents=True, exist_ok=True)
         nodes = [node for node in deployment.list_nodes() if node.host == self.name]
-        self.server = Server(deployment, nodes[0], options.work_directory) if nodes else None
+        self.servers = [Server(deployment, node, options.work_directory) for node in nodes]
+        self.host_ids_path: Path = self.parts_directory / "host-ids"
         machines = deployment.load_machines
         if not nodes and self.name not in machines:
             sys.exit(f"--host {self.name} is not in {options.directory}/deployment.json")
         self.archives = {
             node: Daemon(options.work_directory / f"archive-{node.id}")
-            for node in deployment.list_live_nodes()
-            if deployment.has_s3_archive and deployment.get_archive_host(node) == self.name
+            for node in deployment.list_archiving_nodes()
+            if deployment.get_archive_host(node) == self.name
         }
         self.is_first = self.name == machines[0]
         if self.is_first:
@@ -103,15 +104,15 @@ class Host:
         elif self.name in self.deployment.lost_servers:
             return
         elif step == "load":
-            if not self.server:
+            if not self.servers:
                 self.load_records()
             self.wait_for_hosts("loaded", LOAD_TIMEOUT_SECONDS)
         elif step == "restart":
-            if self.server:
-                self.server.stop_processes(signal.SIGTERM)
-            self.start_nodes()
-            if self.server:
-                self.server.wait_until_warm()
+            for server in self.servers:
+                server.stop_processes(signal.SIGTERM)
+            self.start_nodes(self.servers)
+            for server in self.servers:
+                server.wait_until_warm()
             self.wait_for_hosts("warm", 400)
         else:
             self.run_scenario(SCENARIOS[step])
@@ -122,27 +123,52 @@ class Host:
             start_archive(daemon, node, program, listen_ip, self.options.log_directory)
         for node in self.archives:
             wait_for_archive(node)
-        if self.server:
-            self.server.install_files(self.options.directory / "cluster")
-        self.start_nodes()
-        if self.options.log_directory and self.name not in self.deployment.lost_servers:
-            if self.server:
-                self.server.stop_processes(signal.SIGTERM)
-                self.server.move_logs(self.options.log_directory)
+        voters = [server for server in self.servers if server.node.role == "voter"]
+        for server in voters:
+            server.install_files(self.options.directory / f"cluster/nodes/{server.node.id}")
+        self.start_nodes(voters)
+        if self.name in self.deployment.lost_servers:
+            return
+        self.install_added_hosts([server for server in self.servers if server not in voters])
+        if self.options.log_directory:
+            for server in self.servers:
+                server.stop_processes(signal.SIGTERM)
+                server.move_logs(self.options.log_directory)
             self.run_name += "-again"
-            self.start_nodes()
+            self.start_nodes(self.servers)
 
-    def start_nodes(self) -> float:
+    def install_added_hosts(self, servers: list[Server]) -> None:
+        """The first load machine enrolls the spares and gateways, and serves their directories."""
+        directory = self.options.directory
+        if self.is_first:
+            host_ids = self.deployment.enroll_hosts(directory, self.programs / "freshledger")
+            for node_id, host_id in host_ids.items():
+                archive = str(self.parts_directory / f"node-{node_id}")
+                shutil.make_archive(archive, "tar", directory / f"cluster/nodes/{host_id}")
+            self.host_ids_path.write_text(json.dumps(host_ids))
+        self.wait_for_hosts("enrolled", 400)
+        if not self.is_first:
+            self.host_ids_path.write_bytes(self.rendezvous.download_part(self.host_ids_path.name))
+        for server in servers:
+            path = self.parts_directory / f"node-{server.node.id}.tar"
+            path.write_bytes(self.rendezvous.download_part(path.name))
+            shutil.unpack_archive(path, path.with_suffix(""))
+            server.install_files(path.with_suffix(""))
+        self.run_name += "-added"
+        self.start_nodes(servers)
+
+    def start_nodes(self, servers: list[Server]) -> float:
         """Returns when the last node became ready."""
         self.wait_for_hosts("stopped")
-        if self.server:
-            self.server.start_processes(self.programs)
-            self.server.wait_until_ready()
+        for server in servers:
+            server.start_processes(self.programs)
+        for server in servers:
+            server.wait_until_ready()
         return self.wait_for_hosts("ready")
 
     def stop_processes(self) -> None:
-        if self.server:
-            self.server.stop_processes()
+        for server in self.servers:
+            server.stop_processes()
         for daemon in self.archives.values():
             daemon.stop()
 
@@ -154,12 +180,18 @@ class Host:
             f"--config={self.options.directory}/cluster/client.toml",
             f"--records={self.deployment.record_count}",
             f"--part={machines.index(self.name)}/{len(machines)}",
+            # Release 0.3.0 has no such option.
+            *(
+                []
+                if self.deployment.dataset == "flat"
+                else [f"--dataset={self.deployment.dataset}"]
+            ),
         ]
 
     def load_records(self) -> None:
-        nodes = self.deployment.list_live_nodes()
+        nodes = self.deployment.list_archiving_nodes()
         with subprocess.Popen(self.build_command("load")) as loader:
-            while self.deployment.has_s3_archive and loader.poll() is None:
+            while nodes and loader.poll() is None:
                 pace_loader(loader.pid, nodes)
         if loader.returncode != 0:
             sys.exit(f"the loader exited with {loader.returncode}; repeat the step `load`")
@@ -174,7 +206,10 @@ class Host:
             --write-rate={int(scenario.write_rate * scale)} --warmup={WARMUP_SECONDS}s""".split()
         command += ["--wait-for-start", f"--output={output}"]
         command += [] if scenario.has_floor else ["--no-floor"]
-        command += [f"--probe={it.id}={it.probe_address}" for it in deployment.list_live_nodes()]
+        host_ids = json.loads(self.host_ids_path.read_text())
+        for node in deployment.list_live_nodes():
+            command.append(f"--probe={host_ids.get(str(node.id), node.id)}={node.probe_address}")
+        command += self.options.generator_options
         process = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
@@ -183,27 +218,28 @@ class Host:
         return process
 
     def run_scenario(self, scenario: Scenario) -> None:
-        server, output = self.server, self.parts_directory / f"{self.run_name}.{self.name}.json"
-        generator = None if server else self.start_generator(scenario, output)
+        servers, output = self.servers, self.parts_directory / f"{self.run_name}.{self.name}.json"
+        generator = None if servers else self.start_generator(scenario, output)
         load_time = self.wait_for_hosts("prepared") + START_DELAY_SECONDS
         if scenario.is_cold:
-            if server:
+            for server in servers:
                 server.stop_processes()
                 server.evict_files()
-            load_time = self.start_nodes() + COLD_START_SECONDS - WARMUP_SECONDS
-        if server and server.node.id in scenario.slow_node_ids:
-            server.limit_cpus(0.5)
+            load_time = self.start_nodes(servers) + COLD_START_SECONDS - WARMUP_SECONDS
+        for server in servers:
+            if server.node.id in scenario.slow_node_ids:
+                server.limit_cpus(0.5)
         if generator:
             generator.communicate(f"{load_time}\n")
             if output.exists() and not self.is_first:
                 self.rendezvous.upload_part(output)
                 output.unlink()
         self.wait_for_hosts("finished", 300)
-        if server:
+        for server in servers:
             server.limit_cpus(1)
         if self.is_first:
             self.save_reports()
-        if server and scenario.is_cold:
+        for server in servers if scenario.is_cold else []:
             server.wait_until_warm()
         self.wait_for_hosts("reported", 400)
 
@@ -235,9 +271,12 @@ def parse_options() -> argparse.Namespace:
         command.add_argument("directory", type=parse_path)
         programs_help = "a directory with freshledger and freshledger-bench"
         command.add_argument("--programs", type=parse_path, required=True, help=programs_help)
-    init.add_argument("--live-servers", nargs=len(LIVE_LAYOUT), required=True, metavar="HOST")
-    init.add_argument("--lost-servers", nargs=len(LOST_LAYOUT), required=True, metavar="HOST")
-    init.add_argument("--load-machines", nargs="+", required=True, metavar="HOST")
+    for option in ("--live-servers", "--lost-servers", "--load-machines"):
+        init.add_argument(option, nargs="+", required=True, metavar="HOST")
+    for option in ("--spare-servers", "--gateway-servers"):
+        init.add_argument(option, nargs="+", default=[], metavar="HOST")
+    init.add_argument("--cells", type=int, default=3, help="servers may run several nodes")
+    init.add_argument("--dataset", choices=["flat", "hierarchy"], default="flat")
     init.add_argument("--records", type=int, default=1_000_000_000)
     init.add_argument("--scale", type=float, default=1.0, help="multiplies clients and rates")
     init.add_argument("--s3-archive", action="store_true", help="archive on the load machines")
@@ -249,6 +288,13 @@ def parse_options() -> argparse.Namespace:
     run.add_argument("--log-directory", type=parse_path, help="a second volume for logs and S3")
     run.add_argument("--output-directory", type=parse_path, default=Path.cwd())
     run.add_argument("--s3-program", default="weed", help="SeaweedFS, for --s3-archive")
+    run.add_argument(
+        "--generator-option",
+        dest="generator_options",
+        action="append",
+        default=[],
+        help="for `freshledger-bench herd`, as in --generator-option=--route=direct",
+    )
     run.add_argument("--label", default="run", help="begins the names of the reports")
     return parser.parse_args()
 
@@ -256,10 +302,14 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     if options.command == "init":
-        hosts = (options.live_servers, options.lost_servers, options.load_machines)
-        settings = (options.records, options.scale, options.s3_archive, options.listen_ip)
+        deployment = Deployment(
+            *(options.live_servers, options.lost_servers),
+            *(options.spare_servers, options.gateway_servers, options.load_machines),
+            *(options.cells, options.records, options.dataset, options.scale),
+            *(options.s3_archive, options.listen_ip),
+        )
         program = options.programs / "freshledger"
-        Deployment(*hosts, *settings).create_files(options.directory, program, options.runtime_root)
+        deployment.create_files(options.directory, program, options.runtime_root)
         return
     host = Host(options)
     for step_index, step in enumerate(options.steps):

@@ -1,6 +1,7 @@
-"""Barriers for the hosts of a benchmark, and the collection of their result files.
+"""Barriers for the hosts of a benchmark, and the exchange of their files.
 
-The first load machine serves both, without authentication.
+The first load machine serves both without authentication, including the keys of spares and
+gateways. Use it only on a private network.
 """
 
 import socketserver
@@ -47,10 +48,15 @@ class RendezvousServer:
         (self.parts_directory / Path(name).name).write_bytes(zlib.decompress(compressed_contents))
         return True
 
+    def load_part(self, name: str) -> bytes:
+        return (self.parts_directory / Path(name).name).read_bytes()
+
 
 class RendezvousClient:
     def __init__(self, server_host: str, own_host: str) -> None:
-        self.proxy = xmlrpc.client.ServerProxy(f"http://{server_host}:{PORT}")
+        self.proxy = xmlrpc.client.ServerProxy(
+            f"http://{server_host}:{PORT}", use_builtin_types=True
+        )
         self.own_host = own_host
 
     def wait_for_hosts(self, barrier: str, timeout_seconds: float = 180) -> float:
@@ -68,3 +74,8 @@ class RendezvousClient:
 
     def upload_part(self, path: Path) -> None:
         self.proxy.save_part(path.name, zlib.compress(path.read_bytes()))
+
+    def download_part(self, name: str) -> bytes:
+        contents = self.proxy.load_part(name)
+        assert isinstance(contents, bytes)
+        return contents
