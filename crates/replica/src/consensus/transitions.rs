@@ -54,9 +54,13 @@ impl Consensus {
             MembershipChange::Remove(signed) => MembershipCommand::Remove(signed),
             MembershipChange::Hold(signed) => MembershipCommand::Hold(signed),
             MembershipChange::Release(signed) => MembershipCommand::Release(signed),
+            // No member would sign it.
+            MembershipChange::Replace { .. } if !self.get_fenced_shards().is_empty() => {
+                return Err(Refusal::for_fenced_shard());
+            }
             MembershipChange::Replace { retired, successor } => {
                 let mut remaining = self.context.cell.clone();
-                remaining.members.retain(|member| member.id != retired);
+                remaining.members.retain(|it| it.id != retired && self.is_reported_active(it.id));
                 let active_count = self.count_active_members(&remaining);
                 if active_count < QUORUM {
                     return Err(MembershipError::TooFewActiveMembers(active_count).into());

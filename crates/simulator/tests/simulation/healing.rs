@@ -6,9 +6,10 @@ use std::time::Duration;
 use freshledger_protocol::TransitionReason::{HungDisk, Operator, Silent, Slow, Spread};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    FormatVersion, HealingBlocker, HostState, Manifest, NodeId, ReplicaState, TransitionReason,
+    DocumentChange, FormatVersion, HealingBlocker, HostState, Manifest, NodeId, ReplicaState, Role,
+    TransitionReason,
 };
-use freshledger_simulator::workload::build_check;
+use freshledger_simulator::workload::{build_check, build_user};
 use freshledger_simulator::{
     Call, CallResult, Config, Counter, CrashKind, DiskFault, FIRST_HEALING_SEED, Fault, LinkState,
     Statistics, Violation, World, run_seed,
@@ -202,6 +203,84 @@ fn a_replacement_completes_after_any_fault_at_any_step() {
         let result = run_case(index, Duration::from_millis(delay_ms));
         assert_eq!(result, Ok(()), "fault {index} after {delay_ms} ms");
     });
+}
+
+#[test]
+fn requests_wait_for_the_new_epoch_instead_of_being_refused() -> ScriptResult {
+    let mut world = start_with_spares(1)?;
+    [READER, WRITER].into_iter().try_for_each(|client| connect_client(&mut world, client, &[2]))?;
+    NODES.iter().try_for_each(|it| world.inject_fault(Fault::DelayApplies(*it, SECOND / 50)))?;
+    assert_eq!(world.submit_change(1, &world.build_replacement(5, 6)), Ok(false));
+    world.wait_until("an inactive replica", |world| {
+        world.get_status(2).unwrap().replicas[0].state != ReplicaState::Active
+    })?;
+    let refusal_count = world.collect_statistics().get_count(Counter::Refusal);
+    let check = start_check(&mut world, &[2]);
+    complete_change(
+        &mut world,
+        &[2],
+        build_write(DocumentChange::Grant(build_user(1), Role::Viewer)),
+    )?;
+    assert_eq!(world.wait_for_result(check)?, ALLOWED);
+    assert_eq!(world.collect_statistics().get_count(Counter::Refusal), refusal_count);
+    Ok(())
+}
+
+#[test]
+fn a_client_and_a_member_that_missed_a_hundred_replacements_follow_the_chain() -> ScriptResult {
+    let mut world = start_with_spares(2)?;
+    crash_nodes(&mut world, &[1])?;
+    for link_count in 1..=100 {
+        let is_ready = |world: &World, host| world.find_host_state(host) == Some(HostState::Ready);
+        world.wait_until("a ready spare", |world| (2..=7).any(|host| is_ready(world, host)))?;
+        let spare = (2..=7).find(|host| is_ready(&world, *host)).unwrap();
+        let retired = world.list_members()[(link_count - 1) % 5];
+        assert!(world.commit_change(0, &world.build_replacement(retired, spare), 5 * SECOND)?);
+        world.wait_until("five active members", |world| is_healed(world, link_count))?;
+    }
+    complete_change(&mut world, &[2], build_revocation())?;
+    assert_eq!(run_check(&mut world, &[1, 2, 3, 4, 5, 6, 7])?, DENIED);
+    world.inject_fault(Fault::Start(1))?;
+    world.wait_until("a spare", |world| world.find_host_state(1) == Some(HostState::Ready))
+}
+
+#[test]
+fn vouchers_recover_a_healed_cell_that_has_lost_three_disks() -> ScriptResult {
+    let mut world = start_with_spares(2)?;
+    crash_nodes(&mut world, &[5])?;
+    serve_until_healed(&mut world, 1)?;
+    complete_change(&mut world, &[1], build_revocation())?;
+    let members = world.list_members();
+    world.wait_until_current(&members)?;
+    world.lose_disks(&members[..3])?;
+    world.run_for(40 * SECOND)?;
+    assert_eq!(run_check(&mut world, &members)?, CallResult::Unknown);
+    members[3..].iter().try_for_each(|node| world.vouch_for_node(*node))?;
+    world.wait_until("five active members", |world| is_healed(world, 1))?;
+    assert_eq!(list_retirements(&world), [(5, Silent)]);
+    crash_nodes(&mut world, &[1])?;
+    world.wait_until("five active members", |world| is_healed(world, 2))?;
+    assert_eq!(run_check(&mut world, &members)?, DENIED);
+    Ok(())
+}
+
+#[test]
+fn a_fenced_cell_replaces_no_member() -> ScriptResult {
+    let mut other_world = start_with_spares(2)?;
+    complete_change(&mut other_world, &[1], build_revocation())?;
+    let mut world = start_with_spares(2)?;
+    world.report_lost_history(&[4, 5], &other_world.collect_evidence(WRITER));
+    world.run_for(SECOND)?;
+    crash_nodes(&mut world, &[4, 5])?;
+    assert_eq!(
+        world.submit_change(1, &world.build_replacement(5, 6)),
+        Err(Refusal::for_fenced_shard())
+    );
+    world.run_for(20 * SECOND)?;
+    assert_eq!(find_blocker(&world, 1), Some(HealingBlocker::TooFewActiveMembers));
+    assert_eq!(list_retirements(&world), []);
+    assert_eq!(run_check(&mut world, &NODES)?, CallResult::Unknown);
+    Ok(())
 }
 
 #[test]
