@@ -72,6 +72,9 @@ pub enum Unavailable {
     /// The node does not speak the client's wire version.
     #[error("node {0} is older than this client; upgrade the nodes before the clients")]
     OutdatedNode(NodeId),
+    /// Another backfill has begun, or a recovery may have lost records of this one.
+    #[error("a recovery or another backfill has outdated this backfill")]
+    BackfillOutdated,
     /// The node refused the request.
     #[error("node {0}: {1}")]
     Refused(NodeId, Refusal),

@@ -32,9 +32,9 @@ mod tokio_runtime;
 mod trace;
 
 pub use api::{
-    AncestorHeaders, BudgetedClient, CheckBudget, DeletionPolicy, LeafPage, ListingStream,
-    ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus, is_fence_principal,
-    load_cursor, save_cursor, validate_account_id,
+    AncestorHeaders, Backfill, BackfillPosition, BudgetedClient, CheckBudget, DeletionPolicy,
+    GroupPage, LeafPage, ListingStream, ObjectSummary, Receipt, Restored, RevocationSummary,
+    TargetStatus, is_fence_principal, load_cursor, save_cursor, validate_account_id,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};

@@ -1,6 +1,6 @@
 //! The state that a client's calls, its engine and its background tasks share.
 
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use freshledger_compact::Dictionary;
@@ -15,7 +15,7 @@ use freshledger_verifier::{
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::api::ReceiptTime;
+use crate::api::{ReceiptTime, RemovedEdges};
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::fork_report_state::{ForkReports, ReportedHeads};
@@ -61,6 +61,9 @@ pub(crate) struct ClientState {
     /// Rises with each change of the tracker's manifest, and is readable without the lock.
     pub(crate) manifest_revision: AtomicU64,
     pub(crate) parent_hints: ParentHints,
+    /// Whether any shard has proven that it has an index of reverse records.
+    pub(crate) has_index: AtomicBool,
+    pub(crate) removed_edges: Mutex<RemovedEdges>,
     /// The nodes whose connections the engine must close at its next step without jobs.
     pub(crate) avoided_nodes: Mutex<Vec<NodeId>>,
     pub(crate) dictionary: Dictionary,
@@ -116,6 +119,8 @@ impl ClientState {
             disputed_manifest: watch::Sender::default(),
             manifest_revision: AtomicU64::new(0),
             parent_hints: ParentHints::default(),
+            has_index: AtomicBool::new(false),
+            removed_edges: Mutex::default(),
             avoided_nodes: Mutex::default(),
             dictionary: Dictionary::default(),
             clock_alert: ClockAlert::default(),

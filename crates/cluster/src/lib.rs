@@ -5,6 +5,7 @@
 
 mod address;
 mod admin;
+mod backfill;
 mod backup;
 mod cell_changes;
 mod cell_report;

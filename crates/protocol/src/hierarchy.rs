@@ -15,7 +15,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::Key;
 
-use crate::{Entry, Identifier, ObjectKey, ObjectKind, Principal, ShardId};
+use crate::account_filter::build_filter_write;
+use crate::{Entry, Identifier, ObjectKey, ObjectKind, Principal, ShardId, WriteBody};
 
 /// A reverse record or a departure record. It is encoded like the [`Entry`] of a group with the id
 /// `target`, so that it is packed like one.
@@ -96,7 +97,7 @@ pub enum IndexWrite {
     },
     /// Is rejected if the edge exists, and otherwise counts as a write to its key.
     ConfirmAbsent(Edge),
-    /// Removes the reverse record of each edge, if it has the given `written_index`.
+    /// Removes the reverse record of each edge, unless its `written_index` exceeds the given one.
     PruneReverse {
         /// The shard of each edge's member.
         shard: ShardId,
@@ -114,7 +115,7 @@ pub enum IndexWrite {
     },
     /// Counts as a write to the key of this document's parent, and so aborts its moves in progress.
     ConfirmParent(Identifier),
-    /// Removes the departure record of each document, if it has the given `written_index`.
+    /// Removes the departure record of each document, unless its `written_index` exceeds the given one.
     PruneDepartures {
         /// The document that has the records.
         ancestor: Identifier,
@@ -148,7 +149,7 @@ impl IndexWrite {
             Self::AddReverse { shard, .. }
             | Self::PruneReverse { shard, .. }
             | Self::Begin { shard, .. }
-            | Self::Complete { shard, .. } => ObjectKey::for_shard(ObjectKind::Index, *shard),
+            | Self::Complete { shard, .. } => ObjectKey::for_shard(ObjectKind::Memberships, *shard),
         }
     }
 
@@ -177,4 +178,9 @@ impl IndexWrite {
         };
         added.iter().chain(pruned.iter().map(|(edge, _)| edge))
     }
+}
+
+/// Returns a write that only adds a leaf to `shard`, under any format version.
+pub fn build_empty_write(shard: ShardId, shard_count: u8) -> WriteBody {
+    build_filter_write(shard, shard_count, ["empty".to_owned()].into_iter())
 }

@@ -61,7 +61,7 @@ pub use format_version::FormatVersion;
 pub use freshledger_proof::Hash;
 pub use head::{ABSENT_HEAD_HASH, Head, build_heads_tree};
 pub use header::{EXTENSION_BIT, Header, HeaderExtension, ObjectStatus, Parent, Version};
-pub use hierarchy::{Edge, IndexState, IndexWrite, ReverseRecord};
+pub use hierarchy::{Edge, IndexState, IndexWrite, ReverseRecord, build_empty_write};
 pub use identifier::Identifier;
 pub use identity::{Enrollment, Hold, HostRole, IDENTITY_ID_STEP, Identity, Release, Removal};
 pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId, ShardMask};

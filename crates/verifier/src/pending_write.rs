@@ -3,7 +3,7 @@
 //! An attempt is retried byte for byte. A write gets a new identity only for a [`WriteProof`] that no
 //! copy of the old one was or can be applied:
 //!
-//! - Its leaf records a stale base, which every duplicate gets too.
+//! - Its leaf records a stale base or departure records, which every duplicate gets too.
 //! - A certified head is beyond its window, and the object's history since its base lacks it.
 //!
 //! Without an expiry, any narrowing of the object since the base rejects an attempt, whatever the
@@ -376,7 +376,9 @@ impl PendingWrite {
             WriteProof::Absent(_) if self.needs_base() => {}
             WriteProof::Absent(_) => return WriteDecision::Rejected(Rejection::StaleBase),
             WriteProof::Logged { receipt, size } => match receipt.outcome {
-                Outcome::Rejected(Rejection::StaleBase) if self.request.advance_identity() => {
+                Outcome::Rejected(Rejection::StaleBase | Rejection::HasDepartures)
+                    if self.request.advance_identity() =>
+                {
                     self.rejection_index = receipt.leaf_index;
                     self.rejection =
                         self.is_base_recent.then(|| TimeSample::new(receipt.timestamp_ms, attempt));

@@ -1,14 +1,18 @@
 //! The calls of [`Client`](crate::Client), by topic.
 
 mod account_filter;
+mod backfill;
 mod check_budget;
 mod checks;
 mod deletion_order;
+mod departures;
 mod entry_sorter;
 mod follow_ups;
 mod forks;
 mod format;
 mod heads;
+mod hierarchy_steps;
+mod index_writes;
 mod listings;
 mod move_guard;
 mod nodes;
@@ -17,8 +21,10 @@ mod proofs;
 mod reads;
 mod relative_expiries;
 mod restore;
+mod reverse_index;
 mod revoke_all;
 mod stray_ids;
+mod subgroups;
 mod summaries;
 mod target;
 mod write_base;
@@ -29,6 +35,7 @@ mod write_retries;
 mod write_times;
 mod writes;
 
+pub use backfill::{Backfill, BackfillPosition, GroupPage};
 pub use check_budget::{BudgetedClient, CheckBudget};
 pub use heads::{load_cursor, save_cursor};
 pub use listings::ListingStream;
@@ -36,6 +43,7 @@ pub use move_guard::DeletionPolicy;
 pub use parents::AncestorHeaders;
 pub use reads::LeafPage;
 pub use restore::Restored;
+pub(crate) use reverse_index::RemovedEdges;
 pub use revoke_all::{RevocationSummary, is_fence_principal};
 pub use stray_ids::validate_account_id;
 pub use summaries::ObjectSummary;

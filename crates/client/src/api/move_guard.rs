@@ -1,18 +1,17 @@
 //! Refuses a move out of or into a deleted folder, before each of its attempts (R8).
 //!
 //! An attempt's base is not after the read of its document, so the ledger rejects it if another move
-//! precedes it. No write has a condition on another document, so a deletion between the reads and the
-//! attempt's leaf goes unnoticed. `journal/final-deletions.md` has the design that closes that race.
+//! precedes it. Its [departure records](super::departures) exclude a deletion after the reads.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::{
-    Assignment, Identifier, InputError, ObjectKey, ObjectStatus, Read, WriteBody,
+    Assignment, Identifier, InputError, ObjectKey, ObjectStatus, ShardId, WriteBody,
 };
 use freshledger_verifier::PendingWrite;
 
+use super::departures::Departure;
 use super::parents::{AncestorHeaders, find_move};
-use super::write_conditions::ConditionResults;
 use crate::Error;
 use crate::call::CallContext;
 
@@ -33,12 +32,22 @@ pub(super) struct MoveGuard {
     policy: DeletionPolicy,
     /// The documents that an earlier round of reads has shown as deleted.
     deleted_documents: BTreeSet<Identifier>,
-    /// The error of each cell, by index, that a read has waited for in vain. No later read does.
-    cell_errors: BTreeMap<usize, Error>,
+}
+
+/// The result of [`MoveGuard::guard_moves`].
+#[derive(Default)]
+pub(super) struct GuardedMoves {
+    /// The error of each write that was removed from the chunk, by its index.
+    pub(super) errors: BTreeMap<usize, Error>,
+    /// The highest base for the other moves.
+    pub(super) size: Option<u64>,
+    /// The records that they need, by their indexes.
+    pub(super) departures: BTreeMap<usize, Departure>,
 }
 
 enum MoveDecision {
-    Permitted,
+    /// It holds the records that the move needs.
+    Permitted(Option<Departure>),
     Refused(Error),
     /// The chain ends in a deleted document, but may have left it before the deletion.
     Unconfirmed,
@@ -46,99 +55,119 @@ enum MoveDecision {
 
 impl MoveGuard {
     pub(super) fn new(policy: DeletionPolicy) -> Self {
-        Self { policy, deleted_documents: BTreeSet::new(), cell_errors: BTreeMap::new() }
+        Self { policy, deleted_documents: BTreeSet::new() }
     }
 
-    /// Returns whether [`Self::remove_refused_moves`] has anything to read for `chunk`.
+    /// Returns whether [`Self::guard_moves`] has anything to read for `chunk`.
     pub(super) fn is_needed(&self, chunk: &[PendingWrite]) -> bool {
         self.policy != DeletionPolicy::Override
             && chunk.iter().any(|pending| find_guarded_move(pending.body()).is_some())
     }
 
-    /// Keeps the writes of `chunk` that may be attempted now. All are for one shard. The result's
-    /// `fresh_size` is the highest base for them. Each round of reads gets `build_context`'s deadline.
-    pub(super) async fn remove_refused_moves<'a>(
+    /// Keeps the writes of `chunk` that may be attempted now. All are for one shard. Each round of reads
+    /// gets `build_context`'s deadline, and omits the cells of `cell_errors`.
+    pub(super) async fn guard_moves<'a>(
         &mut self,
         build_context: impl Fn() -> CallContext<'a>,
         chunk: &mut Vec<PendingWrite>,
-    ) -> ConditionResults {
-        let mut errors = Vec::new();
+        cell_errors: &mut BTreeMap<usize, Error>,
+    ) -> GuardedMoves {
+        let mut errors = BTreeMap::new();
         loop {
             let list_moves = || chunk.iter().filter_map(|it| find_guarded_move(it.body()));
             let ids = list_moves().flat_map(|(id, parent)| [Some(id), parent]).flatten();
-            let (context, error_count) = (build_context(), self.cell_errors.len());
-            let headers =
-                context.read_whole_chains(ids.cloned().collect(), &self.cell_errors).await;
+            let (context, error_count) = (build_context(), cell_errors.len());
+            let headers = context.read_whole_chains(ids.cloned().collect(), cell_errors).await;
             let documents = list_moves().filter_map(|(id, _)| headers[id].as_ref().ok());
-            let fresh_size = documents.map(|header| header.size()).min();
-            let mut is_confirmed = true;
-            chunk.retain(|pending| match self.decide_move(&headers, pending.body()) {
-                MoveDecision::Permitted => true,
-                MoveDecision::Unconfirmed => {
-                    is_confirmed = false;
-                    true
+            let size = documents.map(|header| header.size()).min();
+            let (mut is_confirmed, mut departures) = (true, BTreeMap::new());
+            chunk.retain(|pending| {
+                match self.decide_move(&headers, pending.body()) {
+                    MoveDecision::Permitted(departure) => {
+                        departures.extend(departure.map(|it| (pending.index(), it)));
+                    }
+                    MoveDecision::Unconfirmed => is_confirmed = false,
+                    MoveDecision::Refused(error) => {
+                        errors.insert(pending.index(), error);
+                        return false;
+                    }
                 }
-                MoveDecision::Refused(error) => {
-                    errors.push((pending.index(), error));
-                    false
-                }
+                true
             });
-            self.record_headers(context, headers);
-            // The other reads have aged while a failed one was awaited.
-            if is_confirmed && self.cell_errors.len() == error_count {
-                return ConditionResults { errors, fresh_size };
+            for (id, header) in headers {
+                match header {
+                    Ok(header) if header.status() == ObjectStatus::Deleted => {
+                        self.deleted_documents.insert(id);
+                    }
+                    Ok(_) => {}
+                    Err(error) => {
+                        let shard =
+                            ObjectKey::for_document(&id).compute_shard(context.state.shard_count);
+                        context.record_cell_error(cell_errors, shard, &error);
+                    }
+                }
             }
-        }
-    }
-
-    fn record_headers(&mut self, context: CallContext<'_>, headers: AncestorHeaders) {
-        for (id, header) in headers {
-            match header {
-                Ok(header) if header.status() == ObjectStatus::Deleted => {
-                    self.deleted_documents.insert(id);
-                }
-                Err(error @ Error::Unavailable(_))
-                    if context.runtime.get_time() >= context.deadline =>
-                {
-                    let read = Read::Header { object: ObjectKey::for_document(&id) };
-                    self.cell_errors.entry(context.find_cell_index(&read)).or_insert(error);
-                }
-                _ => {}
+            // The other reads have aged while a failed one was awaited.
+            if is_confirmed && cell_errors.len() == error_count {
+                return GuardedMoves { errors, size, departures };
             }
         }
     }
 
     fn decide_move(&self, headers: &AncestorHeaders, body: &WriteBody) -> MoveDecision {
         let Some((document, parent)) = find_guarded_move(body) else {
-            return MoveDecision::Permitted;
+            return MoveDecision::Permitted(None);
         };
         let find_root =
             |first: Option<_>| first.map_or(Ok(None), |it| find_deleted_root(headers, it));
         let (old_root, new_root) = match (find_root(Some(document)), find_root(parent)) {
             // The ledger rejects every write to a deleted document.
-            (Ok(Some(root)), _) if root == document => return MoveDecision::Permitted,
+            (Ok(Some(root)), _) if root == document => return MoveDecision::Permitted(None),
             (Ok(old_root), Ok(new_root)) => (old_root, new_root),
             (Err(error), other) | (other, Err(error)) => {
                 return MoveDecision::Refused(error.keep_more_severe(other.err()));
             }
         };
+        // A chain is no snapshot. It proves the deletion only if its reads began after that.
+        let is_proven = |root, subject| root == subject || self.deleted_documents.contains(root);
+        let may_delete = self.policy == DeletionPolicy::RefuseRevival;
         let (field, subject, root) = match (old_root, new_root.zip(parent)) {
-            (None, None) => return MoveDecision::Permitted,
-            (_, Some(_)) if self.policy == DeletionPolicy::RefuseRevival => {
-                return MoveDecision::Permitted;
+            (None, new_root) if new_root.is_none() || may_delete => {
+                return MoveDecision::Permitted(Departure::new(headers, document, parent));
+            }
+            // The new parent stays deleted, so the move revives nothing.
+            (_, Some((root, parent))) if may_delete => {
+                return match is_proven(root, parent) {
+                    true => MoveDecision::Permitted(None),
+                    false => MoveDecision::Unconfirmed,
+                };
             }
             (Some(root), _) => ("document", document, root),
             (None, Some((root, parent))) => ("parent", parent, root),
+            (None, None) => unreachable!("a move between live chains is permitted"),
         };
         let cause = match root == subject {
             true => String::new(),
-            // A chain is no snapshot. It proves the deletion only if its reads began after that.
-            false if !self.deleted_documents.contains(root) => return MoveDecision::Unconfirmed,
+            false if !is_proven(root, subject) => return MoveDecision::Unconfirmed,
             false => format!(" with its ancestor {:?}", root.as_str()),
         };
         let subject = subject.as_str();
         let reason = format!("nothing was written: {subject:?} is deleted{cause}, which is final");
         MoveDecision::Refused(InputError::new(field, reason).into())
+    }
+}
+
+impl CallContext<'_> {
+    /// Adds the cell of `shard` to `cell_errors` if `error` ended a wait for it at the deadline.
+    pub(super) fn record_cell_error(
+        self,
+        cell_errors: &mut BTreeMap<usize, Error>,
+        shard: ShardId,
+        error: &Error,
+    ) {
+        if matches!(error, Error::Unavailable(_)) && self.runtime.get_time() >= self.deadline {
+            cell_errors.entry(self.state.get_cell_index(shard)).or_insert_with(|| error.clone());
+        }
     }
 }
 

@@ -4,14 +4,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshledger_protocol::limits::ANCESTORS_MAX;
+use freshledger_protocol::limits::{ANCESTORS_MAX, OLD_ANCESTORS_MAX};
 use freshledger_protocol::{
     Assignment, EntryPosition, Identifier, InputError, NewParent, ObjectKey, Read, WriteBody,
 };
 use freshledger_verifier::{ProvenRead, WriteRequest};
 use futures_util::StreamExt;
+use futures_util::future::join;
 use futures_util::stream::FuturesUnordered;
 
+use super::subgroups::adds_subgroup;
+use super::write_pipeline::WritePipeline;
 use crate::call::CallContext;
 use crate::{Client, Error};
 
@@ -31,6 +34,8 @@ pub(super) struct MoveValidation {
     pub(super) errors: Vec<(usize, Error)>,
     /// The requests to validate again once the earlier moves have ended. The first move is never one.
     pub(super) deferred_indexes: BTreeSet<usize>,
+    /// The moves that give a document more ancestors than a check follows below format version 5.
+    deep_indexes: Vec<usize>,
     /// The present parent of each document that was read, and the parent of each of its moves.
     possible_parents: BTreeMap<Identifier, Vec<Identifier>>,
 }
@@ -55,6 +60,32 @@ pub(super) fn list_possible_ancestors<'a>(
         unvisited.extend(parents.filter(|parent| visited.insert(*parent)));
     }
     visited
+}
+
+impl WritePipeline<'_> {
+    /// Validates the moves and the new subgroups among `requests`, and gives each move its hints.
+    pub(super) async fn validate_hierarchy(self, requests: &mut [WriteRequest]) -> MoveValidation {
+        let subgroup_requests = match requests.iter().any(|it| adds_subgroup(it.body())) {
+            true => requests.to_vec(),
+            false => Vec::new(),
+        };
+        let (mut validation, subgroup_errors) = join(
+            self.context.validate_moves(requests),
+            self.validate_subgroups(&subgroup_requests),
+        )
+        .await;
+        validation.errors.extend(subgroup_errors);
+        let Some(&first_index) = validation.deep_indexes.first() else { return validation };
+        let shard = requests[first_index].body().compute_shard(self.context.state.shard_count);
+        if self.prove_index(shard).await.is_ok_and(|proof| !proof.has_index) {
+            let reason = format!(
+                "nothing was written: the move would exceed the limit of {OLD_ANCESTORS_MAX} ancestors, which `cluster upgrade` raises to {ANCESTORS_MAX}"
+            );
+            let error = Error::from(InputError::new("parent", reason));
+            validation.errors.extend(validation.deep_indexes.iter().map(|it| (*it, error.clone())));
+        }
+        validation
+    }
 }
 
 impl CallContext<'_> {
@@ -116,7 +147,7 @@ impl CallContext<'_> {
 
     /// Validates each move among `requests` as if the earlier ones were applied, and gives it its
     /// hints. One that would form a cycle if an earlier one failed is deferred.
-    pub(super) async fn validate_moves(self, requests: &mut [WriteRequest]) -> MoveValidation {
+    async fn validate_moves(self, requests: &mut [WriteRequest]) -> MoveValidation {
         let new_parents = requests.iter().filter_map(|request| find_move(request.body())?.1);
         let position = EntryPosition::HEADER;
         let build_read = |object| Read::Access { object, position };
@@ -160,7 +191,13 @@ impl CallContext<'_> {
                     ordered_documents.insert(document);
                 }
                 validation.deferred_indexes.insert(index);
-            } else if let Some(parent) = new_parent
+                continue;
+            }
+            let mut chain =
+                new_parent.flatten().into_iter().flat_map(|it| list_chain(&parents, it));
+            validation.deep_indexes.extend(chain.nth(OLD_ANCESTORS_MAX).map(|_| index));
+            drop(chain);
+            if let Some(parent) = new_parent
                 // This move may fail, so a parent that could not be read stays unknown.
                 && !matches!(parents.get(document), Some(Err(_)))
                 && let Some(Ok(Some(former))) =
@@ -176,13 +213,18 @@ impl CallContext<'_> {
         for (id, parent) in present_parents.chain(moves.filter_map(|(id, it)| Some((id, it?)))) {
             validation.possible_parents.entry(id.clone()).or_default().push(parent.clone());
         }
-        for parent in requests.iter_mut().filter_map(WriteRequest::find_new_parent_mut) {
-            let chain = list_chain(&parents, &parent.document);
-            parent.ancestor_hints = NewParent::build_hints(chain, |id| {
-                folders.get(id).into_iter().flatten().flat_map(|it| it.list_groups())
-            });
-        }
+        set_hints(requests, &parents, &folders);
         validation
+    }
+}
+
+/// Gives each move among `requests` the ancestors and the groups of its new parent.
+fn set_hints(requests: &mut [WriteRequest], parents: &Parents, folders: &AncestorHeaders) {
+    for parent in requests.iter_mut().filter_map(WriteRequest::find_new_parent_mut) {
+        let chain = list_chain(parents, &parent.document);
+        parent.ancestor_hints = NewParent::build_hints(chain, |id| {
+            folders.get(id).into_iter().flatten().flat_map(|it| it.list_groups())
+        });
     }
 }
 

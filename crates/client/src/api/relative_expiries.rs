@@ -42,7 +42,8 @@ impl WritePipeline<'_> {
     async fn probe_cell_time(self, shard: ShardId) -> Result<UnixTime, Error> {
         let mut probe = [PendingWrite::new(0, build_probe(shard, self.context.state.shard_count))];
         let now = self.read_clocks();
-        let (proofs, _) = self.send_chunk(shard, &mut probe, None, Default::default(), now).await?;
+        let base = self.context.choose_base(shard, &probe, None, Default::default()).await?;
+        let (proofs, _) = self.send_chunk(shard, &mut probe, base, now).await?;
         let proof = match unwrap_single(proofs) {
             // The probe has no effect, and the caller's write was not sent.
             Err(Error::OutcomeUnknown(cause)) => return Err(*cause),

@@ -4,13 +4,40 @@ use std::time::Duration;
 
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{ShardId, ShardMask};
+use freshledger_verifier::PendingWrite;
 
 use crate::Error;
 use crate::call::{Call, CallContext};
 use crate::job::Work;
 use crate::shard_growth::RECENT_BASE_AGE;
 
+/// The base of a chunk's attempts.
+#[derive(Clone, Copy)]
+pub(super) struct Base {
+    pub(super) size: u64,
+    /// The age of `size` when it was chosen, unless it was certified for this attempt.
+    pub(super) cached_age: Option<Duration>,
+}
+
 impl CallContext<'_> {
+    /// Returns the base of `chunk`. `fresh_size` is from a head that was certified for this attempt.
+    pub(super) async fn choose_base(
+        self,
+        shard: ShardId,
+        chunk: &[PendingWrite],
+        fresh_size: Option<u64>,
+        age_max: Duration,
+    ) -> Result<Base, Error> {
+        let (size, cached_age) = match fresh_size {
+            Some(size) => (size, None),
+            None if chunk.iter().any(PendingWrite::needs_base) => {
+                self.get_base_size(shard, age_max).await?
+            }
+            None => (0, Some(Duration::ZERO)),
+        };
+        Ok(Base { size, cached_age })
+    }
+
     /// A batch needs a recent base: outside the window, each of its writes would search a history.
     pub(super) fn compute_first_base_age_max(self, shard: ShardId, write_count: usize) -> Duration {
         let (state, now) = (self.state, self.runtime.get_time());

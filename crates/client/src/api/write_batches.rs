@@ -28,7 +28,8 @@ impl<'a> WritePipeline<'a> {
     ) -> Vec<Result<Receipt, Error>> {
         let mut results = vec![None; requests.len()];
         let (mut errors, mut deferred_indexes) = self.prepare_requests(&mut requests).await;
-        let mut moves = self.halve_timeout().validate_moves(&mut requests).await;
+        let mut moves =
+            self.with_context(self.halve_timeout()).validate_hierarchy(&mut requests).await;
         errors.extend(moves.errors.drain(..));
         deferred_indexes.append(&mut moves.deferred_indexes);
         // A deferred item waits only for writes to its own object, and to possible ancestors.

@@ -17,9 +17,12 @@ use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::move_guard::{DeletionPolicy, MoveGuard};
+use super::hierarchy_steps::{HierarchySteps, Preparation};
+use super::move_guard::DeletionPolicy;
 use super::parents::find_move;
 use super::stray_ids::{StrayId, list_stray_ids};
+use super::subgroups::adds_subgroup;
+use super::write_base::Base;
 use super::write_conditions::ConditionResults;
 use super::write_times::TimeSource;
 use super::{Receipt, TargetStatus, unwrap_single};
@@ -98,9 +101,9 @@ impl<'a> WritePipeline<'a> {
             // Boxed, so that this rare path does not enlarge the future of every write.
             Box::pin(self.context.check_stray_ids(stray_ids)).await?;
         }
-        if find_move(request.body()).is_some()
+        if (find_move(request.body()).is_some() || adds_subgroup(request.body()))
             && let Some((_, error)) =
-                Box::pin(self.context.validate_moves(std::slice::from_mut(&mut request)))
+                Box::pin(self.validate_hierarchy(std::slice::from_mut(&mut request)))
                     .await
                     .errors
                     .pop()
@@ -162,7 +165,7 @@ impl<'a> WritePipeline<'a> {
         let mut base_age_max = self.context.compute_first_base_age_max(shard, queue.len());
         let ledger_deadline_ms = self.find_ledger_deadline(shard);
         let [first_reading, mut received_at] = [self.read_clocks(); 2];
-        let mut move_guard = MoveGuard::new(self.client.get_deletion_policy());
+        let mut steps = HierarchySteps::new(shard, self.client.get_deletion_policy());
         while !queue.is_empty() {
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
@@ -171,14 +174,11 @@ impl<'a> WritePipeline<'a> {
             if chunk.iter().any(PendingWrite::is_fixed_reissue) {
                 results.extend(Box::pin(sender.remove_repeated_reissues(&mut chunk)).await);
             }
-            let ConditionResults { errors, fresh_size } =
-                sender.prove_preconditions(&mut chunk, &mut move_guard, queue.len()).await;
+            let (base, errors) =
+                sender.prepare_chunk(shard, &mut chunk, &mut queue, &mut steps, base_age_max).await;
             results.extend(errors.into_iter().map(|(index, error)| (index, Err(error))));
-            if chunk.is_empty() {
-                continue;
-            }
-            let sent =
-                sender.send_chunk(shard, &mut chunk, fresh_size, base_age_max, received_at).await;
+            let Some(base) = base else { continue };
+            let sent = sender.send_chunk(shard, &mut chunk, base, received_at).await;
             let (proofs, is_base_recent) =
                 sent.unwrap_or_else(|error| (vec![Err(error); chunk.len()], false));
             received_at = self.read_clocks();
@@ -187,14 +187,13 @@ impl<'a> WritePipeline<'a> {
             // Without an expiry, only attempts in quick succession get past an object's narrowings.
             let counts_rejection = match rejection_count < IMMEDIATE_REISSUE_COUNT {
                 true => is_base_recent,
-                false => {
-                    chunk.iter().any(PendingWrite::has_expiry) && !proofs.iter().all(has_expired)
-                }
+                false => has_unexpired_attempt(&chunk, &proofs),
             };
             for (mut pending, proof) in chunk.into_iter().zip(proofs).rev() {
                 if matches!(proof, Err(Error::OutcomeUnknown(_))) {
                     expired_at = expired_at.max(pending.expired_at());
                 }
+                steps.record_proof(sender, &pending, &proof);
                 let receipt = find_receipt(&proof);
                 match decide_write(shard, &mut pending, proof, attempt.clone()) {
                     Some(result) => results.push((pending.index(), result)),
@@ -205,6 +204,9 @@ impl<'a> WritePipeline<'a> {
                 }
             }
             let is_rejected = results.len() == result_count;
+            if steps.needs_finish(queue.is_empty()) {
+                results.extend(Box::pin(steps.finish_attempt(sender, &mut queue)).await);
+            }
             rejection_count =
                 if is_rejected { rejection_count + u32::from(counts_rejection) } else { 0 };
             self.context.has_started = is_rejected;
@@ -228,22 +230,35 @@ impl<'a> WritePipeline<'a> {
         results
     }
 
-    /// Keeps the writes of `chunk` that may be attempted now. `queued_count` further writes follow it.
-    async fn prove_preconditions(
+    /// Keeps the writes of `chunk` that may be attempted now, and returns their base unless none is left.
+    /// Each other write gets an error, or returns to `queue`.
+    async fn prepare_chunk(
         self,
+        shard: ShardId,
         chunk: &mut Vec<PendingWrite>,
-        move_guard: &mut MoveGuard,
-        queued_count: usize,
-    ) -> ConditionResults {
-        let mut results = self.context.prove_conditions(chunk).await;
-        if move_guard.is_needed(chunk) {
-            let is_only_write = chunk.len() + queued_count == 1;
-            let build_context = || if is_only_write { self.context } else { self.halve_timeout() };
-            let moves = Box::pin(move_guard.remove_refused_moves(build_context, chunk)).await;
-            results.errors.extend(moves.errors);
-            results.fresh_size = moves.fresh_size.or(results.fresh_size);
+        queue: &mut VecDeque<PendingWrite>,
+        steps: &mut HierarchySteps,
+        base_age_max: Duration,
+    ) -> (Option<Base>, Vec<(usize, Error)>) {
+        let ConditionResults { mut errors, fresh_size } =
+            self.context.prove_conditions(chunk).await;
+        let base = if steps.is_needed(chunk) {
+            let is_only_write = chunk.len() + queue.len() == 1;
+            let build_sender =
+                || if is_only_write { self } else { self.with_context(self.halve_timeout()) };
+            let preparation = steps.prepare_attempt(build_sender, chunk, fresh_size, base_age_max);
+            let Preparation { base, refusals, deferred_writes } = Box::pin(preparation).await;
+            errors.extend(refusals);
+            deferred_writes.into_iter().rev().for_each(|pending| queue.push_front(pending));
+            base
+        } else {
+            self.context.choose_base(shard, chunk, fresh_size, base_age_max).await
+        };
+        if let Err(error) = &base {
+            errors.extend(chunk.drain(..).map(|pending| (pending.index(), error.clone())));
         }
-        results
+        steps.record_attempt(self, chunk);
+        (base.ok().filter(|_| !chunk.is_empty()), errors)
     }
 
     /// The delay starts at the latency of the attempt since `started_at`, because conflicts grow with
@@ -258,7 +273,7 @@ impl<'a> WritePipeline<'a> {
         now + delay.min((self.context.deadline - now) / 2)
     }
 
-    fn create_generator(self) -> StdRng {
+    pub(super) fn create_generator(self) -> StdRng {
         StdRng::from_seed(self.context.runtime.generate_seed())
     }
 
@@ -269,23 +284,14 @@ impl<'a> WritePipeline<'a> {
     }
 
     /// Performs one attempt of each write of `chunk`. Returns their proofs, and whether the base
-    /// was recent. `fresh_size` is from a head that was certified for this attempt. No write of
-    /// `chunk` was rejected after `rejected_by`.
+    /// was recent. No write of `chunk` was rejected after `rejected_by`.
     pub(super) async fn send_chunk(
         self,
         shard: ShardId,
         chunk: &mut [PendingWrite],
-        fresh_size: Option<u64>,
-        base_age_max: Duration,
+        Base { size, cached_age }: Base,
         rejected_by: ClockReading,
     ) -> Result<(Vec<ProofResult>, bool), Error> {
-        let (size, cached_age) = match fresh_size {
-            Some(size) => (size, None),
-            None if chunk.iter().any(PendingWrite::needs_base) => {
-                self.context.get_base_size(shard, base_age_max).await?
-            }
-            None => (0, Some(Duration::ZERO)),
-        };
         let is_fetched = cached_age.is_none();
         let is_recent = cached_age.is_none_or(|age| age < RECENT_BASE_AGE);
         let mut generator = self.create_generator();
@@ -403,6 +409,10 @@ fn decide_write(
 
 pub(super) fn find_receipt(proof: &ProofResult) -> Option<WriteReceipt> {
     if let Ok(WriteProof::Logged { receipt, .. }) = proof { Some(*receipt) } else { None }
+}
+
+fn has_unexpired_attempt(chunk: &[PendingWrite], proofs: &[ProofResult]) -> bool {
+    chunk.iter().any(PendingWrite::has_expiry) && !proofs.iter().all(has_expired)
 }
 
 /// Returns whether the write of `proof` was ordered without an expiry that counted.

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 
 use super::Receipt;
 use super::parents::find_move;
+use super::subgroups::adds_subgroup;
 use super::write_pipeline::{IndexedResult, WritePipeline, build_receipt};
 use crate::Error;
 
@@ -17,6 +18,7 @@ impl WritePipeline<'_> {
         let (body, shard_count) = (request.body(), self.context.state.shard_count);
         let is_needed = request.has_identity()
             && (find_move(body).is_some()
+                || adds_subgroup(body)
                 || body.list_conditions().next().is_some()
                 || self.find_stray_ids(request).is_some())
             && self.validate_write(request).is_ok();

@@ -68,7 +68,7 @@ impl Client {
 
     /// Makes `document` inherit the roles, the trash and the deletion of `parent`, instead of any
     /// earlier parent's. It first reads the old and the new ancestors, and fails with
-    /// [`Error::InvalidInput`] for a deleted one, a cycle or more than 16.
+    /// [`Error::InvalidInput`] for a deleted one, a cycle or more than 100.
     pub async fn set_parent(
         &self,
         document: &Identifier,

@@ -1,7 +1,10 @@
 //! No move takes a document out of a deleted folder, or into one.
 
 use freshledger_client::{Decision, DeletionPolicy, Error, Receipt, Unavailable};
-use freshledger_protocol::{DocumentChange, Identifier, Principal, Role, ShardId, WriteBody};
+use freshledger_protocol::{
+    DocumentChange, Identifier, IndexWrite, Principal, Read, RequestId, Role, ShardId, Write,
+    WriteBody,
+};
 
 use crate::ancestor_hints::list_documents;
 use crate::harness::{Harness, Received, TIMEOUT_MS};
@@ -33,14 +36,17 @@ fn write_chain(harness: &mut Harness) -> [Identifier; 3] {
     chain
 }
 
-fn start_writes(harness: &mut Harness, bodies: Vec<WriteBody>) -> WriteResults {
+pub(crate) fn start_writes(harness: &mut Harness, bodies: Vec<WriteBody>) -> WriteResults {
     harness.start_call(async move |client| match &bodies[..] {
         [body] => vec![client.write(body.clone()).await],
         _ => client.write_many(bodies.into_iter().map(Into::into).collect()).await,
     })
 }
 
-fn run_writes(harness: &mut Harness, bodies: Vec<WriteBody>) -> Vec<Result<Receipt, Error>> {
+pub(crate) fn run_writes(
+    harness: &mut Harness,
+    bodies: Vec<WriteBody>,
+) -> Vec<Result<Receipt, Error>> {
     let results = start_writes(harness, bodies);
     harness.answer_requests();
     results.take().unwrap()
@@ -54,7 +60,7 @@ fn get_decision(harness: &mut Harness, document: &Identifier) -> Decision {
     result.take().unwrap().unwrap().decision
 }
 
-fn find_refused_field(result: &Result<Receipt, Error>) -> Option<&str> {
+pub(crate) fn find_refused_field(result: &Result<Receipt, Error>) -> Option<&str> {
     if let Err(Error::InvalidInput(error)) = result { Some(error.field) } else { None }
 }
 
@@ -160,7 +166,7 @@ fn batch_keeps_the_order_of_a_move_and_a_deletion() {
 }
 
 /// Lets a whole timeout pass, in which the second cell answers nothing.
-fn answer_first_cell(harness: &mut Harness) {
+pub(crate) fn answer_first_cell(harness: &mut Harness) {
     for _ in 0..=TIMEOUT_MS / 10 {
         while let Some(request) = harness.requests.pop_front() {
             if request.list_shard_requests().iter().all(|it| it.shard != ShardId(2)) {
@@ -203,16 +209,149 @@ fn unreadable_chain_does_not_withhold_the_deletion_of_the_moved_document() {
     assert!(matches!(results[..], [Err(Error::Unavailable(_)), Ok(_)]), "{results:?}");
 }
 
+/// Answers requests up to the one with the move itself, and returns that one.
+fn wait_for_move(harness: &mut Harness) -> Received {
+    loop {
+        let request = wait_for_write(harness);
+        let mut writes = request.list_shard_requests().iter().flat_map(|it| &it.writes);
+        if writes.any(|write| matches!(write.body, WriteBody::Document { .. })) {
+            return request;
+        }
+        harness.send_answer(&request);
+    }
+}
+
+/// Answers requests and lets backoffs pass until `results` are ready.
+fn finish_writes(harness: &mut Harness, results: &WriteResults) -> Vec<Result<Receipt, Error>> {
+    let find_results = |_| {
+        harness.answer_requests();
+        harness.advance_ms(10);
+        results.take()
+    };
+    (0..TIMEOUT_MS / 10).find_map(find_results).expect("the call ends")
+}
+
+fn count_departures(harness: &mut Harness, ancestor: &Identifier) -> usize {
+    let read = Read::for_departures(ancestor, 10_000);
+    let result = harness.start_call(async move |client| client.read(read).await);
+    harness.answer_requests();
+    result.take().unwrap().unwrap().reverse_records().len()
+}
+
+pub(crate) fn count_leaves(harness: &Harness) -> u64 {
+    harness.ledger.shards.iter().map(|shard| shard.machine.version().head.size).sum()
+}
+
 #[test]
-#[should_panic(expected = "the move has revived the document")]
 fn move_in_flight_does_not_follow_the_deletion_of_its_folder() {
+    for (depth, wait_for_step) in
+        [1, 2].into_iter().flat_map(|depth| [wait_for_write, wait_for_move].map(|it| (depth, it)))
+    {
+        let mut harness = Harness::new(0);
+        let chain = write_chain(&mut harness);
+        let results = start_writes(&mut harness, vec![build_move(&chain[0], None)]);
+        let mut delayed_requests = vec![wait_for_step(&mut harness)];
+        delayed_requests.extend(harness.requests.drain(..));
+        let deletion = run_writes(&mut harness, vec![build_deletion(&chain[depth])]).remove(0);
+        assert!(deletion.unwrap().is_changed);
+        assert_eq!(get_decision(&mut harness, &chain[0]), Decision::Deleted);
+        delayed_requests.iter().for_each(|request| harness.send_answer(request));
+        let results = finish_writes(&mut harness, &results);
+        assert_eq!(find_refused_field(&results[0]), Some("document"), "{results:?}");
+        assert_eq!(get_decision(&mut harness, &chain[0]), Decision::Deleted);
+    }
+}
+
+#[test]
+fn move_in_flight_does_not_follow_the_move_of_its_folder_into_a_deleted_one() {
     let mut harness = Harness::new(0);
     let [document, folder, _] = write_chain(&mut harness);
-    let _results = start_writes(&mut harness, vec![build_move(&document, None)]);
-    let request = wait_for_write(&mut harness);
-    harness.ledger.write(build_deletion(&folder));
-    assert_eq!(get_decision(&mut harness, &document), Decision::Deleted);
+    let results = start_writes(&mut harness, vec![build_move(&document, None)]);
+    let request = wait_for_move(&mut harness);
+    let other_folder = build_id(1_000);
+    for body in [build_move(&folder, Some(&other_folder)), build_deletion(&other_folder)] {
+        let results = start_writes(&mut harness, vec![body]);
+        assert!(finish_writes(&mut harness, &results)[0].is_ok());
+    }
     harness.send_answer(&request);
-    let decision = get_decision(&mut harness, &document);
-    assert_eq!(decision, Decision::Deleted, "the move has revived the document");
+    assert_eq!(find_refused_field(&finish_writes(&mut harness, &results)[0]), Some("document"));
+    assert_eq!(get_decision(&mut harness, &document), Decision::Deleted);
+}
+
+#[test]
+fn move_takes_two_leaves_for_each_record_at_any_depth_and_leaves_none_behind() {
+    let mut harness = Harness::new(0);
+    let chain = Vec::from_iter((0..12).map(build_id));
+    chain.windows(2).for_each(|it| harness.ledger.write(build_move(&it[0], Some(&it[1]))));
+    let [sibling, subfolder] = [1_000, 1_001].map(build_id);
+    harness.ledger.write(build_move(&sibling, Some(&chain[2])));
+    harness.ledger.write(build_move(&subfolder, Some(&sibling)));
+    let moves = [(Some(&chain[1]), 1), (Some(&sibling), 5), (Some(&subfolder), 3), (None, 25)];
+    for (parent, expected_count) in moves {
+        let leaf_count = count_leaves(&harness);
+        run_writes(&mut harness, vec![build_move(&chain[0], parent)]).remove(0).unwrap();
+        assert_eq!(count_leaves(&harness) - leaf_count, expected_count, "{parent:?}");
+    }
+    for ancestor in chain.iter().chain([&sibling, &subfolder]) {
+        assert_eq!(count_departures(&mut harness, ancestor), 0);
+    }
+}
+
+#[test]
+fn moves_of_one_batch_share_their_records() {
+    let mut harness = Harness::new(0);
+    let [_, folder, _] = write_chain(&mut harness);
+    let documents = Vec::from_iter(list_documents(0).skip(1).take(200));
+    documents.iter().for_each(|it| harness.ledger.write(build_move(it, Some(&folder))));
+    let leaf_count = count_leaves(&harness);
+    let results =
+        run_writes(&mut harness, documents.iter().map(|it| build_move(it, None)).collect());
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    assert_eq!(count_leaves(&harness) - leaf_count, 200 + 4);
+}
+
+#[test]
+fn deletion_prunes_any_number_of_abandoned_records() {
+    let mut harness = Harness::new(0);
+    let [_, folder, root] = write_chain(&mut harness);
+    for first_index in [10_000, 11_000] {
+        let documents = (first_index..first_index + 700).map(build_id).collect();
+        let (ancestor, parent) = (folder.clone(), Some(root.clone()));
+        harness.ledger.write(IndexWrite::Depart { ancestor, parent, documents }.into());
+    }
+    harness.ledger.write(build_deletion(&build_id(10_000)));
+    assert_eq!(count_departures(&mut harness, &folder), 1_400);
+    assert!(run_writes(&mut harness, vec![build_deletion(&folder)]).remove(0).unwrap().is_changed);
+}
+
+#[test]
+fn deletion_behind_a_record_needs_the_moving_documents_cell_and_a_trash_does_not() {
+    let mut harness = Harness::new(0);
+    let [_, folder, root] = write_chain(&mut harness);
+    let documents = list_documents(2).skip(1).take(1).collect();
+    let depart = IndexWrite::Depart { ancestor: folder.clone(), parent: Some(root), documents };
+    harness.ledger.write(depart.into());
+    let bodies = vec![build_body(&folder, DocumentChange::Trash), build_deletion(&folder)];
+    let results = start_writes(&mut harness, bodies);
+    answer_first_cell(&mut harness);
+    let results = results.take().unwrap();
+    assert!(matches!(results[..], [Ok(_), Err(Error::Unavailable(_))]), "{results:?}");
+}
+
+/// The retry gets the outcome of a move that preceded its records, which another move may rely on.
+#[test]
+fn retry_of_an_applied_move_prunes_no_record() {
+    let mut harness = Harness::new(0);
+    let [document, folder, _] = write_chain(&mut harness);
+    let base_size = harness.ledger.shards[0].machine.version().head.size;
+    let (request_id, body) = (RequestId([1; 16]), build_move(&document, None));
+    let write = Write { request_id, base_size, if_version: None, actor: None, body };
+    for expected_count in [0, 1] {
+        let write = write.clone();
+        let result = harness.start_call(async move |client| client.write(write).await);
+        harness.answer_requests();
+        assert_eq!(result.take().unwrap().unwrap().leaf_index, base_size);
+        assert_eq!(count_departures(&mut harness, &folder), expected_count);
+        harness.ledger.write(build_move(&document, Some(&folder)));
+    }
 }

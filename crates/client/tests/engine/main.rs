@@ -19,6 +19,7 @@ mod node_changes;
 mod pings;
 mod relays;
 mod restores;
+mod reverse_index;
 mod revoke_all;
 mod runtime;
 mod slow_nodes;

@@ -190,9 +190,9 @@ impl Batch {
         write_record(&mut self.editor, key, &record)
     }
 
-    fn prune_reverse(&mut self, key: &Key, written_index: u64) -> Result<(), PageError> {
+    fn prune_reverse(&mut self, key: &Key, index_max: u64) -> Result<(), PageError> {
         let record: Option<ReverseRecord> = read_record(&self.editor, key)?;
-        if record.is_some_and(|record| record.written_index == written_index) {
+        if record.is_some_and(|record| record.written_index <= index_max) {
             self.editor.remove(key)?;
         }
         Ok(())

@@ -94,10 +94,10 @@ fn deletion_drops_50_000_grants_and_no_other_record() {
     for batch_index in 0..50 {
         assert_eq!(shard.apply_body(build_large_body("d", batch_index)), Changed);
     }
-    // The headers of both documents and of the principal index.
-    assert_eq!(shard.machine.version().state.record_count(), 51_003);
+    // The headers of both documents and of the principal index, and the index's state and marker.
+    assert_eq!(shard.machine.version().state.record_count(), 51_005);
     assert_eq!(shard.apply_body(build_body("d", [Delete])), Changed);
-    assert_eq!(shard.machine.version().state.record_count(), 1_003);
+    assert_eq!(shard.machine.version().state.record_count(), 1_005);
 }
 
 #[test]

@@ -1,0 +1,201 @@
+//! The steps before and after each attempt of a shard's moves, deletions and changes of members.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use freshledger_protocol::{Identifier, Outcome, Rejection, ShardId, WriteBody};
+use freshledger_verifier::PendingWrite;
+use futures_util::future::{OptionFuture, join, join_all};
+
+use super::departures::WrittenDeparture;
+use super::move_guard::{DeletionPolicy, GuardedMoves, MoveGuard, find_guarded_move};
+use super::reverse_index::{KnownSizes, changes_member};
+use super::write_base::Base;
+use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
+use crate::Error;
+use crate::backoff::Backoff;
+
+/// The delay of a move that another move or a deletion is in the way of.
+const CONFLICT_BACKOFF: Backoff = Backoff::from_millis(5, 200);
+
+/// What the steps remember about one shard's queue.
+pub(super) struct HierarchySteps {
+    shard: ShardId,
+    move_guard: MoveGuard,
+    /// The error of each cell, by index, that a step has waited for in vain. No later step does.
+    cell_errors: BTreeMap<usize, Error>,
+    conflict_count: u32,
+    /// The records of each move of the present attempt, by its index.
+    departures: BTreeMap<usize, Vec<WrittenDeparture>>,
+    /// A size of the shard from after those records, if a move's identity is its caller's.
+    departed_size: Option<u64>,
+    /// The records whose moves have been applied.
+    obsolete_departures: Vec<WrittenDeparture>,
+    /// The index and the document of each write that departure records have rejected, and whether it
+    /// is a move.
+    blocked_writes: Vec<(usize, Identifier, bool)>,
+    /// From before the present attempt, if that removes a member.
+    known_sizes: Option<KnownSizes>,
+    is_prune_due: bool,
+}
+
+/// The result of [`HierarchySteps::prepare_attempt`].
+pub(super) struct Preparation {
+    pub(super) base: Result<Base, Error>,
+    /// The error of each write that must not be sent, by its index.
+    pub(super) refusals: BTreeMap<usize, Error>,
+    /// The moves that belong in a later chunk.
+    pub(super) deferred_writes: Vec<PendingWrite>,
+}
+
+impl HierarchySteps {
+    pub(super) fn new(shard: ShardId, policy: DeletionPolicy) -> Self {
+        Self {
+            shard,
+            move_guard: MoveGuard::new(policy),
+            cell_errors: BTreeMap::new(),
+            conflict_count: 0,
+            departures: BTreeMap::new(),
+            departed_size: None,
+            obsolete_departures: Vec::new(),
+            blocked_writes: Vec::new(),
+            known_sizes: None,
+            is_prune_due: false,
+        }
+    }
+
+    /// Returns whether `chunk` needs [`Self::prepare_attempt`].
+    pub(super) fn is_needed(&self, chunk: &[PendingWrite]) -> bool {
+        self.move_guard.is_needed(chunk) || chunk.iter().any(|it| changes_member(it.body(), true))
+    }
+
+    /// Chooses the base of `chunk`, writes its records, and keeps the writes that may be attempted now.
+    /// `build_sender` gives each step its deadline. `fresh_size` was certified for this attempt.
+    pub(super) async fn prepare_attempt<'a>(
+        &mut self,
+        build_sender: impl Fn() -> WritePipeline<'a>,
+        chunk: &mut Vec<PendingWrite>,
+        fresh_size: Option<u64>,
+        base_age_max: Duration,
+    ) -> Preparation {
+        let guard = self.move_guard.is_needed(chunk).then(|| {
+            self.move_guard.guard_moves(|| build_sender().context, chunk, &mut self.cell_errors)
+        });
+        let (index, moves) =
+            join(build_sender().prove_index(self.shard), OptionFuture::from(guard)).await;
+        let GuardedMoves { mut errors, size, departures } = moves.unwrap_or_default();
+        let sender = build_sender();
+        // A later base could follow another move of a document, or the begin of a backfill.
+        let index_size = index.as_ref().ok().and_then(|index| index.size);
+        let size = size.into_iter().chain(index_size).min().or(fresh_size);
+        let base = match &index {
+            Ok(_) => sender.context.choose_base(self.shard, chunk, size, base_age_max).await,
+            Err(error) => Err(error.clone()),
+        };
+        let mut outdated_indexes = Default::default();
+        if base.is_ok() && index.is_ok_and(|index| index.has_index) {
+            let (sender, mut cell_errors) = (build_sender(), self.cell_errors.clone());
+            let (member_errors, results) = join(
+                sender.add_reverse_records(chunk, &mut cell_errors),
+                sender.write_departures(&departures, &mut self.cell_errors),
+            )
+            .await;
+            self.cell_errors.append(&mut cell_errors);
+            errors.extend(member_errors.into_iter().chain(results.errors));
+            (self.departures, outdated_indexes) = (results.records, results.outdated_indexes);
+        }
+        chunk.retain(|pending| !errors.contains_key(&pending.index()));
+        let is_outdated = |pending: &mut PendingWrite| outdated_indexes.contains(&pending.index());
+        let deferred_writes = Vec::from_iter(chunk.extract_if(.., is_outdated));
+        self.departed_size = None;
+        if chunk.iter().any(|it| !it.needs_base() && self.departures.contains_key(&it.index())) {
+            let head = build_sender().context.get_base_size(self.shard, Duration::ZERO).await;
+            self.departed_size = head.ok().map(|(size, _)| size);
+        }
+        if chunk.is_empty() && !deferred_writes.is_empty() {
+            self.wait_after_conflict(sender).await;
+        }
+        Preparation { base, refusals: errors, deferred_writes }
+    }
+
+    /// Must precede the attempt of `chunk`.
+    pub(super) fn record_attempt(&mut self, sender: WritePipeline<'_>, chunk: &[PendingWrite]) {
+        let has_removal = chunk.iter().any(|pending| changes_member(pending.body(), false));
+        self.known_sizes = has_removal.then(|| KnownSizes::new(sender.context.state));
+    }
+
+    /// Takes the `proof` of an attempt of `pending`.
+    pub(super) fn record_proof(
+        &mut self,
+        sender: WritePipeline<'_>,
+        pending: &PendingWrite,
+        proof: &ProofResult,
+    ) {
+        let departures = self.departures.remove(&pending.index());
+        let Some(receipt) = find_receipt(proof) else { return };
+        match (receipt.outcome, pending.body()) {
+            (
+                Outcome::Rejected(Rejection::HasDepartures),
+                body @ WriteBody::Document { document, .. },
+            ) => {
+                let is_move = find_guarded_move(body).is_some();
+                self.blocked_writes.push((pending.index(), document.clone(), is_move));
+            }
+            (Outcome::Rejected(_), _) => {}
+            (Outcome::Changed, WriteBody::Group { .. }) if let Some(sizes) = &self.known_sizes => {
+                self.is_prune_due |= sizes.queue_removal(sender.context.state, pending);
+            }
+            // An earlier call may have applied the write, and another move may rely on a renewed record.
+            _ if !pending.needs_base()
+                && self.departed_size.is_none_or(|size| receipt.leaf_index < size) => {}
+            _ => self.obsolete_departures.extend(departures.into_iter().flatten()),
+        }
+    }
+
+    /// Returns whether the last attempt needs [`Self::finish_attempt`].
+    pub(super) fn needs_finish(&self, is_last: bool) -> bool {
+        !self.obsolete_departures.is_empty()
+            || !self.blocked_writes.is_empty()
+            || (is_last && self.is_prune_due)
+    }
+
+    /// Prunes the records that the last attempt has made obsolete, and those that have rejected one of
+    /// its writes. If that fails, it removes the write from `queue` and returns its result.
+    pub(super) async fn finish_attempt(
+        &mut self,
+        sender: WritePipeline<'_>,
+        queue: &mut VecDeque<PendingWrite>,
+    ) -> Vec<IndexedResult> {
+        let records = std::mem::take(&mut self.obsolete_departures);
+        _ = sender.with_prune_timeout().prune_departures(records).await;
+        let blocked_writes = std::mem::take(&mut self.blocked_writes);
+        // Two moves could abort each other. A deletion does not wait, since it is a narrowing.
+        if !blocked_writes.is_empty() && blocked_writes.iter().all(|(.., is_move)| *is_move) {
+            self.wait_after_conflict(sender).await;
+        }
+        let is_only_work = queue.len() <= blocked_writes.len();
+        let pruner =
+            if is_only_work { sender } else { sender.with_context(sender.halve_timeout()) };
+        let clearings = blocked_writes.iter().map(|(index, document, _)| async move {
+            Some((*index, pruner.clear_departures(document).await.err()?))
+        });
+        let mut errors = BTreeMap::from_iter(join_all(clearings).await.into_iter().flatten());
+        let mut results = Vec::new();
+        queue.retain(|pending| {
+            let error = errors.remove(&pending.index());
+            error.map(|error| results.push((pending.index(), Err(error)))).is_none()
+        });
+        if queue.is_empty() && std::mem::take(&mut self.is_prune_due) {
+            sender.prune_removed_edges(self.shard).await;
+        }
+        results
+    }
+
+    async fn wait_after_conflict(&mut self, sender: WritePipeline<'_>) {
+        let delay =
+            CONFLICT_BACKOFF.compute_delay(self.conflict_count, &mut sender.create_generator());
+        self.conflict_count += 1;
+        let runtime = sender.context.runtime;
+        runtime.sleep_until(sender.context.deadline.min(runtime.get_time() + delay)).await;
+    }
+}

@@ -1,0 +1,175 @@
+//! Writes the reverse record of a membership before its addition, and prunes it after its removal.
+//!
+//! A prune names a size of the member's shard, and removes a record that was written below it. That size
+//! was seen before a removal or a confirmation of the edge was sent. Whoever wrote such a record had
+//! chosen its base before, so its addition either precedes that leaf or is rejected (R7).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshledger_protocol::limits::WRITE_CHANGES_MAX;
+use freshledger_protocol::{Assignment, Edge, IndexWrite, Principal, ShardId, WriteBody};
+use freshledger_verifier::PendingWrite;
+use futures_util::future::join_all;
+use itertools::Itertools;
+
+use super::write_pipeline::WritePipeline;
+use crate::Error;
+use crate::state::ClientState;
+
+/// A client prunes the records of accounts once it has removed this many, so few removals wait for that.
+const PRUNE_BATCH_LENGTH: usize = 256;
+
+/// The removed edges whose records a client has yet to prune.
+#[derive(Default)]
+pub(crate) struct RemovedEdges {
+    /// The version of the manifest under which the sizes were seen. A restore can lower them.
+    manifest_version: u64,
+    /// Each edge, with any size of its member's shard that was seen before its removal was sent.
+    edges: Vec<(Edge, Option<u64>)>,
+}
+
+/// The size of the client's head of each shard at one instant.
+pub(super) struct KnownSizes {
+    manifest_version: u64,
+    sizes: Vec<Option<u64>>,
+}
+
+impl KnownSizes {
+    pub(super) fn new(state: &ClientState) -> Self {
+        let tracker = &state.trust.lock().tracker;
+        let shards = tracker.manifest().shards().iter();
+        let sizes = shards.map(|shard| tracker.get_head(shard).map(|head| head.size)).collect();
+        Self { manifest_version: tracker.manifest().version, sizes }
+    }
+
+    /// Queues the edges that `removal` has removed. It was sent after these sizes were seen.
+    /// Returns whether the queue is due.
+    pub(super) fn queue_removal(&self, state: &ClientState, removal: &PendingWrite) -> bool {
+        let mut queue = state.removed_edges.lock();
+        if std::mem::replace(&mut queue.manifest_version, self.manifest_version)
+            != self.manifest_version
+        {
+            queue.edges.iter_mut().for_each(|(_, size)| *size = None);
+        }
+        let mut has_subgroup = false;
+        for edge in list_edges(removal.body(), false) {
+            // A write whose identity the caller chose may have been applied by an earlier call.
+            let size = self.sizes[usize::from(edge.compute_reverse_shard(state.shard_count).0)]
+                .filter(|_| removal.needs_base());
+            // Every denial of one of its members would follow the record of a group.
+            has_subgroup |= matches!(edge.member, Principal::Group(_));
+            queue.edges.push((edge, size));
+        }
+        has_subgroup || queue.edges.len() >= PRUNE_BATCH_LENGTH
+    }
+}
+
+/// Returns whether `body` has a change that adds a member if `is_added`, or else one that removes one.
+pub(super) fn changes_member(body: &WriteBody, is_added: bool) -> bool {
+    let is_selected =
+        |it| matches!(it, Assignment::Entry(_, access) if access.is_some() == is_added);
+    matches!(body, WriteBody::Group { .. }) && body.list_assignments().any(is_selected)
+}
+
+/// Lists the edges whose last change in `body` is an addition if `is_added`, or else a removal.
+pub(super) fn list_edges(body: &WriteBody, is_added: bool) -> Vec<Edge> {
+    let WriteBody::Group { group, .. } = body else { return Vec::new() };
+    let mut members = BTreeSet::new();
+    let edges = body.list_assignments().rev().filter_map(|assignment| match assignment {
+        Assignment::Entry(member, access)
+            if members.insert(member) && access.is_some() == is_added =>
+        {
+            Some(Edge { group: group.clone(), member: member.clone() })
+        }
+        _ => None,
+    });
+    edges.collect()
+}
+
+/// Divides `items` into lists that each fit in one write to the shard of their edges' records.
+pub(super) fn divide_by_shard<T>(
+    items: impl IntoIterator<Item = T>,
+    get_edge: impl Fn(&T) -> &Edge,
+    shard_count: u8,
+) -> Vec<(ShardId, Vec<T>)> {
+    let mut lists = BTreeMap::<_, Vec<Vec<_>>>::new();
+    for item in items {
+        let lists = lists.entry(get_edge(&item).compute_reverse_shard(shard_count)).or_default();
+        match lists.last_mut().filter(|list| list.len() < WRITE_CHANGES_MAX) {
+            Some(list) => list.push(item),
+            None => lists.push(vec![item]),
+        }
+    }
+    let lists = lists.into_iter();
+    lists.flat_map(|(shard, lists)| lists.into_iter().map(move |list| (shard, list))).collect()
+}
+
+impl WritePipeline<'_> {
+    /// Writes the records of the members that `chunk` adds, whose base must be chosen already. Returns
+    /// the index and the error of each write that lacks one. A cell of `cell_errors` gets no write.
+    pub(super) async fn add_reverse_records(
+        self,
+        chunk: &[PendingWrite],
+        cell_errors: &mut BTreeMap<usize, Error>,
+    ) -> BTreeMap<usize, Error> {
+        let state = self.context.state;
+        let edges = chunk.iter().flat_map(|pending| {
+            list_edges(pending.body(), true).into_iter().map(|edge| (pending.index(), edge))
+        });
+        let (mut errors, mut writes, mut dependents) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for (shard, items) in divide_by_shard(edges, |(_, edge)| edge, state.shard_count) {
+            let (indexes, edges): (Vec<_>, Vec<_>) = items.into_iter().unzip();
+            match cell_errors.get(&state.get_cell_index(shard)) {
+                Some(error) => errors.extend(indexes.into_iter().map(|it| (it, error.clone()))),
+                None => {
+                    writes.push(IndexWrite::AddReverse { shard, edges });
+                    dependents.push((shard, indexes));
+                }
+            }
+        }
+        for (result, (shard, indexes)) in
+            self.send_index_writes(writes).await.into_iter().zip(dependents)
+        {
+            let Err(error) = result else { continue };
+            self.context.record_cell_error(cell_errors, shard, &error);
+            errors.extend(indexes.into_iter().map(|index| (index, error.clone())));
+        }
+        errors
+    }
+
+    /// Prunes the records of the client's removed edges. A failure only leaves some of them behind.
+    pub(super) async fn prune_removed_edges(self, shard: ShardId) {
+        let (pruner, state) = (self.with_prune_timeout(), self.context.state);
+        let queue = std::mem::take(&mut *state.removed_edges.lock());
+        if !pruner.prove_index(shard).await.is_ok_and(|proof| proof.has_index) {
+            return;
+        }
+        let is_current = queue.manifest_version == KnownSizes::new(state).manifest_version;
+        let (mut bounded, unbounded): (Vec<_>, Vec<_>) =
+            queue.edges.into_iter().partition_map(|(edge, size)| match size {
+                Some(size) if is_current => itertools::Either::Left((edge, size)),
+                _ => itertools::Either::Right(edge),
+            });
+        bounded.extend(pruner.confirm_absences(unbounded).await);
+        let edges =
+            bounded.into_iter().filter_map(|(edge, size)| Some((edge, size.checked_sub(1)?)));
+        let lists = divide_by_shard(edges, |(edge, _)| edge, state.shard_count).into_iter();
+        let writes = lists.map(|(shard, edges)| IndexWrite::PruneReverse { shard, edges });
+        pruner.send_index_writes(writes).await;
+    }
+
+    /// Returns each of `edges` that is confirmed as absent, with a size of its member's shard from before.
+    async fn confirm_absences(self, edges: Vec<Edge>) -> Vec<(Edge, u64)> {
+        let lists = divide_by_shard(edges, |edge| edge, self.context.state.shard_count);
+        let confirmations = lists.into_iter().map(|(shard, edges)| async move {
+            let (size, _) = self.context.get_base_size(shard, Duration::ZERO).await.ok()?;
+            let writes = Vec::from_iter(edges.iter().cloned().map(IndexWrite::ConfirmAbsent));
+            let results = self.send_index_writes(writes).await.into_iter().zip(edges);
+            Some(Vec::from_iter(
+                results.filter_map(|(result, edge)| result.ok().map(|_| (edge, size))),
+            ))
+        });
+        join_all(confirmations).await.into_iter().flatten().flatten().collect()
+    }
+}
