@@ -29,7 +29,7 @@ impl FormatActivations {
         if world.environment.config.format_version < FormatVersion::NEWEST
             && self.random.random_ratio(1, 30)
         {
-            self.calls.push(start_on_random_client(world, Call::ActivateFormat, &mut self.random));
+            self.calls.push(start_on_random_client(world, Call::UpgradeCluster, &mut self.random));
         }
     }
 }

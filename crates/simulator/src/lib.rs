@@ -38,6 +38,7 @@ mod fault_injection;
 mod format_activations;
 pub mod greeting_model;
 mod healing_run;
+pub mod hierarchy_model;
 mod host;
 mod learners;
 mod membership;

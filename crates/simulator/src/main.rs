@@ -11,6 +11,7 @@ use freshledger_simulator::Variant;
 use freshledger_simulator::anchor_model::{AnchorModel, AnchorVariant};
 use freshledger_simulator::chain_model::{ChainModel, ChainVariant};
 use freshledger_simulator::greeting_model::{GreetingModel, GreetingRule};
+use freshledger_simulator::hierarchy_model::{HierarchyModel, HierarchyVariant};
 use freshledger_simulator::membership_model::MembershipModel;
 use freshledger_simulator::model::{CertificationModel, ModelReport};
 use freshledger_simulator::move_model::{MoveModel, MoveRule};
@@ -84,6 +85,15 @@ enum Command {
         /// Departs from the protocol or its fault model
         #[arg(long)]
         with: Option<ChainVariant>,
+    },
+    /// Visits every state of the models of reverse records and of departure records
+    HierarchyModel {
+        /// The number of moves
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
+        movers: u8,
+        /// Departs from the protocol
+        #[arg(long)]
+        with: Option<HierarchyVariant>,
     },
     /// Visits every state of the model of a shard's move, with 0 to 3 fenced members
     MoveModel {
@@ -172,6 +182,11 @@ fn main() -> ExitCode {
         Command::ChainModel { decisions, with } => {
             let model = ChainModel { decision_count: decisions.into(), variant: with };
             print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
+        }
+        Command::HierarchyModel { movers, with } => {
+            let model = HierarchyModel { mover_count: movers.into(), variant: with };
+            print_report(&model, &model.check_superset(1))
+                && print_report(&model, &model.check_moves(arguments.get_thread_count()))
         }
         Command::MembershipModel { retired } => {
             let model = MembershipModel { retired_count: retired.into(), broken_rule: None };

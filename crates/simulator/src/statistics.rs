@@ -46,6 +46,22 @@ pub enum Counter {
     CommittedHold,
     /// A call has activated the newest format version under random faults.
     FormatActivation,
+    /// A shard's backfill has ended.
+    CompletedIndex,
+    /// A document got departure records.
+    Departure,
+    /// A document rejected departure records.
+    RejectedDeparture,
+    /// Departure records rejected a deletion or a move.
+    WriteBehindDeparture,
+    /// A write pruned reverse records.
+    ReversePrune,
+    /// A client refused a subgroup that would form a cycle.
+    RefusedSubgroup,
+    /// A check gave a role through nested groups.
+    NestedRole,
+    /// A check denied a blocked account.
+    BlockDenial,
     /// A successor started from a learner's checkpoints.
     Promotion,
     /// The operator signed the handover of shards to a new cell.

@@ -28,6 +28,10 @@ pub enum Property {
     Expiry,
     /// The answer to a membership query held at one instant, with its expiry and its account's status.
     Membership,
+    /// R8: no move revives a document whose chain has reached a deleted one.
+    FinalDeletion,
+    /// A membership has its reverse record for as long as it exists.
+    Superset,
     /// A write holds the actor that its caller stated.
     Actor,
     /// Results agree with one sequential history that respects real time.

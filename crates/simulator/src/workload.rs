@@ -61,6 +61,10 @@ pub fn build_move(document: u32, parent: Option<u32>) -> WriteBody {
     build_document_write(document, DocumentChange::for_parent(parent.map(build_identifier)))
 }
 
+pub(crate) fn build_restricted_move(document: u32, parent: u32) -> WriteBody {
+    build_document_write(document, DocumentChange::for_move(Some(build_identifier(parent)), true))
+}
+
 pub(crate) fn build_membership_query(group: u32, user: u32) -> Call {
     Call::IsMember(build_identifier(group), build_user(user))
 }

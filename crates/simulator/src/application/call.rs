@@ -14,7 +14,9 @@ use futures_util::future::AbortHandle;
 use rand::RngExt;
 
 use crate::environment::Environment;
-use crate::observer::{CallEnd, CheckTimes, Observer, Timestamp, find_new_parent};
+use crate::observer::{
+    CallEnd, CheckTimes, Observer, Timestamp, find_new_parent, find_new_subgroup,
+};
 use crate::violation::{build_violation, check_property};
 use crate::{CallId, Violation};
 
@@ -42,6 +44,8 @@ pub enum Call {
     RevokeAll(Revocation),
     /// [`Client::activate_format`].
     ActivateFormat,
+    /// Like [`Self::ActivateFormat`], and then the backfill.
+    UpgradeCluster,
 }
 
 /// The arguments of [`Call::RevokeAll`].
@@ -89,8 +93,14 @@ impl Call {
     /// Returns whether the client may send `body` for this call.
     pub(super) fn may_send(&self, body: &WriteBody) -> bool {
         match self {
+            _ if is_index_write(body) => {
+                matches!(self, Self::RevokeAll(_) | Self::UpgradeCluster)
+                    || !self.list_bodies().is_empty()
+            }
             Self::RevokeAll(revocation) => revocation.may_send(body),
-            Self::ActivateFormat => matches!(body, WriteBody::ActivateFormat { .. }),
+            Self::ActivateFormat | Self::UpgradeCluster => {
+                matches!(body, WriteBody::ActivateFormat { .. })
+            }
             _ if FilterChange::list_changes(body).next().is_some() => {
                 let needs_permit = |body: &WriteBody| body.find_disabled_account().is_some();
                 self.list_bodies().iter().any(needs_permit)
@@ -113,7 +123,7 @@ pub enum CallResult {
     Written(Vec<Outcome>),
     /// A write named a link by its listed hash, and the link had no grant.
     LinkNotFound,
-    /// A move would have formed a cycle or too long a chain.
+    /// A move or a subgroup would have formed a cycle or too long a chain.
     InvalidMove,
     /// The call timed out or was abandoned.
     Unknown,
@@ -194,6 +204,9 @@ impl LiveCall {
                 Call::ActivateFormat => {
                     CallOutput::Activation(client.with_deadline(deadline).activate_format().await)
                 }
+                Call::UpgradeCluster => {
+                    CallOutput::Activation(upgrade_cluster(&client.with_deadline(deadline)).await)
+                }
                 Call::AwaitedWrite(bodies) => {
                     let client = client.with_first_attempt_expiry();
                     CallOutput::Writes(bodies, client.write_many(writes).await)
@@ -245,6 +258,12 @@ impl LiveCall {
                 (Some(outcome), ..) => outcomes.push(outcome),
                 (_, Err(Error::InvalidInput(_)), Some((document, parent))) => {
                     observer.check_refused_move(self.started_at, document, parent)?;
+                    refusal = Some(CallResult::InvalidMove);
+                }
+                (_, Err(Error::InvalidInput(_)), None)
+                    if let Some(edge) = find_new_subgroup(body) =>
+                {
+                    observer.check_refused_edge(self.started_at, &edge)?;
                     refusal = Some(CallResult::InvalidMove);
                 }
                 (_, Err(Error::InvalidInput(_)), None) => {
@@ -341,6 +360,24 @@ impl LiveCall {
         errors.iter().try_for_each(check_error)?;
         Ok(if errors.is_empty() { call_result } else { CallResult::Unknown })
     }
+}
+
+/// Returns whether the client sends `body` by itself, to maintain reverse and departure records.
+pub(super) fn is_index_write(body: &WriteBody) -> bool {
+    match body {
+        WriteBody::Group { changes, .. } => {
+            changes[0] == GroupChange::Remove("service:empty".parse().expect("it is valid"))
+        }
+        _ => matches!(body, WriteBody::Index(_)),
+    }
+}
+
+async fn upgrade_cluster(client: &Client) -> Result<(), Error> {
+    client.activate_format().await?;
+    if let Some(mut backfill) = client.begin_backfill(None).await? {
+        while backfill.run_step().await? {}
+    }
+    Ok(())
 }
 
 /// Checks that the injected faults explain `error`.

@@ -326,6 +326,7 @@ impl ClientProcess {
             check_property!(
                 Actor,
                 write.actor.as_deref() == actor.as_ref()
+                    || super::call::is_index_write(&write.body)
                     || FilterChange::list_changes(&write.body).next().is_some(),
                 "expected the actor {actor:?} in {write:?}"
             );

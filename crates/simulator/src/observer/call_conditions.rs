@@ -23,6 +23,8 @@ pub const CANCELLATION_DELAY_MAX: Duration = Duration::from_millis(650);
 struct Senders {
     calls: Vec<CallId>,
     is_role_change: bool,
+    /// Whether the attempt only writes reverse or departure records.
+    is_index_write: bool,
 }
 
 /// The end of a call.
@@ -93,7 +95,8 @@ impl Observer {
         calls: Vec<CallId>,
         is_role_change: bool,
     ) {
-        let senders = Senders { calls, is_role_change };
+        let is_index_write = matches!(write.body, WriteBody::Index(_));
+        let senders = Senders { calls, is_role_change, is_index_write };
         self.conditions.senders.entry(write.request_id).or_insert(senders);
     }
 
@@ -103,7 +106,11 @@ impl Observer {
 
     /// Returns the number of attempts, including reissues, that `call` can have sent.
     pub(crate) fn count_attempts(&self, call: CallId) -> usize {
-        self.conditions.senders.values().filter(|senders| senders.calls.contains(&call)).count()
+        self.conditions
+            .senders
+            .values()
+            .filter(|it| !it.is_index_write && it.calls.contains(&call))
+            .count()
     }
 
     pub(crate) fn record_call_end(&mut self, call: CallId, end: CallEnd) {
@@ -172,7 +179,7 @@ impl Observer {
         );
         // A widening write has one change.
         let key = (effect.object_key, effect.positions[0]);
-        let is_entry = key.1.section != EntryPosition::HEADER.section;
+        let is_entry = (EntryPosition::FIRST..=EntryPosition::LAST).contains(&key.1);
         conditions.widenings.insert(key, (is_covered && is_entry).then_some(write.request_id));
         conditions.check_entry(key, "takes effect after")
     }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use freshledger_protocol::{DocumentChange, Identifier, ObjectKey, ObjectStatus, WriteBody};
+use freshledger_protocol::{
+    Assignment, DocumentChange, Edge, Identifier, ObjectKey, ObjectStatus, Principal, WriteBody,
+};
 
 use super::reference::Object;
 use super::{Observer, Timestamp};
@@ -19,6 +21,16 @@ pub(super) struct Chain<'a>(pub(super) Vec<(&'a Identifier, &'a Object)>);
 impl<'a> Chain<'a> {
     pub(super) fn find_document(&self, id: &Identifier) -> Option<&'a Object> {
         self.0.iter().find(|(other, _)| *other == id).map(|(_, document)| *document)
+    }
+
+    /// Returns the documents whose grants count: up to and including the first restricted one.
+    pub(super) fn list_granting_documents(&self) -> &[(&'a Identifier, &'a Object)] {
+        let restricted_index = self.0.iter().position(|(_, document)| document.is_restricted);
+        &self.0[..restricted_index.map_or(self.0.len(), |index| index + 1)]
+    }
+
+    pub(super) fn has_block(&self, account: &Principal) -> bool {
+        self.0.iter().any(|(_, document)| document.blocks.contains(account))
     }
 
     fn get_last_parent(&self) -> Option<&'a Identifier> {
@@ -45,8 +57,21 @@ impl<'a> Chain<'a> {
 pub(crate) fn find_new_parent(body: &WriteBody) -> Option<(&Identifier, Option<&Identifier>)> {
     let WriteBody::Document { document, changes } = body else { return None };
     match &changes[..] {
-        [DocumentChange::SetParent(parent)] => Some((document, Some(&parent.document))),
+        [DocumentChange::SetParent(parent) | DocumentChange::SetRestrictedParent(parent)] => {
+            Some((document, Some(&parent.document)))
+        }
         [DocumentChange::ClearParent] => Some((document, None)),
+        _ => None,
+    }
+}
+
+/// Returns the edge between two groups that `body` adds.
+pub(crate) fn find_new_subgroup(body: &WriteBody) -> Option<Edge> {
+    let WriteBody::Group { group, .. } = body else { return None };
+    match body.list_assignments().next()? {
+        Assignment::Entry(member @ Principal::Group(_), Some(_)) => {
+            Some(Edge { group: group.clone(), member: member.clone() })
+        }
         _ => None,
     }
 }
@@ -54,7 +79,8 @@ pub(crate) fn find_new_parent(body: &WriteBody) -> Option<(&Identifier, Option<&
 /// Returns `body` as its caller stated it.
 pub(crate) fn remove_hints(body: &WriteBody) -> WriteBody {
     let Some((document, parent)) = find_new_parent(body) else { return body.clone() };
-    let changes = vec![DocumentChange::for_parent(parent.cloned())];
+    let is_restricted = body.list_assignments().any(|it| matches!(it, Assignment::Parent(_, true)));
+    let changes = vec![DocumentChange::for_move(parent.cloned(), is_restricted)];
     WriteBody::Document { document: document.clone(), changes }
 }
 

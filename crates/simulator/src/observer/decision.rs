@@ -1,5 +1,7 @@
 //! Checks a decision, which may rest on several shards, against the true history.
 
+use std::collections::BTreeSet;
+
 use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Principal};
 use freshledger_verifier::{CheckResult, Decision, DenialReason};
 
@@ -55,6 +57,8 @@ impl Observer {
             (Counter::Decision, true),
             (Counter::InheritedRole, grant.is_some_and(|it| it.inherited_from.is_some())),
             (Counter::ExpiringRole, grant.is_some_and(|it| it.expires_at.is_some())),
+            (Counter::NestedRole, grant.is_some_and(|it| !it.via_groups.is_empty())),
+            (Counter::BlockDenial, result.reason == Some(DenialReason::Blocked)),
             (Counter::InheritedStatus, result.ancestor.is_some()),
             (Counter::CycleDenial, result.reason == Some(DenialReason::ParentCycle)),
             (Counter::ExpiryDenial, result.reason == Some(DenialReason::Expired)),
@@ -71,7 +75,7 @@ impl Observer {
         chain: &Chain<'_>,
         principal: &Principal,
         decision: Decision,
-        CheckTimes { started_at, latest, .. }: CheckTimes,
+        times @ CheckTimes { started_at, latest, .. }: CheckTimes,
         interval: (Timestamp, Timestamp),
     ) -> bool {
         let has_account_status = |status| {
@@ -81,28 +85,27 @@ impl Observer {
         };
         let is_disabled =
             [ObjectStatus::Deleted, ObjectStatus::Suspended].into_iter().any(has_account_status);
-        if decision == Decision::Denied && is_disabled {
+        let is_blocked = chain.0.iter().any(|(id, _)| {
+            let mut states =
+                self.iter_states(ObjectKey::for_document(id), started_at, Timestamp::NEVER);
+            states.any(|(document, ..)| document.blocks.contains(principal))
+        });
+        if decision == Decision::Denied && (is_disabled || is_blocked) {
             return true;
         }
         let (mut is_granted, whole_call) =
             (decision == Decision::Denied, (started_at, Timestamp::NEVER));
-        let grants = chain.0.iter().enumerate().flat_map(|(depth, (_, document))| {
+        let documents = chain.list_granting_documents().iter().enumerate();
+        let grants = documents.flat_map(|(depth, (_, document))| {
             let interval = if depth == 0 { interval } else { whole_call };
             document.entries.values().map(move |grant| (grant, interval))
         });
         for (grant, interval) in grants {
             let (may_apply, must_apply) = match &grant.principal {
-                Principal::Group(group) => {
-                    let iter_memberships = |(start, end)| {
-                        let states = self.iter_states(ObjectKey::for_group(group), start, end);
-                        states.map(|(group, ..)| group.get_entry(principal))
-                    };
-                    (
-                        iter_memberships(interval).any(|entry| entry.is_some()),
-                        iter_memberships(whole_call)
-                            .all(|entry| entry.is_some_and(|it| it.is_valid_at(latest))),
-                    )
-                }
+                Principal::Group(group) => (
+                    self.may_be_member(group, principal, interval, &[]),
+                    self.is_member_throughout(group, principal, times, &[]),
+                ),
                 holder => {
                     let applies = holder == principal || *holder == Principal::Anyone;
                     (applies, applies)
@@ -114,6 +117,56 @@ impl Observer {
             is_granted |= may_apply && grant.role == decision.role();
         }
         is_granted && has_account_status(ObjectStatus::Active)
+    }
+
+    /// Returns whether edges that each exist within `interval` lead from `group` down to `account`
+    /// without `visited`.
+    fn may_be_member(
+        &self,
+        group: &Identifier,
+        account: &Principal,
+        interval: (Timestamp, Timestamp),
+        visited: &[&Identifier],
+    ) -> bool {
+        let states = self.iter_states(ObjectKey::for_group(group), interval.0, interval.1);
+        let entries = states.flat_map(|(state, ..)| state.entries.values());
+        let visited = [visited, &[group]].concat();
+        BTreeSet::from_iter(entries.map(|entry| &entry.principal)).into_iter().any(|member| {
+            match member {
+                Principal::Group(subgroup) => {
+                    !visited.contains(&subgroup)
+                        && self.may_be_member(subgroup, account, interval, &visited)
+                }
+                member => member == account,
+            }
+        })
+    }
+
+    /// Returns whether one path from `group` down to `account` without `visited` is valid throughout a check.
+    pub(super) fn is_member_throughout(
+        &self,
+        group: &Identifier,
+        account: &Principal,
+        times: CheckTimes,
+        visited: &[&Identifier],
+    ) -> bool {
+        let states =
+            self.iter_states(ObjectKey::for_group(group), times.started_at, Timestamp::NEVER);
+        let (states, visited) =
+            (Vec::from_iter(states.map(|it| it.0)), [visited, &[group]].concat());
+        let mut members =
+            states[0].entries.values().map(|entry| &entry.principal).filter(|member| {
+                states
+                    .iter()
+                    .all(|it| it.get_entry(member).is_some_and(|it| it.is_valid_at(times.latest)))
+            });
+        members.any(|member| match member {
+            Principal::Group(subgroup) => {
+                !visited.contains(&subgroup)
+                    && self.is_member_throughout(subgroup, account, times, &visited)
+            }
+            member => member == account,
+        })
     }
 
     /// Iterates over the states of an object that are current between `start` and `end`, each

@@ -1,11 +1,11 @@
 //! The true history of one shard: the first result that any replica produced at each index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use freshledger_protocol::{
-    FormatVersion, Head, Leaf, LeafContent, NodeId, ObjectKey, ObjectStatus, Outcome, Rejection,
-    Write, WriteBody,
+    CredentialId, FormatVersion, Head, Leaf, LeafContent, NodeId, ObjectKey, ObjectStatus, Outcome,
+    Rejection, Write, WriteBody,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{CommittedEntry, RaftIndex, ShardVersion};
@@ -19,8 +19,13 @@ use super::true_leaf::{LoggedWrite, TrueLeaf};
 use crate::Violation;
 use crate::violation::{build_violation, check_property};
 
-static UNWRITTEN_OBJECT: Object =
-    Object { status: ObjectStatus::Active, parent: None, entries: BTreeMap::new() };
+static UNWRITTEN_OBJECT: Object = Object {
+    status: ObjectStatus::Active,
+    parent: None,
+    is_restricted: false,
+    entries: BTreeMap::new(),
+    blocks: BTreeSet::new(),
+};
 
 #[derive(Default)]
 pub(super) struct ShardHistory {
@@ -112,6 +117,8 @@ impl ShardHistory {
         raft_index: RaftIndex,
         window: u64,
     ) -> Result<(), Violation> {
+        let is_reset =
+            matches!(leaf.content, LeafContent::Write { credential: CredentialId::RECOVERY, .. });
         let logged = match leaf.content {
             LeafContent::Write { ref write, outcome, .. } => {
                 check_property!(
@@ -121,7 +128,8 @@ impl ShardHistory {
                 );
                 let entry = &self.entries[&raft_index];
                 let conflict_start = find_conflict_start(&self.leaves, window, entry, &leaf, write);
-                let effect = self.check_outcome(write, outcome, window, conflict_start)?;
+                let effect =
+                    self.check_outcome(write, outcome, leaf.timestamp_ms, window, conflict_start)?;
                 Some(LoggedWrite { write: write.clone(), outcome, effect })
             }
             LeafContent::Epoch(_) | LeafContent::Activation(..) | LeafContent::Membership(_) => {
@@ -130,6 +138,7 @@ impl ShardHistory {
         };
         self.leaves.push(TrueLeaf {
             logged,
+            is_reset,
             format_version: leaf.format_version,
             timestamp_ms: leaf.timestamp_ms,
             raft_index,
@@ -146,6 +155,7 @@ impl ShardHistory {
         let has_version_1 = leaves.iter().any(|leaf| leaf.format_version == FormatVersion::V1);
         leaves.iter().flat_map(|leaf| &leaf.logged).any(|LoggedWrite { write, effect, .. }| {
             write.body.compute_object_key() == *object_key
+                && !matches!(&write.body, WriteBody::Index(write) if !write.is_confirmation())
                 && (has_version_1 || effect.as_ref().is_some_and(|effect| effect.is_narrowing))
         })
     }
@@ -155,6 +165,7 @@ impl ShardHistory {
         &self,
         write: &Write,
         outcome: Outcome,
+        timestamp_ms: u64,
         window: u64,
         conflict_start: Option<u64>,
     ) -> Result<Option<Effect>, Violation> {
@@ -170,7 +181,12 @@ impl ShardHistory {
         let is_rejected_as_expired =
             conflict_start.is_some_and(|size| self.is_narrowed_since(&effect.object_key, size));
         let is_document = matches!(write.body, WriteBody::Document { .. });
-        let expected = if is_document && previous.status == ObjectStatus::Deleted {
+        let hierarchy_rejection =
+            self.find_hierarchy_rejection(&write.body, write.base_size, [previous, &effect.object]);
+        let expected = if let WriteBody::Index(write) = &write.body {
+            self.find_index_rejection(write, timestamp_ms)
+                .map_or(Outcome::Unchanged, Outcome::Rejected)
+        } else if is_document && previous.status == ObjectStatus::Deleted {
             Outcome::Rejected(Rejection::DocumentDeleted)
         } else if previous.status == ObjectStatus::Deleted && effect.object != *previous {
             Outcome::Rejected(Rejection::AccountDeleted)
@@ -182,6 +198,8 @@ impl ShardHistory {
                 "leaf {index} widens access late: {write:?}"
             );
             expected
+        } else if let Some(rejection) = hierarchy_rejection {
+            Outcome::Rejected(rejection)
         } else if effect.object == *previous {
             Outcome::Unchanged
         } else {

@@ -35,21 +35,47 @@ impl<'a> Snapshot<'a> {
         self.get_object(ObjectKey::for_account(principal)).status
     }
 
-    /// Returns whether `grant` is in `chain` and applies to `principal`, with exactly its expiry.
+    /// Lists the earliest expiry on each path from `group` down to `account` that avoids `visited`.
+    fn list_path_expiries(
+        self,
+        group: &Identifier,
+        account: &Principal,
+        visited: &[&Identifier],
+    ) -> Vec<Option<UnixTime>> {
+        let visited = [visited, &[group]].concat();
+        let entries = self.get_object(ObjectKey::for_group(group)).entries.values();
+        let paths = entries.flat_map(|entry| {
+            let expiries = match &entry.principal {
+                Principal::Group(subgroup) if !visited.contains(&subgroup) => {
+                    self.list_path_expiries(subgroup, account, &visited)
+                }
+                member => Vec::from_iter((member == account).then_some(None)),
+            };
+            expiries.into_iter().map(|expiry| expiry.into_iter().chain(entry.expires_at).min())
+        });
+        paths.collect()
+    }
+
+    /// Returns whether `grant` is in `chain` and applies to `principal` by its path, with exactly its
+    /// expiry.
     fn has_grant(self, chain: &Chain<'_>, principal: &Principal, grant: &DecidingGrant) -> bool {
-        let holder = chain.find_document(grant.inherited_from.as_ref().unwrap_or(chain.0[0].0));
-        let Some(entry) = holder.and_then(|it| it.get_entry(&grant.principal)) else {
+        let holder_id = grant.inherited_from.as_ref().unwrap_or(chain.0[0].0);
+        let holder = chain.list_granting_documents().iter().find(|(id, _)| *id == holder_id);
+        let Some(entry) = holder.and_then(|(_, it)| it.get_entry(&grant.principal)) else {
             return false;
         };
-        let own_entry = match &grant.principal {
-            Principal::Group(group) => {
-                self.get_object(ObjectKey::for_group(group)).get_entry(principal)
-            }
-            grantee => (grantee == principal || *grantee == Principal::Anyone).then_some(entry),
-        };
-        let expiry = own_entry.map(|own| own.expires_at.into_iter().chain(entry.expires_at).min());
-        (entry.role, expiry) == (Some(grant.role), Some(grant.expires_at))
+        let (mut expiry, mut grantee) = (entry.expires_at, &grant.principal);
+        for member in grant.via_groups.iter().chain([principal]) {
+            let Principal::Group(group) = grantee else { break };
+            let Some(edge) = self.get_object(ObjectKey::for_group(group)).get_entry(member) else {
+                return false;
+            };
+            (expiry, grantee) = (expiry.into_iter().chain(edge.expires_at).min(), member);
+        }
+        (grantee == principal || *grantee == Principal::Anyone)
+            && (entry.role, expiry) == (Some(grant.role), grant.expires_at)
             && self.get_account_status(principal) == ObjectStatus::Active
+            && !chain.has_block(principal)
     }
 
     /// Returns whether the status or the reason of the denial in `result` holds.
@@ -68,6 +94,7 @@ impl<'a> Snapshot<'a> {
             }
             (_, Some(DenialReason::AccountSuspended)) => account_status == ObjectStatus::Suspended,
             (_, Some(DenialReason::AccountDeleted)) => account_status == ObjectStatus::Deleted,
+            (_, Some(DenialReason::Blocked)) => chain.has_block(principal),
             (Decision::Denied, _) => granted_role.is_none(),
         }
     }
@@ -144,15 +171,16 @@ impl Observer {
     ) -> Result<(), Violation> {
         self.statistics.add_count(Counter::MembershipAnswer, 1);
         let is_possible = self.iter_snapshots(times.started_at).any(|snapshot| {
-            let entry = snapshot.get_object(ObjectKey::for_group(group)).get_entry(principal);
-            match entry.filter(|_| snapshot.get_account_status(principal) == ObjectStatus::Active) {
-                Some(entry) if is_member => {
-                    self.is_unexpired(times, snapshot.time, entry.expires_at)
-                }
-                Some(entry) => !entry.is_valid_at(times.latest),
-                None => !is_member,
+            let mut expiries = snapshot.list_path_expiries(group, principal, &[]).into_iter();
+            let is_active = snapshot.get_account_status(principal) == ObjectStatus::Active;
+            match is_member {
+                true => is_active && expiries.any(|it| self.is_unexpired(times, snapshot.time, it)),
+                false => !is_active || expiries.all(|it| it.is_some_and(|it| it <= times.latest)),
             }
         });
+        // With subgroups, the account may move from one path to another between two reads.
+        let is_possible =
+            is_possible || (!is_member && !self.is_member_throughout(group, principal, times, &[]));
         check_property!(
             Membership,
             is_possible,

@@ -11,6 +11,7 @@ mod clock_errors;
 mod deadlines;
 mod decision;
 mod formats;
+mod hierarchy;
 mod history;
 mod instants;
 mod links;
@@ -40,7 +41,7 @@ use freshledger_verifier::ProvenRead;
 pub use self::call_conditions::CANCELLATION_DELAY_MAX;
 use self::call_conditions::CallConditions;
 pub(crate) use self::call_conditions::{CallEnd, find_listed_link};
-pub(crate) use self::chains::{find_new_parent, remove_hints};
+pub(crate) use self::chains::{find_new_parent, find_new_subgroup, remove_hints};
 use self::deadlines::Deadlines;
 pub(crate) use self::formats::check_entry_versions;
 use self::history::ShardHistory;
@@ -206,6 +207,7 @@ impl Observer {
             )?;
             if !is_reset {
                 self.check_conditions(shard, &leaf)?;
+                self.check_hierarchy(shard)?;
             }
         }
         let expired_count =
@@ -317,6 +319,7 @@ impl Observer {
             Linearizability,
             proven.status() == object.status
                 && parent == object.parent.as_ref()
+                && proven.header().is_some_and(|it| it.is_restricted()) == object.is_restricted
                 && actual.eq(expected),
             "a read at size {} gave {:?}, {parent:?} and {:?}; expected {object:?}",
             proven.size(),

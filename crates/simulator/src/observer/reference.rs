@@ -1,10 +1,10 @@
 //! The ledger's records as plain maps: an oracle that shares no logic with the state machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, GroupChange, Identifier, ObjectKey, ObjectStatus, Principal,
-    Role, UnixTime, WriteBody,
+    DocumentChange, EntryPosition, GroupChange, Identifier, IndexWrite, ObjectKey, ObjectStatus,
+    Principal, Role, UnixTime, WriteBody,
 };
 
 /// Stands for a document's parent among the written records.
@@ -35,7 +35,9 @@ impl Entry {
 pub(super) struct Object {
     pub(super) status: ObjectStatus,
     pub(super) parent: Option<Identifier>,
+    pub(super) is_restricted: bool,
     pub(super) entries: BTreeMap<EntryPosition, Entry>,
+    pub(super) blocks: BTreeSet<Principal>,
 }
 
 /// What a write would do to its object.
@@ -45,7 +47,7 @@ pub(super) struct Effect {
     /// The written records.
     pub(super) positions: Vec<EntryPosition>,
     pub(super) is_widening: bool,
-    /// Whether it removes an entry, trashes or moves, even if that changes nothing.
+    /// Whether it removes an entry, blocks, trashes or moves, even if that changes nothing.
     pub(super) is_removal: bool,
     /// Whether it is a removal, lowers a role, or makes an entry expire earlier.
     pub(super) is_narrowing: bool,
@@ -87,8 +89,20 @@ impl Object {
                 [DocumentChange::GrantUntil(principal, role, time)] => {
                     object.insert_entry(principal, Some(*role), Some(*time))
                 }
-                [DocumentChange::SetParent(parent)] => object.set_parent(Some(&parent.document)),
-                [DocumentChange::ClearParent] => object.set_parent(None),
+                [DocumentChange::SetParent(parent)] => {
+                    object.set_parent(Some(&parent.document), false)
+                }
+                [DocumentChange::SetRestrictedParent(parent)] => {
+                    object.set_parent(Some(&parent.document), true)
+                }
+                [DocumentChange::Block(account)] => {
+                    object.blocks.insert(account.clone());
+                    (EntryPosition::for_block(account), false)
+                }
+                [DocumentChange::Unblock(account)] => {
+                    (EntryPosition::for_block(account), object.blocks.remove(account))
+                }
+                [DocumentChange::ClearParent] => object.set_parent(None, false),
                 [DocumentChange::Revoke(principal)] => object.remove_entry(principal),
                 [DocumentChange::Trash] => object.set_status(ObjectStatus::Trashed),
                 [DocumentChange::Untrash] => object.set_status(ObjectStatus::Active),
@@ -111,7 +125,7 @@ impl Object {
             WriteBody::ActivateFormat { .. } | WriteBody::Index(_) => {
                 return Effect {
                     object_key: body.compute_object_key(),
-                    positions: Vec::new(),
+                    positions: Vec::from_iter(find_confirmed_position(body)),
                     is_widening: false,
                     is_removal: false,
                     is_narrowing: false,
@@ -123,6 +137,9 @@ impl Object {
         let is_lowering = old.zip(new).is_some_and(|(old, new)| old.exceeds_entry(new));
         let is_removal = match position {
             EntryPosition::HEADER => object.status != ObjectStatus::Active,
+            _ if position.section == EntryPosition::FIRST_BLOCK.section => {
+                object.blocks.iter().any(|it| EntryPosition::for_block(it) == position)
+            }
             _ => new.is_none(),
         };
         Effect {
@@ -147,9 +164,14 @@ impl Object {
         (position, previous.is_none_or(|previous| self.entries[&position].exceeds_entry(&previous)))
     }
 
-    fn set_parent(&mut self, parent: Option<&Identifier>) -> (EntryPosition, bool) {
-        let previous = std::mem::replace(&mut self.parent, parent.cloned());
-        (PARENT_POSITION, previous != self.parent)
+    fn set_parent(
+        &mut self,
+        parent: Option<&Identifier>,
+        is_restricted: bool,
+    ) -> (EntryPosition, bool) {
+        let is_changed = (self.parent.as_ref(), self.is_restricted) != (parent, is_restricted);
+        (self.parent, self.is_restricted) = (parent.cloned(), is_restricted);
+        (PARENT_POSITION, is_changed)
     }
 
     fn remove_entry(&mut self, principal: &Principal) -> (EntryPosition, bool) {
@@ -162,9 +184,18 @@ impl Object {
         let is_widening = status == ObjectStatus::Active && self.status != status;
         self.status = status;
         if status == ObjectStatus::Deleted {
-            self.entries.clear();
-            self.parent = None;
+            *self = Self { status, ..Self::default() };
         }
         (EntryPosition::HEADER, is_widening)
+    }
+}
+
+/// Returns the record that `body` counts as a write to, if it is a confirmation.
+fn find_confirmed_position(body: &WriteBody) -> Option<EntryPosition> {
+    let WriteBody::Index(write) = body else { return None };
+    match &**write {
+        IndexWrite::ConfirmAbsent(edge) => Some(EntryPosition::for_principal(&edge.member)),
+        IndexWrite::ConfirmParent(_) => Some(PARENT_POSITION),
+        _ => None,
     }
 }

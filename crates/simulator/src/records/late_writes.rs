@@ -8,8 +8,8 @@ use crate::workload::{build_group_write, build_move, build_user};
 use crate::write_races::{hold_requests, release_pending_requests, release_requests};
 use crate::{CANCELLATION_DELAY_MAX, Call, Violation, World};
 
-/// The requests that can precede a move: for its parent, and for its base.
-const PREPARATION_REQUEST_COUNT: usize = 2;
+/// The requests that can precede a move: for its parents, its base, and its departure records.
+const PREPARATION_REQUEST_COUNT: usize = 5;
 
 /// A late widening write, and the narrowing that it must not follow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -86,7 +86,7 @@ pub fn run_late_write(
     let timeout = STEP_TIMEOUT * if is_canceled { 10 } else { 1 };
     let call = world.start_call(DELAYED_CLIENT, &nodes, Call::Write(vec![late_write]), timeout);
     for _ in 0..PREPARATION_REQUEST_COUNT {
-        if !world.run_until(STEP_TIMEOUT / 4, |world| world.count_attempts(call) > 0)? {
+        if !world.run_until(STEP_TIMEOUT / 10, |world| world.count_attempts(call) > 0)? {
             release_pending_requests(world)?;
         }
     }

@@ -1,0 +1,55 @@
+//! Nested groups, blocks and final deletions: the models, and random runs.
+
+use clap::ValueEnum;
+use freshledger_simulator::hierarchy_model::*;
+use freshledger_simulator::records::HIERARCHY_SEED_BIT;
+use freshledger_simulator::{Counter, Statistics, run_seed};
+use rayon::prelude::*;
+
+#[test]
+fn models_keep_the_superset_and_final_deletions() {
+    let model = HierarchyModel { mover_count: 2, variant: None };
+    for report in [model.check_superset(1), model.check_moves(2)] {
+        assert_eq!((report.counterexample, report.is_goal_reachable), (None, true));
+    }
+}
+
+#[test]
+fn each_variant_violates_its_properties() {
+    use HierarchyVariant::*;
+    for &variant in HierarchyVariant::value_variants() {
+        let (breaks_superset, breaks_moves) = match variant {
+            PruneWithoutConfirmation | BaseAfterReverse | UnrenewedIndex | PruneAtCurrentIndex => {
+                (true, true)
+            }
+            SizeAfterRemoval | ReissueWithoutRecord | AdditionBeforeBackfill => (true, false),
+            DeleteDespiteDeparture
+            | MoveDespiteDeparture
+            | UncheckedParent
+            | UnguardedNewPath
+            | PruneAfterRejection => (false, true),
+        };
+        let model = HierarchyModel { mover_count: 2, variant: Some(variant) };
+        let expected = breaks_superset.then_some(SUPERSET);
+        assert_eq!(model.check_superset(1).violated_property, expected, "{variant:?}");
+        if breaks_moves {
+            assert_eq!(model.check_moves(1).violated_property, Some(FINAL_DELETION), "{variant:?}");
+        }
+    }
+}
+
+#[test]
+fn fixed_seeds_keep_every_property_and_reach_every_record() {
+    use Counter::*;
+    let seeds = (HIERARCHY_SEED_BIT..HIERARCHY_SEED_BIT + 60).into_par_iter();
+    let results =
+        seeds.map(|seed| run_seed(seed, false).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
+    let mut total = Statistics::default();
+    results.collect::<Vec<_>>().iter().for_each(|statistics| total.merge_counts(statistics));
+    let moves = [Departure, RejectedDeparture, WriteBehindDeparture];
+    for counter in moves.into_iter().chain([ReversePrune, RefusedSubgroup, NestedRole, BlockDenial])
+    {
+        assert!(total.get_count(counter) >= 10, "too few of {counter:?}:\n{total}");
+    }
+    assert!(total.get_count(CompletedIndex) > 0, "no backfill has ended:\n{total}");
+}
