@@ -7,8 +7,8 @@ use freshledger_proof::state::ProofPart;
 use super::cache::{ReceivedCache, SentCache};
 use super::primitives::{Reader, Writer};
 use super::record::{read_entry, read_header, write_entry, write_header};
-use freshledger_protocol::EXTENSION_BIT;
 use freshledger_protocol::{DecodeError, Entry, Header, decode};
+use freshledger_protocol::{EXTENSION_BIT, PARENT_FLAG};
 
 const KIND_BITS: u32 = 3;
 const KIND_END: u64 = 0;
@@ -22,7 +22,8 @@ const KIND_NEW_HASH: u64 = 6;
 
 /// The length of a header with a version and no parent.
 const HEADER_BYTES: usize = 18;
-const HEADER_VERSION_OFFSET: usize = 9;
+/// The offset of the id in an entry, and of the fifth byte of a header's `last_leaf_index`.
+const ID_OFFSET: usize = 5;
 /// The longest entry whose principal has no id: a link with a role, an index and an expiry.
 const FIXED_ENTRY_BYTES_MAX: usize = 33 + 2 + 9 + 8;
 /// Holds the proof of one check.
@@ -119,18 +120,24 @@ fn parse_value(input: &[u8]) -> Option<&[u8]> {
 
 /// Returns `false` if no value among the `parts` of `proof` is a header with a parent. It decodes none.
 pub fn may_prove_parent(proof: &[u8], parts: &[ProofPart]) -> bool {
+    let has_parent = |value: &[u8]| {
+        value
+            .get(HEADER_BYTES)
+            .is_some_and(|flags| value[0] & EXTENSION_BIT == 0 || flags & PARENT_FLAG != 0)
+    };
     parts.iter().any(|part| {
         let ProofPart::Value { offset, .. } = *part else { return false };
         let value = proof.get(offset..).and_then(parse_value);
-        value.is_some_and(|value| value.len() > HEADER_BYTES && may_be_header(value))
+        value.is_some_and(|value| has_parent(value) && may_be_header(value))
     })
 }
 
 /// Compares the length of `value` with that of any parent's id, which spares entries a failed decoding.
 fn may_be_header(value: &[u8]) -> bool {
     if value.first().is_some_and(|tag| tag & !3 == EXTENSION_BIT) {
-        // A group's entry has the same tag, and then the length of an id and no zero byte.
-        return value.get(HEADER_VERSION_OFFSET).is_some_and(|option_tag| *option_tag <= 1);
+        // A group's entry has the same tag, and a short one decodes as such a header, which a client of
+        // release 0.3.0 cannot read. Its id has no control character.
+        return value.get(ID_OFFSET).is_some_and(u8::is_ascii_control);
     }
     match value.get(HEADER_BYTES..).and_then(|parent| parent.split_first_chunk()) {
         Some((length, rest)) => {

@@ -15,7 +15,8 @@ const BLOCKS_FLAG: u8 = 1;
 const SUBGROUPS_FLAG: u8 = 2;
 const RESTRICTED_FLAG: u8 = 4;
 const LINK_INDEX_FLAG: u8 = 8;
-const PARENT_FLAG: u8 = 16;
+/// The flag of such a header that announces a parent.
+pub const PARENT_FLAG: u8 = 16;
 
 /// The life-cycle state of an object. An object without a header is active.
 #[derive(

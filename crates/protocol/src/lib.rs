@@ -60,7 +60,9 @@ pub use expiry::compute_expiry;
 pub use format_version::FormatVersion;
 pub use freshledger_proof::Hash;
 pub use head::{ABSENT_HEAD_HASH, Head, build_heads_tree};
-pub use header::{EXTENSION_BIT, Header, HeaderExtension, ObjectStatus, Parent, Version};
+pub use header::{
+    EXTENSION_BIT, Header, HeaderExtension, ObjectStatus, PARENT_FLAG, Parent, Version,
+};
 pub use hierarchy::{Edge, IndexState, IndexWrite, ReverseRecord, build_empty_write};
 pub use identifier::Identifier;
 pub use identity::{Enrollment, Hold, HostRole, IDENTITY_ID_STEP, Identity, Release, Removal};

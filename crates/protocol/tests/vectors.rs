@@ -405,6 +405,31 @@ fn expiry_and_upgrade_command_have_fixed_bytes() {
 }
 
 #[test]
+fn header_of_format_version_5_has_one_encoding() {
+    let prefix = "050600000000000000010500000000000000";
+    let (status, extension) = (ObjectStatus::Trashed, HeaderExtension::default());
+    let plain = Header {
+        status,
+        last_leaf_index: 6,
+        version: Some(5),
+        parent: None,
+        extension: Some(extension),
+    };
+    let extension =
+        HeaderExtension { link_index: Some(4), has_blocks: true, is_restricted: true, ..extension };
+    let parent = Some(Box::new(Parent { document: build_id("f"), added_index: 4 }));
+    let restricted = Header { parent, extension: Some(extension), ..plain };
+    for (header, trailer) in [(plain, ""), (restricted, "1d04000000000000000100000066")] {
+        assert_hex(encode(&header), &format!("{prefix}{trailer}"));
+        assert_eq!(decode(&encode(&header)), Ok(header));
+    }
+    // Empty flags, an unknown flag, a parent without a link_index, and a missing link_index.
+    for trailer in ["00", "20", "100100000066", "08"] {
+        assert!(decode::<Header>(&hex::decode(format!("{prefix}{trailer}")).unwrap()).is_err());
+    }
+}
+
+#[test]
 fn records_and_writes_of_format_version_3() {
     let parent = Some(Box::new(Parent { document: build_id("f"), added_index: 4 }));
     let header = Header {

@@ -181,6 +181,17 @@ fn parent_expiry_and_suspension_have_short_forms() {
     assert_eq!(literal_counts, [0, 0]);
 }
 
+/// Such an entry also decodes as a header of format version 5, which release 0.3.0 cannot read.
+#[test]
+fn grant_to_a_group_with_a_short_id_has_the_form_of_an_entry() {
+    let mut ledger = TestLedger::new(1, "grant d group:hr owner");
+    let response =
+        build_response(&mut ledger, &build_read_request(SHARD, build_access("d", "user:ann")));
+    let frame = ResponseFrame { id: 1, response: Response::Certified(response), credit: Some(1) };
+    let payload = ResponseEncoder::for_prover().encode_frame(&frame);
+    assert_eq!(count_occurrences(&payload, b"\x04\x02\0\0\0hr"), 1);
+}
+
 #[test]
 fn follow_up_is_shortened_only_with_a_parent() {
     for has_parent in [true, false] {
