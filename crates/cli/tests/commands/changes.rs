@@ -41,8 +41,9 @@ fn changes_continue_at_a_saved_cursor() {
     cluster.run_json("grant a user:a owner").expect_code(1);
 
     let all = read_changes(&cluster, "--since cursor --all");
-    assert_eq!(list_field(&all, "index"), [1, 2, 3, 4, 5]);
-    assert_eq!([&all[1]["outcome"], &all[4]["rejection"]], ["unchanged", "document_deleted"]);
+    assert_eq!(list_field(&all, "index"), [1, 2, 3, 4, 5, 6]);
+    assert_eq!(all[2]["kind"], "index");
+    assert_eq!([&all[1]["outcome"], &all[5]["rejection"]], ["unchanged", "document_deleted"]);
 
     let (reader, writer) = std::io::pipe().unwrap();
     drop(reader);
@@ -50,7 +51,7 @@ fn changes_continue_at_a_saved_cursor() {
     collect_output(command.stdout(writer)).expect_error(2, "no cursor is saved");
 
     let changes = read_changes(&cluster, "--since cursor --save cursor");
-    assert_eq!(list_field(&changes, "index"), [1, 3, 4]);
+    assert_eq!(list_field(&changes, "index"), [1, 4, 5]);
     assert_eq!(changes[0]["changes"], json!([{"action": "revoke", "principal": "user:a"}]));
     assert_eq!([&changes[0]["document"], &changes[1]["group"]], ["a", "group:g"]);
     assert_eq!(read_changes(&cluster, "--since cursor --save cursor"), json!([]));

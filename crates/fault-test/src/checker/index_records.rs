@@ -60,7 +60,7 @@ impl IndexReplay {
             }
             IndexWrite::PruneReverse { edges, .. } => {
                 for (edge, index) in edges {
-                    if self.reverse_records.get(&get_key(edge)) == Some(index) {
+                    if self.reverse_records.get(&get_key(edge)).is_some_and(|it| it <= index) {
                         self.reverse_records.remove(&get_key(edge));
                     }
                 }
@@ -77,7 +77,8 @@ impl IndexReplay {
             IndexWrite::PruneDepartures { ancestor, documents } => {
                 let departures =
                     &mut objects.entry(find_document(ancestor)?).or_default().departures;
-                departures.retain(|id, index| !documents.contains(&(id.clone(), *index)));
+                departures
+                    .retain(|id, index| !documents.iter().any(|it| it.0 == *id && *index <= it.1));
                 None
             }
             &IndexWrite::Begin { id, .. } => {
