@@ -42,7 +42,7 @@ fn ambiguous_row_is_refused() {
         ("document,principal,role,status\na,anyone,viewer,deleted", r#"value: ["status"]"#),
         (r#"{"document":1,"principal":"anyone","role":"owner","parent":2}"#, r#"["parent"]"#),
         ("group,principal,role\ngroup:g,user:a,pending", r#"value: ["role"]"#),
-        ("group,principal\ngroup:g,group:h\n", "expected user:ID"),
+        ("group,principal\ngroup:g,anyone\n", "expected user:ID"),
         ("document,status\na;trashed\n", "only 1 of"),
         ("document,status\na,suspended", "expected active, trashed or deleted"),
         ("document,parent\na,42.0\n", "the parent id \"42.0\""),
