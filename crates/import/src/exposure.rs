@@ -10,8 +10,7 @@ use freshledger_protocol::{EntryPosition, Identifier, ObjectKey, ObjectStatus, R
 
 use crate::ImportError;
 use crate::folders::{
-    Change, Effect, NodeIndex, find_ledger_parent, has_valid_chain, list_ancestors, list_chain,
-    read_chains,
+    Change, Effect, NodeIndex, find_ledger_parent, list_ancestors, list_chain, read_chains,
 };
 use crate::hierarchy::READ_BATCH_DOCUMENT_COUNT;
 use crate::move_plan::{MovePlan, combine_statuses};
@@ -58,8 +57,8 @@ impl Exposure {
         let moves = moves.filter(|node| is_misplaced(*node) || ancestors.contains(node)).collect();
         let old_parents = plan.folders.list_parents();
         let has_repaired_chain = plan.list_nodes().any(|node| {
-            !has_valid_chain(&old_parents, node)
-                && has_valid_chain(&plan.parents, node)
+            !plan.folders.has_valid_chain(&old_parents, node)
+                && plan.folders.has_valid_chain(&plan.parents, node)
                 && plan.get_final_status(node) == ObjectStatus::Active
                 && is_misplaced(node)
         });
@@ -99,13 +98,15 @@ impl Exposure {
 }
 
 /// Returns the nodes with a rejected change. One at the top level is exempt if the file's chain for it
-/// is active, because it then inherits a subset of what the file gives it.
+/// is active and has no block, because it then inherits a subset of what the file gives it.
 fn find_misplaced_roots(plan: &MovePlan) -> HashSet<NodeIndex> {
     let nodes = &plan.folders.nodes;
     let file_parents =
         Vec::from_iter(nodes.iter().map(|it| it.change.map_or(it.parent, Change::get_parent)));
     let is_active = |node: NodeIndex| {
-        nodes[node].status == ObjectStatus::Active && nodes[node].change != Some(Change::Deletion)
+        !nodes[node].has_blocks
+            && nodes[node].status == ObjectStatus::Active
+            && nodes[node].change != Some(Change::Deletion)
     };
     let is_exempt = |node: NodeIndex| {
         nodes[node].parent.is_none() && list_chain(&file_parents, Some(node)).all(is_active)
@@ -114,7 +115,8 @@ fn find_misplaced_roots(plan: &MovePlan) -> HashSet<NodeIndex> {
 }
 
 /// Returns whether one of `moves` takes its document out of a trashed or deleted folder, or below a grant,
-/// or shortens its chain. That can make the overlong chain of an unknown descendant valid.
+/// or shortens its chain. That can make the overlong chain of an unknown descendant valid. Any
+/// move beside a block or a restriction counts too.
 async fn may_widen_access(
     client: &Client,
     plan: &MovePlan,
@@ -127,7 +129,9 @@ async fn may_widen_access(
         match (old_status, plan.get_final_status(node)) {
             (ObjectStatus::Active, ObjectStatus::Active) => {
                 let ancestors = list_ancestors(&plan.parents, node);
-                if ancestors.clone().count() < list_ancestors(&old_parents, node).count() {
+                if ancestors.clone().count() < list_ancestors(&old_parents, node).count()
+                    || plan.has_exclusion_in_chain(node)
+                {
                     return Ok(true);
                 }
                 new_ancestors.extend(ancestors);

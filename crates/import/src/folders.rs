@@ -3,8 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use freshledger_client::{Client, ProvenRead};
-use freshledger_protocol::limits::ANCESTORS_MAX;
-use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Read};
+use freshledger_protocol::{Header, Identifier, ObjectKey, ObjectStatus, Read};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -49,6 +48,27 @@ pub(crate) struct Node {
     pub(crate) change: Option<Change>,
     /// Whether the log forbids `change`. Its row is already counted.
     pub(crate) is_skipped: bool,
+    /// Whether the document has had a block.
+    pub(crate) has_blocks: bool,
+    /// Whether it is restricted before or after `change`.
+    pub(crate) has_restriction: bool,
+}
+
+impl Node {
+    fn from_header(header: &ProvenRead, ids: &mut Interner<Identifier>) -> Self {
+        Self {
+            parent: find_ledger_parent(header).map(|id| ids.intern(id)),
+            status: header.status(),
+            has_blocks: header.header().is_some_and(Header::has_blocks),
+            has_restriction: header.header().is_some_and(Header::is_restricted),
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether a descendant may lack access that the grants of its chain would give.
+    pub(crate) fn has_exclusion(&self) -> bool {
+        self.has_blocks || self.has_restriction
+    }
 }
 
 /// What a deferred row does in the ledger as it is.
@@ -96,11 +116,28 @@ pub(crate) struct Folders {
     pub(crate) line_numbers: HashMap<NodeIndex, u64>,
     /// The effect of each deferred row of each shard.
     pub(crate) effects: Vec<Vec<Effect>>,
+    /// The most ancestors of a valid chain in this cluster's format.
+    pub(crate) ancestors_max: usize,
 }
 
 impl Folders {
     pub(crate) fn is_folder(&self, node: NodeIndex) -> bool {
         node < self.ids.values.len()
+    }
+
+    /// Makes the blocks in `runs` count as written.
+    pub(crate) fn assume_blocks(&mut self, runs: &[Run]) -> Result<(), ImportError> {
+        for run in runs {
+            let indexes =
+                run.map_records(|row| self.ids.indexes.get(&row.key.find_document()?).copied())?;
+            indexes.into_iter().flatten().for_each(|index| self.nodes[index].has_blocks = true);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the chain of `node` in `parents` has no cycle, and is not too long.
+    pub(crate) fn has_valid_chain(&self, parents: &[Option<NodeIndex>], node: NodeIndex) -> bool {
+        list_chain(parents, Some(node)).take(1 + self.ancestors_max).any(|it| parents[it].is_none())
     }
 
     pub(crate) fn list_parents(&self) -> Vec<Option<NodeIndex>> {
@@ -122,11 +159,6 @@ pub(crate) fn list_ancestors(
     node: NodeIndex,
 ) -> impl Iterator<Item = NodeIndex> + Clone {
     list_chain(parents, Some(node)).skip(1)
-}
-
-/// Returns whether the chain of `node` has no cycle, and at most [`ANCESTORS_MAX`] ancestors.
-pub(crate) fn has_valid_chain(parents: &[Option<NodeIndex>], node: NodeIndex) -> bool {
-    list_chain(parents, Some(node)).take(1 + ANCESTORS_MAX).any(|it| parents[it].is_none())
 }
 
 pub(crate) fn find_ledger_parent(header: &ProvenRead) -> Option<&Identifier> {
@@ -175,13 +207,14 @@ impl<'a> FolderReader<'a> {
         self,
         header_rows: &[Run],
         deferred_rows: &[Run],
+        ancestors_max: usize,
     ) -> Result<Folders, ImportError> {
         let shards = header_rows.iter().cloned().zip(deferred_rows.iter().cloned());
         let mut effects =
             try_join_all(shards.map(|(rows, deferred)| self.read_documents(rows, deferred)))
                 .await?;
         let (ids, documents) = self.interners.into_inner();
-        let mut folders = Folders { ids, ..Folders::default() };
+        let mut folders = Folders { ids, ancestors_max, ..Folders::default() };
         read_ancestors(self.client, &mut folders).await?;
         for run in header_rows.iter().filter(|_| self.is_dry_run) {
             run.map_records(|row| {
@@ -201,7 +234,8 @@ impl<'a> FolderReader<'a> {
             run.map_records(|row| {
                 let Some(effect) = effects.next() else { return };
                 let Effect::Change(index) = effect else { return };
-                let Node { parent, is_kept, change, is_skipped, .. } = documents.values[*index];
+                let Node { parent, is_kept, change, is_skipped, has_restriction, .. } =
+                    documents.values[*index];
                 let is_deleted = |it: NodeIndex| folders.nodes[it].status == ObjectStatus::Deleted;
                 // An inherited deletion is as final as the document's own.
                 if is_kept && list_chain(&parents, parent).any(is_deleted) {
@@ -210,8 +244,13 @@ impl<'a> FolderReader<'a> {
                 }
                 let folder = row.key.find_document().and_then(|it| folders.ids.indexes.get(&it));
                 *index = if let Some(&folder) = folder {
-                    folders.nodes[folder] =
-                        Node { is_kept, change, is_skipped, ..folders.nodes[folder] };
+                    folders.nodes[folder] = Node {
+                        is_kept,
+                        change,
+                        is_skipped,
+                        has_restriction,
+                        ..folders.nodes[folder]
+                    };
                     folders.line_numbers.insert(folder, row.position);
                     folder
                 } else {
@@ -242,10 +281,9 @@ impl<'a> FolderReader<'a> {
             for (document, header) in documents.into_iter().zip(headers) {
                 let is_trashed = document.is_trashed && self.is_dry_run;
                 let mut node = Node {
-                    parent: find_ledger_parent(&header).map(|id| ids.intern(id)),
                     status: if is_trashed { ObjectStatus::Trashed } else { header.status() },
                     is_kept: document.is_kept,
-                    ..Node::default()
+                    ..Node::from_header(&header, ids)
                 };
                 while let Some(row) = next_deferred.take_if(|row| row.key <= document.last_key) {
                     let change = match row.is_deletion() {
@@ -253,7 +291,9 @@ impl<'a> FolderReader<'a> {
                         false => Change::Move(row.find_parent().map(|id| ids.intern(id))),
                     };
                     let is_deleted = header.status() == ObjectStatus::Deleted;
-                    let is_unchanged = change == Change::Move(node.parent);
+                    let is_unchanged = change == Change::Move(node.parent)
+                        && row.is_restriction() == node.has_restriction;
+                    node.has_restriction |= row.is_restriction();
                     let is_skipped = self.skipped_moves.contains(&row.key);
                     effects.push(if is_skipped && (is_deleted || is_unchanged) {
                         Effect::Skipped
@@ -285,14 +325,13 @@ async fn read_ancestors(client: &Client, folders: &mut Folders) -> Result<(), Im
         while let Some(header) =
             folders.ids.values.get(folders.nodes.len()).and_then(|id| headers.get(id))
         {
-            let parent = find_ledger_parent(header).map(|id| folders.ids.intern(id));
-            folders.nodes.push(Node { parent, status: header.status(), ..Node::default() });
+            folders.nodes.push(Node::from_header(header, &mut folders.ids));
         }
     }
     Ok(())
 }
 
-/// Returns the headers of `documents` and of up to 100 levels of their ancestors.
+/// Returns the headers of `documents` and of the ancestors in their valid chains.
 pub(crate) async fn read_chains(
     client: &Client,
     documents: &[Identifier],

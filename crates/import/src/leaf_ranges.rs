@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use freshledger_client::{Client, Error as ClientError, SavedHeads};
-use freshledger_protocol::ShardId;
+use freshledger_protocol::limits::{ANCESTORS_MAX, OLD_ANCESTORS_MAX};
+use freshledger_protocol::{ObjectKey, Read, ShardId};
 use futures_util::future::join_all;
 
 use crate::ImportError;
+use crate::reads::read_all;
 
 /// The indexes of a shard's leaves after the cursor, or why the shard is unavailable.
 pub(crate) type LeafRange = Result<Range<u64>, ClientError>;
@@ -40,6 +42,19 @@ pub(crate) async fn fetch_leaf_ranges(
         });
     }
     if ranges.iter().all(Result::is_err) { Err(outage.into()) } else { Ok(ranges) }
+}
+
+/// Returns the cluster's limit of ancestors, which an available shard with a leaf proves. A ledger without
+/// leaves has no chain that the lower limit would deny.
+pub(crate) async fn fetch_ancestors_max(
+    client: &Client,
+    ranges: &[LeafRange],
+) -> Result<usize, ImportError> {
+    let index = ranges.iter().position(|range| range.as_ref().is_ok_and(|it| it.end > 0));
+    let Some(index) = index else { return Ok(ANCESTORS_MAX) };
+    let object = ObjectKey::for_index_marker(ShardId(index as u8));
+    let marker = read_all(client, &[Read::Header { object }]).await?.remove(0);
+    Ok(marker.header().map_or(OLD_ANCESTORS_MAX, |_| ANCESTORS_MAX))
 }
 
 /// Returns `None` if `since` is no prefix of `shard`.

@@ -1,4 +1,4 @@
-//! Loads grants, memberships, parents and statuses from CSV, `COPY` text or JSON Lines through the
+//! Loads grants, memberships, blocks, parents and statuses from CSV, `COPY` text or JSON Lines through the
 //! certified write path.
 //!
 //! [`prepare_import`] validates and sorts the whole file. [`PreparedImport::write_rows`] then writes

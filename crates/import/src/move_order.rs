@@ -6,14 +6,13 @@
 //! If changes wait for each other, the lower ones are first *detached*: moved below the
 //! [placeholder](crate::placeholders) that keeps their depth, or directly below their trashed or deleted
 //! ancestor. So no temporary state makes the overlong chain of an unknown descendant valid. A known
-//! document with an invalid chain limits these states further.
+//! document with an invalid chain limits these states further, and no detachment may lift a block.
 
 use std::collections::{HashMap, HashSet};
 
 use freshledger_protocol::ObjectStatus;
-use freshledger_protocol::limits::ANCESTORS_MAX;
 
-use crate::folders::{Change, NodeIndex, has_valid_chain, list_ancestors, list_chain};
+use crate::folders::{Change, NodeIndex, list_ancestors, list_chain};
 use crate::move_plan::{MovePlan, combine_statuses};
 
 /// Each round reads the log again, so longer sequences of dependent changes are cut by detachments.
@@ -44,7 +43,7 @@ pub(crate) fn list_nested_targets(plan: &MovePlan) -> HashSet<NodeIndex> {
     moves.flat_map(|node| list_ancestors(&plan.parents, node).filter(is_nested)).collect()
 }
 
-/// Returns `None` if every order could give access to a document whose chain is invalid.
+/// Returns `None` if every order could give access to a document whose chain is invalid, or to a blocked account.
 /// `shared_folders` are those of [`list_nested_targets`] that have a grant.
 pub(crate) fn order_changes(
     plan: &MovePlan,
@@ -58,7 +57,7 @@ pub(crate) fn order_changes(
         changes: plan.changes.clone(),
     };
     let first_placeholder = plan.changes.len();
-    for index in 0..ANCESTORS_MAX {
+    for index in 0..plan.folders.ancestors_max {
         simulation.parents.push(index.checked_sub(1).map(|it| first_placeholder + it));
         simulation.statuses.push(ObjectStatus::Active);
         simulation.changes.push(None);
@@ -125,21 +124,31 @@ impl Simulation<'_> {
     }
 
     /// Returns the pending nodes that must not get a temporary chain, because that could give access
-    /// to a node that only its invalid chain denies. The lowest pending node of such a chain is exempt
+    /// to a blocked account, or to a node that only its invalid chain denies. The lowest pending node of such a chain is exempt
     /// if that node ends with access, since the chain up to there is a part of its final one.
     fn find_pinned_nodes(&self) -> HashSet<NodeIndex> {
         let mut pinned = HashSet::new();
-        for node in self.plan.list_nodes().filter(|it| !has_valid_chain(&self.parents, *it)) {
+        for node in self
+            .plan
+            .list_nodes()
+            .filter(|it| !self.plan.folders.has_valid_chain(&self.parents, *it))
+        {
             let ends_with_access = self.plan.get_final_status(node) == ObjectStatus::Active
-                && has_valid_chain(&self.plan.parents, node);
+                && self.plan.folders.has_valid_chain(&self.plan.parents, node);
             let mut visited = HashSet::new();
             let pending = list_chain(&self.parents, Some(node))
-                .take(ANCESTORS_MAX + 1)
+                .take(self.plan.folders.ancestors_max + 1)
                 .take_while(|it| visited.insert(*it) && self.statuses[*it] == ObjectStatus::Active)
                 .filter(|it| self.changes[*it].is_some());
             pinned.extend(pending.skip(usize::from(ends_with_access)));
         }
+        pinned.extend(self.list_pending().filter(|node| self.inherits_blocks(*node)));
         pinned
+    }
+
+    fn inherits_blocks(&self, node: NodeIndex) -> bool {
+        let mut ancestors = list_ancestors(&self.parents, node);
+        ancestors.any(|it| self.plan.folders.nodes.get(it).is_some_and(|it| it.has_blocks))
     }
 
     fn is_surviving(&self, node: NodeIndex) -> bool {
@@ -177,6 +186,7 @@ impl Simulation<'_> {
     /// If that is an old ancestor too, `node` then has only old and new ancestors, and so their grants.
     /// Its chain must not become shorter, which would pass the old grants to an overlong descendant.
     /// If it is shorter than the final one, it must gain no grant, for the same reason.
+    /// A block or a restriction makes a mixed chain give what neither the old nor the new one does.
     fn may_move_within(&self, node: NodeIndex, folder: NodeIndex) -> bool {
         let count_ancestors = |parents, node| list_ancestors(parents, node).count();
         let [old_count, new_count] =
@@ -184,8 +194,8 @@ impl Simulation<'_> {
         let ancestor_count = new_count - count_ancestors(&self.plan.parents, folder)
             + count_ancestors(&self.parents, folder);
         let ancestor_count_max = match self.plan.folders.is_folder(node) {
-            true => old_count.max(new_count).min(ANCESTORS_MAX),
-            false => ANCESTORS_MAX,
+            true => old_count.max(new_count).min(self.plan.folders.ancestors_max),
+            false => self.plan.folders.ancestors_max,
         };
         let is_new = |ancestor: &_| !list_ancestors(&self.parents, node).any(|it| it == *ancestor);
         let gains_grant = list_ancestors(&self.plan.parents, node)
@@ -193,7 +203,8 @@ impl Simulation<'_> {
             .any(|it| self.shared_folders.contains(&it) && is_new(&it));
         [self.get_status(node), self.plan.get_final_status(node)] == [ObjectStatus::Active; 2]
             && list_ancestors(&self.parents, node).any(|it| it == folder)
-            && has_valid_chain(&self.parents, node)
+            && !self.plan.has_exclusion_in_chain(node)
+            && self.plan.folders.has_valid_chain(&self.parents, node)
             && (old_count..=ancestor_count_max).contains(&ancestor_count)
             && (ancestor_count >= new_count || !gains_grant)
     }
@@ -209,11 +220,11 @@ impl Simulation<'_> {
             let mut ancestors = list_ancestors(&self.parents, node);
             // No move into an invalid chain applies. The last placeholder is safe for a document that ends
             // active, and leaves all its descendants overlong.
-            if !has_valid_chain(&self.parents, node)
+            if !self.plan.folders.has_valid_chain(&self.parents, node)
                 && (status == ObjectStatus::Active
                     || self.plan.get_final_status(node) == ObjectStatus::Active)
             {
-                TemporaryParent::Placeholder(ANCESTORS_MAX - 1)
+                TemporaryParent::Placeholder(self.plan.folders.ancestors_max - 1)
             } else if status == ObjectStatus::Active {
                 TemporaryParent::Placeholder(ancestors.count() - 1)
             } else {

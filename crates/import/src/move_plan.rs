@@ -5,7 +5,6 @@
 
 use std::collections::{HashMap, HashSet};
 
-use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{Identifier, ObjectStatus};
 
 use crate::folders::{Change, Folders, NodeIndex, list_ancestors, list_chain};
@@ -64,6 +63,16 @@ impl MovePlan {
         }))
     }
 
+    /// Returns whether a block or a restriction is on `node`, or on one of its old or new ancestors.
+    pub(crate) fn has_exclusion_in_chain(&self, node: NodeIndex) -> bool {
+        let nodes = &self.folders.nodes;
+        let old_chain = std::iter::successors(Some(node), |it| nodes[*it].parent);
+        let mut chains = old_chain
+            .take(1 + self.folders.ancestors_max)
+            .chain(list_chain(&self.parents, Some(node)));
+        chains.any(|it| nodes[it].has_exclusion())
+    }
+
     fn list_moves(&self, node: NodeIndex) -> impl Iterator<Item = NodeIndex> {
         list_chain(&self.parents, Some(node)).filter(|it| self.is_moved(*it))
     }
@@ -95,8 +104,9 @@ impl MovePlan {
 
     /// Returns the topmost moves that give their document, or an unmoved descendant, too many ancestors.
     fn find_overlong_moves(&self) -> HashSet<NodeIndex> {
-        let is_overlong =
-            |node: &NodeIndex| list_ancestors(&self.parents, *node).nth(ANCESTORS_MAX).is_some();
+        let is_overlong = |node: &NodeIndex| {
+            list_ancestors(&self.parents, *node).nth(self.folders.ancestors_max).is_some()
+        };
         let nodes = self.list_nodes().filter(is_overlong);
         let moves = HashSet::from_iter(nodes.filter_map(|node| self.list_moves(node).next()));
         let is_topmost =

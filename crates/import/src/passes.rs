@@ -1,7 +1,7 @@
 //! Writes a file in passes. Each begins after the previous one has succeeded on every shard.
 //!
-//! 1. Narrowings: trashes, then suspensions and deletions of accounts, then narrower grants and
-//!    memberships. These passes defer the other rows, unless the log shows that they must be skipped.
+//! 1. Narrowings: trashes, then suspensions and deletions of accounts, then blocks, then narrower grants
+//!    and memberships. These passes defer the other rows, unless the log shows that they must be skipped.
 //! 2. Moves and deletions of documents, in the rounds of [`order_changes`].
 //! 3. The other grants and memberships, and last untrashes and resumptions.
 //!
@@ -12,14 +12,13 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{ObjectKey, ObjectStatus, Read, ShardId};
 use tokio::task::JoinSet;
 
 use crate::exposure::{Exposure, find_shared_folders};
 use crate::folders::{Change, Effect, FolderReader, NodeIndex, list_ancestors, list_chain};
 use crate::hierarchy::READ_BATCH_DOCUMENT_COUNT;
-use crate::leaf_ranges::LeafRange;
+use crate::leaf_ranges::{LeafRange, fetch_ancestors_max};
 use crate::move_order::{Round, TemporaryParent, list_nested_targets, order_changes};
 use crate::move_plan::MovePlan;
 use crate::placeholders::prepare_placeholders;
@@ -107,22 +106,24 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         // An outage fails the import only after all these passes, since none depends on another.
         let documents = defer_outage(self.run_pass(Pass::Headers, documents).await)?;
         let resumptions = defer_outage(self.run_pass(Pass::Headers, accounts).await)?;
+        let blocks = defer_outage(self.run_pass(Pass::Entries, file.block_rows.clone()).await)?;
         let changes = documents.as_ref().ok().map(|runs| filter_runs(runs, |row| !is_active(row)));
         let changes = changes.transpose()?.unwrap_or_default();
-        // Grants alone, or memberships alone, are independent of each other, and need no order.
-        let (entries, entry_pass) = if file.has_grants_and_memberships || has_rows(&changes) {
+        // Grants alone, or accounts' memberships alone, are independent of each other, and need no order.
+        let (entries, entry_pass) = if file.has_dependent_entries || has_rows(&changes) {
             (self.run_pass(Pass::NarrowerEntries, file.entry_rows.clone()).await?, Pass::Deferred)
         } else {
             (file.entry_rows.clone(), Pass::Entries)
         };
         let activations = [filter_runs(&documents?, is_active)?, resumptions?];
+        blocks?;
         Ok(DeferredRows { changes, entries, entry_pass, activations })
     }
 
     /// Writes or counts all of `rows`, which are parents and deletions of documents.
     async fn write_changes(
         &mut self,
-        ValidatedFile { hierarchy, header_rows, .. }: &ValidatedFile,
+        ValidatedFile { hierarchy, header_rows, block_rows, .. }: &ValidatedFile,
         mut rows: Vec<Run>,
     ) -> Result<SafeWidenings, ImportError> {
         let reader = self.client.get_reader();
@@ -130,7 +131,12 @@ impl<'a, C: ShardClient> Passes<'a, C> {
             let skipped_moves = self.context.skipped_moves.lock().clone();
             let folder_reader =
                 FolderReader::new(&reader, hierarchy, skipped_moves, self.context.is_dry_run);
-            let mut plan = MovePlan::new(folder_reader.read_folders(header_rows, &rows).await?);
+            let ancestors_max = fetch_ancestors_max(&reader, &self.leaf_ranges).await?;
+            let mut folders = folder_reader.read_folders(header_rows, &rows, ancestors_max).await?;
+            if self.context.is_dry_run {
+                folders.assume_blocks(block_rows)?;
+            }
+            let mut plan = MovePlan::new(folders);
             let exposure = Exposure::from_plan(&reader, &plan, &rows).await?;
             let parents = plan.collect_parents(hierarchy);
             self.context.hierarchy =
@@ -158,7 +164,7 @@ impl<'a, C: ShardClient> Passes<'a, C> {
             let is_refused = |parent| {
                 is_dry_run
                     && list_chain(parents, parent)
-                        .take(ANCESTORS_MAX)
+                        .take(ancestors_max)
                         .all(|it| parents[it].is_some())
             };
             let refused_rows = select(
@@ -286,10 +292,12 @@ impl<'a, C: ShardClient> Passes<'a, C> {
                     TemporaryParent::Folder(node) => node.map(|it| &plan.folders.ids.values[it]),
                     TemporaryParent::Placeholder(index) => Some(&placeholders[index]),
                 };
+                // The trashed ancestor may leave the trash before an interrupted import is repeated.
+                let is_restricted = parent.is_some() && plan.has_exclusion_in_chain(*node);
                 writer.write_record(&Record {
                     key: RecordKey::new(&object.compute_key(), &object, &Attribute::Parent),
                     position: row.position,
-                    value: Some(Value::Parent(parent.cloned().map(Box::new))),
+                    value: Some(Value::Parent(parent.cloned().map(Box::new), is_restricted)),
                 })?;
             }
             runs.push(writer.into_run()?);

@@ -67,15 +67,17 @@ pub(crate) enum Value {
     /// A document is in the trash, or an account is suspended.
     Disabled,
     Deleted,
-    Parent(Option<Box<Identifier>>),
+    /// The parent, and whether the document inherits none of its grants.
+    Parent(Option<Box<Identifier>>, bool),
     /// The role, which a member lacks, and the expiry.
     Entry(Option<Role>, Option<UnixTime>),
+    Blocked,
 }
 
 impl Value {
     /// Returns whether every object has this value until it is written.
     pub(crate) fn is_default(&self) -> bool {
-        matches!(*self, Self::Active | Self::Parent(None))
+        matches!(*self, Self::Active | Self::Parent(None, _))
     }
 
     /// Returns the narrowing part of this value, if it is an entry that both narrows and widens `earlier`.
@@ -91,6 +93,7 @@ impl Value {
     }
 
     /// Returns whether replacing `earlier` with this value may give more access, as any move may.
+    /// A restriction alone does not.
     pub(crate) fn may_widen(&self, earlier: &Self) -> bool {
         match (self, earlier) {
             (&Self::Entry(role, expires_at), &Self::Entry(earlier_role, earlier_expiry)) => {
@@ -98,6 +101,7 @@ impl Value {
                 Access { role, expires_at }.exceeds(earlier)
             }
             (Self::Disabled, Self::Active) => false,
+            (Self::Parent(parent, true), Self::Parent(earlier, _)) => parent != earlier,
             _ => self != earlier && *self != Self::Deleted,
         }
     }
@@ -109,18 +113,18 @@ pub(crate) fn intersect_entries(left: Access, right: Access) -> Value {
     Value::Entry(left.role.min(right.role), expires_at)
 }
 
-/// Returns what `assignment` writes. A revocation or a removal has no value.
+/// Returns what `assignment` writes. A revocation, a removal or an unblock has no value.
 pub(crate) fn split_assignment(assignment: Assignment<'_>) -> (Attribute, Option<Value>) {
     match assignment {
         Assignment::Status(ObjectStatus::Active) => (Attribute::Status, Some(Value::Active)),
         Assignment::Status(ObjectStatus::Deleted) => (Attribute::Status, Some(Value::Deleted)),
         Assignment::Status(_) => (Attribute::Status, Some(Value::Disabled)),
-        Assignment::Parent(parent, _) => {
-            (Attribute::Parent, Some(Value::Parent(parent.map(|it| it.document.clone().into()))))
+        Assignment::Parent(parent, is_restricted) => {
+            let parent = parent.map(|it| it.document.clone().into());
+            (Attribute::Parent, Some(Value::Parent(parent, is_restricted)))
         }
         Assignment::Block(account, is_blocked) => {
-            let value = if is_blocked { Value::Disabled } else { Value::Active };
-            (Attribute::Block(account.clone()), Some(value))
+            (Attribute::Block(account.clone()), is_blocked.then_some(Value::Blocked))
         }
         Assignment::Entry(principal, None) if is_fence_principal(principal) => {
             (Attribute::Fence, None)
@@ -202,8 +206,12 @@ impl Record {
         self.value == Some(Value::Deleted)
     }
 
+    pub(crate) fn is_restriction(&self) -> bool {
+        matches!(self.value, Some(Value::Parent(_, true)))
+    }
+
     pub(crate) fn find_parent(&self) -> Option<&Identifier> {
-        let Some(Value::Parent(parent)) = &self.value else { return None };
+        let Some(Value::Parent(parent, _)) = &self.value else { return None };
         parent.as_deref()
     }
 }

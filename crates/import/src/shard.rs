@@ -98,7 +98,7 @@ struct PendingRow {
     is_object_deleted: bool,
     /// Whether the row has a default value that the leaves before the preserved ones have left as it is.
     is_unchanged: bool,
-    /// Whether the row may have caused `too_many_groups`, and so gets a write of its own.
+    /// Whether the row may have caused [`is_caused_by_group`], and so gets a write of its own.
     is_isolated: bool,
     /// Whether a write of the row was rejected as `stale_base`.
     is_contended: bool,
@@ -117,7 +117,7 @@ pub(crate) enum Pass {
     Headers,
     /// Some of the deferred rows.
     Deferred,
-    /// Grants and memberships. A deletion only marks the rows of its document.
+    /// Grants and memberships, or blocks. A deletion only marks the rows of its document.
     Entries,
     /// As `Entries`, but only those that narrow the ledger's value are written, and the others deferred.
     NarrowerEntries,
@@ -435,7 +435,7 @@ impl<C: ShardClient> ShardImport<C> {
             } else if pending.is_object_emptied
                 && imported.is_none()
                 && !may_narrow
-                && !matches!(value, Some(Value::Disabled | Value::Deleted))
+                && !matches!(value, Some(Value::Disabled | Value::Deleted | Value::Blocked))
             {
                 pending.outcome = Some(RowOutcome::ObjectEmptied);
             } else if imported == value {
@@ -446,7 +446,7 @@ impl<C: ShardClient> ShardImport<C> {
                 });
             }
             if matches!(pending.outcome, Some(RowOutcome::Superseded | RowOutcome::ObjectEmptied))
-                && matches!(value, Some(Value::Parent(_)))
+                && matches!(value, Some(Value::Parent(..)))
                 && !pending.is_superseded
                 && !pending.is_temporary
             {
@@ -582,14 +582,14 @@ impl<C: ShardClient> ShardImport<C> {
                 Err(ClientError::Rejected(Rejection::DocumentDeleted)) => {
                     Some(RowOutcome::DocumentDeleted)
                 }
-                Err(ClientError::Rejected(Rejection::TooManyGroups)) if rows.len() > 1 => {
+                Err(error) if is_caused_by_group(&error) && rows.len() > 1 => {
                     for pending in rows.iter_mut() {
                         pending.is_isolated =
                             matches!(pending.row.decode_principal(), Principal::Group(_));
                     }
                     None
                 }
-                Err(ClientError::Rejected(Rejection::TooManyGroups)) => Some(RowOutcome::Rejected),
+                Err(error) if is_caused_by_group(&error) => Some(RowOutcome::Rejected),
                 Err(ClientError::InvalidInput(error)) if error.field == "parent" => {
                     Some(RowOutcome::Rejected)
                 }
@@ -603,7 +603,9 @@ impl<C: ShardClient> ShardImport<C> {
                     rows.iter_mut().for_each(|pending| pending.is_contended = true);
                     None
                 }
-                Err(ClientError::Rejected(Rejection::VersionMismatch)) => None,
+                Err(ClientError::Rejected(
+                    Rejection::VersionMismatch | Rejection::HasDepartures,
+                )) => None,
                 Err(error) => {
                     batch_result = batch_result.and(Err(error.into()));
                     None
@@ -711,6 +713,15 @@ fn split_writes(batch: &mut [PendingRow]) -> impl Iterator<Item = &mut [PendingR
         })
 }
 
+/// Returns whether `error` is that of one group grant too many, or of a subgroup that would form a cycle
+/// or too many levels.
+fn is_caused_by_group(error: &ClientError) -> bool {
+    match error {
+        ClientError::InvalidInput(error) => error.field == "principal",
+        _ => matches!(error, ClientError::Rejected(Rejection::TooManyGroups)),
+    }
+}
+
 fn build_header_read(pending: &PendingRow) -> Read {
     Read::Header { object: pending.row.key.decode_fields().0.compute_key() }
 }
@@ -718,7 +729,7 @@ fn build_header_read(pending: &PendingRow) -> Read {
 fn estimate_bytes(row: &Record, hierarchy: &Hierarchy) -> usize {
     let value_bytes = match &row.value {
         Some(Value::Entry(_, Some(expires_at))) => size_of_val(expires_at),
-        Some(Value::Parent(Some(parent))) => {
+        Some(Value::Parent(Some(parent), _)) => {
             parent.as_str().len() + Sha256::output_size() * hierarchy.list_chain(parent).count()
         }
         _ => 0,

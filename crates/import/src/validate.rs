@@ -42,7 +42,9 @@ pub(crate) struct ValidatedFile {
     pub(crate) header_rows: Vec<Run>,
     /// Grants and memberships. A copy of a document's deletion precedes that document's grants.
     pub(crate) entry_rows: Vec<Run>,
-    pub(crate) has_grants_and_memberships: bool,
+    pub(crate) block_rows: Vec<Run>,
+    /// Whether one of `entry_rows` can pass on the access that another gives.
+    pub(crate) has_dependent_entries: bool,
     pub(crate) hierarchy: Hierarchy,
     pub(crate) title_lines: Vec<u64>,
     /// Those whose document has no row below the header.
@@ -53,7 +55,9 @@ pub(crate) struct ValidatedFile {
 struct SortedRows {
     header_rows: Run,
     entry_rows: Run,
+    block_rows: Run,
     row_count: u64,
+    has_subgroups: bool,
     has_grants: bool,
     has_memberships: bool,
 }
@@ -83,8 +87,10 @@ pub(crate) fn validate_file(
         sort_rows(queue.into_inner(), *conflict_policy, now, &parent_lines)
     })?;
     progress.total_row_count.get_or_init(|| shard_rows.iter().map(|it| it.row_count).sum());
-    let has_grants_and_memberships =
-        shard_rows.iter().any(|it| it.has_grants) && shard_rows.iter().any(|it| it.has_memberships);
+    let has_dependent_entries = shard_rows.iter().any(|it| it.has_subgroups)
+        || shard_rows.iter().any(|it| it.has_grants)
+            && shard_rows.iter().any(|it| it.has_memberships);
+    let block_rows = shard_rows.iter().map(|it| it.block_rows.clone()).collect();
     let (header_rows, entry_rows): (Vec<_>, Vec<_>) =
         shard_rows.into_iter().map(|it| (it.header_rows, it.entry_rows)).unzip();
     let runs = header_rows.iter().chain(&entry_rows);
@@ -92,7 +98,8 @@ pub(crate) fn validate_file(
     Ok(ValidatedFile {
         header_rows,
         entry_rows,
-        has_grants_and_memberships,
+        block_rows,
+        has_dependent_entries,
         hierarchy,
         title_lines,
         ambiguous_titles: ambiguous_titles.into_inner(),
@@ -176,7 +183,8 @@ fn sort_rows(
 ) -> Result<SortedRows, ImportError> {
     let (mut header_rows, mut entry_rows) = (RunWriter::new(None)?, RunWriter::new(None)?);
     let (mut row_count, mut deletion) = (0, None::<Record>);
-    let (mut has_grants, mut has_memberships) = (false, false);
+    let (mut has_grants, mut has_memberships, mut has_subgroups) = (false, false, false);
+    let mut block_rows = RunWriter::new(None)?;
     let mut group_counter = GroupCounter::default();
     while let Some(mut row) = queue.pop_if(|_| true)? {
         while let Some(later) = queue.pop_if(|next| next.key == row.key)? {
@@ -189,18 +197,32 @@ fn sort_rows(
         if let Some(Value::Entry(role, _)) = row.value {
             has_grants |= role.is_some();
             has_memberships |= role.is_none();
+            has_subgroups |= role.is_none() && !row.decode_principal().is_account();
             if let Some(deletion) = deletion.take().filter(|it| it.key.has_same_object(&row.key)) {
                 entry_rows.write_record(&deletion)?;
             }
             entry_rows.write_record(&row)?;
-            group_counter.count_row(row)?;
+            if role.is_some() {
+                group_counter.count_row(row)?;
+            }
+        } else if row.value == Some(Value::Blocked) {
+            block_rows.write_record(&row)?;
         } else {
             header_rows.write_record(&row)?;
             deletion = row.is_deletion().then_some(row).or(deletion);
         }
     }
     let (header_rows, entry_rows) = (header_rows.into_run()?, entry_rows.into_run()?);
-    Ok(SortedRows { header_rows, entry_rows, row_count, has_grants, has_memberships })
+    let block_rows = block_rows.into_run()?;
+    Ok(SortedRows {
+        header_rows,
+        entry_rows,
+        block_rows,
+        has_subgroups,
+        row_count,
+        has_grants,
+        has_memberships,
+    })
 }
 
 fn resolve_conflict(

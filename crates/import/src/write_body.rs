@@ -9,7 +9,7 @@ impl Record {
     pub(crate) fn decode_principal(&self) -> Principal {
         match self.key.decode_fields().1 {
             Attribute::Entry(Principal::Link(link)) => Principal::Link(link.assume_validated()),
-            Attribute::Entry(principal) => principal,
+            Attribute::Entry(principal) | Attribute::Block(principal) => principal,
             attribute => unreachable!("{attribute:?} has no principal"),
         }
     }
@@ -19,11 +19,16 @@ impl Record {
             Some(Value::Entry(Some(role), expires_at)) => {
                 DocumentChange::for_grant(self.decode_principal(), role, expires_at)
             }
-            Some(Value::Parent(Some(ref parent))) => {
+            Some(Value::Parent(Some(ref parent), is_restricted)) => {
                 let (document, ancestor_hints) = (*parent.clone(), hierarchy.list_hints(parent));
-                DocumentChange::SetParent(Box::new(NewParent { document, ancestor_hints }))
+                let parent = Box::new(NewParent { document, ancestor_hints });
+                match is_restricted {
+                    true => DocumentChange::SetRestrictedParent(parent),
+                    false => DocumentChange::SetParent(parent),
+                }
             }
-            Some(Value::Parent(None)) => DocumentChange::ClearParent,
+            Some(Value::Blocked) => DocumentChange::Block(self.decode_principal()),
+            Some(Value::Parent(None, _)) => DocumentChange::ClearParent,
             Some(Value::Active) => DocumentChange::Untrash,
             Some(Value::Disabled) => DocumentChange::Trash,
             Some(Value::Deleted) => DocumentChange::Delete,

@@ -9,7 +9,7 @@ use freshledger_import::{
 };
 use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{
-    Assignment, Identifier, ObjectStatus, Principal, Role, Write, WriteBody,
+    Assignment, DocumentChange, Identifier, ObjectStatus, Principal, Role, Write, WriteBody,
 };
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -21,6 +21,8 @@ use tokio::task::JoinSet;
 use crate::support::TestCluster;
 
 const SEED_COUNT: u64 = 64;
+/// The cases of this many further seeds also have blocks, restrictions and a subgroup.
+const EXCLUSION_SEED_COUNT: u64 = 128;
 const CONCURRENT_CASE_COUNT: u64 = 4;
 const USER_COUNT: usize = 4;
 const PAST_EXPIRY: &str = "2001-01-01T00:00:00Z";
@@ -31,6 +33,9 @@ struct Model {
     parents: BTreeMap<String, String>,
     statuses: BTreeMap<String, ObjectStatus>,
     entries: BTreeMap<(String, String), Option<Role>>,
+    restricted_documents: BTreeSet<String>,
+    /// Each document with an account that it blocks.
+    blocks: BTreeSet<(String, String)>,
 }
 
 impl Model {
@@ -52,13 +57,30 @@ impl Model {
 
     fn get_role(&self, document: &String, user: &String) -> Option<Role> {
         let chain = self.list_chain(document);
+        let granting =
+            chain.split_inclusive(|id| self.restricted_documents.contains(*id)).next()?;
         let grants = self.entries.iter().filter(|((object, principal), _)| {
-            chain.contains(&object)
-                && (principal == user
-                    || self.entries.contains_key(&(principal.clone(), user.clone())))
+            granting.contains(&object) && self.includes_user(principal, user)
         });
         let role = grants.filter_map(|(_, role)| *role).max();
-        role.filter(|_| self.get_status(document) == ObjectStatus::Active)
+        role.filter(|_| {
+            self.get_status(document) == ObjectStatus::Active && !self.is_blocked(document, user)
+        })
+    }
+
+    fn includes_user(&self, principal: &String, user: &String) -> bool {
+        let mut members = self.entries.keys().filter(|(object, _)| object == principal);
+        principal == user || members.any(|(_, member)| self.includes_user(member, user))
+    }
+
+    fn is_blocked(&self, document: &String, user: &str) -> bool {
+        let chain = self.list_chain(document);
+        self.blocks.iter().any(|(id, account)| account == user && chain.contains(&id))
+    }
+
+    fn set_restriction(&mut self, document: &str, is_restricted: bool) {
+        self.restricted_documents.remove(document);
+        self.restricted_documents.extend(is_restricted.then(|| document.to_owned()));
     }
 
     fn set_parent(&mut self, document: &str, parent: Option<String>) {
@@ -81,8 +103,12 @@ impl Model {
         for assignment in body.list_assignments() {
             match assignment {
                 Assignment::Status(status) => self.set_status(&object, status),
-                Assignment::Block(..) => unreachable!("the files have no blocks"),
-                Assignment::Parent(it, _) => {
+                Assignment::Block(account, is_blocked) => {
+                    assert!(is_blocked, "an import never unblocks");
+                    self.blocks.insert((object.clone(), account.to_string()));
+                }
+                Assignment::Parent(it, is_restricted) => {
+                    self.set_restriction(&object, is_restricted);
                     self.set_parent(&object, it.map(|it| it.document.to_string()))
                 }
                 Assignment::Entry(principal, access) => {
@@ -113,7 +139,7 @@ impl Case {
     fn generate(seed: u64) -> Self {
         let random = &mut StdRng::seed_from_u64(seed);
         // In some cases, the first documents form a chain that is almost as long as the limit.
-        let chain_length = if seed % 4 == 3 { ANCESTORS_MAX - 2 } else { 0 };
+        let chain_length = if seed % 4 == 3 && seed < SEED_COUNT { ANCESTORS_MAX - 2 } else { 0 };
         let documents = (0..chain_length + 8).map(|index| format!("s{seed}-d{index}")).collect();
         let users = (0..USER_COUNT).map(|index| format!("user:s{seed}-u{index}")).collect();
         let mut case = Self { seed, documents, users, ..Self::default() };
@@ -154,8 +180,37 @@ impl Case {
             }
             case.rows.push(row);
         }
+        if seed >= SEED_COUNT {
+            case.add_exclusions(random);
+        }
         case.rows.shuffle(random);
         case
+    }
+
+    /// Adds blocks and restrictions to the earlier state and to the file.
+    fn add_exclusions(&mut self, random: &mut StdRng) {
+        for document in &self.documents {
+            if self.earlier.statuses.get(document) == Some(&ObjectStatus::Deleted) {
+                continue;
+            }
+            let mut is_restricted =
+                self.earlier.parents.contains_key(document) && random.random_bool(0.2);
+            self.earlier.set_restriction(document, is_restricted);
+            let is_move =
+                |row: &&mut Value| row["document"] == **document && row.get("parent").is_some();
+            if let Some(row) = self.rows.iter_mut().find(is_move) {
+                is_restricted = random.random_bool(0.3);
+                row["no_inherit"] = is_restricted.into();
+            }
+            self.intended.set_restriction(document, is_restricted);
+            let block = (document.clone(), self.users.choose(random).unwrap().clone());
+            match random.random_range(0..12) {
+                0 | 1 => _ = self.earlier.blocks.insert(block.clone()),
+                2 => self.rows.push(json!({ "document": block.0, "blocked": block.1 })),
+                _ => continue,
+            }
+            self.intended.blocks.insert(block);
+        }
     }
 
     fn choose_entry(&self, random: &mut StdRng) -> ((String, String), Option<Role>) {
@@ -163,7 +218,10 @@ impl Case {
         let user = self.users.choose(random).unwrap().clone();
         let document = self.documents.choose(random).unwrap().clone();
         let role = [Role::Viewer, Role::Editor].choose(random).copied();
-        match random.random_range(0..5) {
+        let subgroup = format!("{group}-subgroup");
+        match random.random_range(0..if self.seed < SEED_COUNT { 5 } else { 7 }) {
+            5 => ((group, subgroup), None),
+            6 => ((subgroup, user), None),
             0 => ((group, user), None),
             1 => ((document, group), role),
             _ => ((document, user), role),
@@ -211,8 +269,16 @@ impl Case {
     async fn write_earlier_state(&self, client: &Client) {
         for document in &self.documents {
             if let Some(parent) = self.earlier.parents.get(document) {
-                client.set_parent(&parse_id(document), &parse_id(parent)).await.unwrap();
+                let is_restricted = self.earlier.restricted_documents.contains(document);
+                let changes = vec![DocumentChange::for_move(Some(parse_id(parent)), is_restricted)];
+                client
+                    .write(WriteBody::Document { document: parse_id(document), changes })
+                    .await
+                    .unwrap();
             }
+        }
+        for (document, account) in &self.earlier.blocks {
+            client.block(&parse_id(document), &account.parse().unwrap()).await.unwrap();
         }
         for document in &self.documents {
             match self.earlier.statuses.get(document) {
@@ -242,6 +308,12 @@ impl Case {
                 let role_max =
                     bounds.map(|it| it.get_role(document, user)).into_iter().max().flatten();
                 assert!(state.get_role(document, user) <= role_max, "{user}: {}", context());
+                // An unlisted child may have a grant to any account.
+                let is_excluded = |it: &Model| {
+                    it.is_blocked(document, user) || it.get_status(document) != ObjectStatus::Active
+                };
+                let stays_excluded = is_excluded(state) || !bounds.into_iter().all(is_excluded);
+                assert!(stays_excluded, "unblocked {user}: {}", context());
             }
             let statuses = bounds.map(|it| it.get_status(document));
             let status = state.get_status(document);
@@ -376,7 +448,9 @@ async fn no_state_of_an_import_allows_more_than_the_earlier_state_and_the_file()
     for first_seed in 0..CONCURRENT_CASE_COUNT {
         let client = client.clone();
         tasks.spawn(async move {
-            for seed in (first_seed..SEED_COUNT).step_by(CONCURRENT_CASE_COUNT as usize) {
+            for seed in (first_seed..SEED_COUNT + EXCLUSION_SEED_COUNT)
+                .step_by(CONCURRENT_CASE_COUNT as usize)
+            {
                 run_case(&client, Arc::new(Case::generate(seed))).await;
             }
         });

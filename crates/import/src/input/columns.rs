@@ -1,7 +1,17 @@
 //! The columns that an import understands, and the kinds of row that they form.
 
-pub(super) const COLUMN_NAMES: [&str; 8] =
-    ["document", "principal", "role", "group", "account", "parent", "expires_at", "status"];
+pub(super) const COLUMN_NAMES: [&str; 10] = [
+    "document",
+    "principal",
+    "role",
+    "group",
+    "account",
+    "parent",
+    "expires_at",
+    "status",
+    "no_inherit",
+    "blocked",
+];
 
 /// An item for each of [`COLUMN_NAMES`] that a table or a JSON object has.
 pub(super) type Columns<T> = [Option<T>; COLUMN_NAMES.len()];
@@ -15,6 +25,8 @@ pub(super) const ACCOUNT: usize = 4;
 pub(super) const PARENT: usize = 5;
 pub(super) const EXPIRES_AT: usize = 6;
 pub(super) const STATUS: usize = 7;
+pub(super) const NO_INHERIT: usize = 8;
+pub(super) const BLOCKED: usize = 9;
 
 /// Returns whether `text` is the status of a document or an account, in any letter case.
 pub(super) fn is_status(text: &str) -> bool {
@@ -23,7 +35,7 @@ pub(super) fn is_status(text: &str) -> bool {
 
 /// Returns whether a row may leave `column` blank.
 pub(super) fn is_nullable(column: usize) -> bool {
-    matches!(column, PARENT | EXPIRES_AT | STATUS)
+    matches!(column, PARENT | EXPIRES_AT | STATUS | NO_INHERIT)
 }
 
 /// Keeps the `columns` of one kind of row, and returns the others, which count as unknown.
@@ -33,9 +45,10 @@ pub(super) fn is_nullable(column: usize) -> bool {
 pub(super) fn retain_one_kind<T>(columns: &mut Columns<T>) -> Result<Vec<T>, &'static str> {
     let has_any = |indexes: &[usize]| indexes.iter().any(|index| columns[*index].is_some());
     let (required, optional): (&[_], &[_]) = match has_any(&[DOCUMENT]) {
-        true if has_any(&[PARENT, STATUS]) && !has_any(&[PRINCIPAL, ROLE]) => {
-            (&[DOCUMENT], &[PARENT, STATUS])
-        }
+        true if has_any(&[PRINCIPAL, ROLE]) => (&[DOCUMENT, PRINCIPAL, ROLE], &[EXPIRES_AT]),
+        true if has_any(&[PARENT]) => (&[DOCUMENT], &[PARENT, STATUS, NO_INHERIT]),
+        true if has_any(&[STATUS]) => (&[DOCUMENT], &[STATUS]),
+        true if has_any(&[BLOCKED]) => (&[DOCUMENT, BLOCKED], &[]),
         false if has_any(&[GROUP]) => (&[GROUP, PRINCIPAL], &[EXPIRES_AT]),
         false if has_any(&[ACCOUNT]) => (&[ACCOUNT, STATUS], &[]),
         _ => (&[DOCUMENT, PRINCIPAL, ROLE], &[EXPIRES_AT]),

@@ -1,6 +1,6 @@
 //! A table's header: its separator and columns.
 
-use super::columns::{COLUMN_NAMES, Columns, DOCUMENT, ROLE, retain_one_kind};
+use super::columns::{COLUMN_NAMES, Columns, DOCUMENT, PARENT, STATUS, retain_one_kind};
 use super::lines::LineReader;
 use super::records::{Field, RecordReader, SEPARATORS, count_used_fields};
 use super::rules::{InputRules, is_column_name, trim_column_name};
@@ -44,8 +44,8 @@ impl Header {
         rules: &InputRules,
     ) -> Result<Self, ImportError> {
         let mut cause = "expected the CSV header document,principal,role or group,principal or \
-                         document,parent,status or account,status, or one JSON object on each line; \
-                         for other names, pass --map-column, and for a table without a header, pass \
+                         document,parent,status or document,blocked or account,status, or one JSON \
+                         object on each line; for other names, pass --map-column, and for a table without a header, pass \
                          --columns"
             .to_owned();
         for separator in SEPARATORS {
@@ -100,7 +100,8 @@ impl Header {
 
     /// Returns whether the rows are parents and statuses of documents. Almost any text is such a row.
     pub(super) fn has_documents(&self) -> bool {
-        self.column_indexes[DOCUMENT].is_some() && self.column_indexes[ROLE].is_none()
+        let has_column = |column: usize| self.column_indexes[column].is_some();
+        has_column(DOCUMENT) && (has_column(PARENT) || has_column(STATUS))
     }
 
     /// Returns whether a column is not imported, and so may hold any text.

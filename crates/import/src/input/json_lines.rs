@@ -8,7 +8,9 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::columns::{COLUMN_NAMES, Columns, DOCUMENT, PARENT, is_nullable, retain_one_kind};
+use super::columns::{
+    COLUMN_NAMES, Columns, DOCUMENT, NO_INHERIT, PARENT, is_nullable, retain_one_kind,
+};
 use super::rules::holds_value;
 use super::{InputRules, Row};
 use crate::ImportError;
@@ -30,8 +32,11 @@ pub(super) fn parse_json_line(
     let mut values = Columns::default();
     for (column, json) in fields.iter().enumerate().filter_map(|(index, it)| Some((index, (*it)?)))
     {
-        let is_null = is_nullable(column) && json == "null";
-        values[column] = if is_null { Some(Cow::Borrowed("")) } else { decode_value(json) };
+        values[column] = match json {
+            "null" if is_nullable(column) => Some(Cow::Borrowed("")),
+            "true" | "false" if column == NO_INHERIT => Some(Cow::Borrowed(json)),
+            _ => decode_value(json),
+        };
         if values[column].is_none() {
             let name = COLUMN_NAMES[column];
             let reason = format!("the {name} is neither a valid string nor an integer");

@@ -21,17 +21,31 @@ pub(crate) struct Row {
 impl Row {
     /// Parses `fields`, which are of one kind of row.
     pub(super) fn parse(line_number: u64, fields: Columns<&str>) -> Result<Self, InputError> {
-        let [document, principal, role, group, account, parent, expires_at, status] = fields;
+        let [
+            document,
+            principal,
+            role,
+            group,
+            account,
+            parent,
+            expires_at,
+            status,
+            no_inherit,
+            blocked,
+        ] = fields;
         let object = match (document, group) {
             (Some(document), _) => Object::Document(Identifier::parse("document", document)?),
             (_, Some(group)) => Object::Group(Identifier::parse_group(group)?),
             _ => parse_account(account.unwrap_or_default())?,
         };
-        let values = match principal {
-            Some(principal) => [Some(parse_entry(principal, role, expires_at)?), None],
-            None => [
+        let values = match (principal, blocked) {
+            (Some(principal), _) => [Some(parse_entry(principal, role, expires_at)?), None],
+            (_, Some(account)) => [Some(parse_block(account)?), None],
+            _ => [
                 status.map(|status| parse_status(status, &object)).transpose()?,
-                parent.map(parse_parent).transpose()?,
+                parent
+                    .map(|parent| parse_parent(parent, no_inherit.unwrap_or_default()))
+                    .transpose()?,
             ],
         };
         Ok(Self {
@@ -54,10 +68,14 @@ impl Row {
         for value in self.values.iter().flatten() {
             use Principal::{Group, Service, User};
             match value {
-                (Attribute::Entry(User(id) | Service(id) | Group(id)), _) => {
+                (
+                    Attribute::Entry(User(id) | Service(id) | Group(id))
+                    | Attribute::Block(User(id) | Service(id)),
+                    _,
+                ) => {
                     principal = Some((id, false));
                 }
-                (_, Value::Parent(Some(id))) => parent = Some((&**id, self.is_parent_numeric)),
+                (_, Value::Parent(Some(id), _)) => parent = Some((&**id, self.is_parent_numeric)),
                 _ => {}
             }
         }
@@ -79,7 +97,7 @@ fn parse_entry(
 ) -> Result<(Attribute, Value), InputError> {
     let principal = match role {
         Some(_) => Principal::parse_listed(principal)?,
-        None => Principal::parse_account(principal)?,
+        None => Principal::parse_member(principal)?,
     };
     if let Principal::Link(link) = &principal {
         link.validate_new_grant()?;
@@ -111,9 +129,26 @@ fn parse_expiry(text: &str) -> Result<UnixTime, InputError> {
     })
 }
 
-fn parse_parent(text: &str) -> Result<(Attribute, Value), InputError> {
+fn parse_block(text: &str) -> Result<(Attribute, Value), InputError> {
+    let account =
+        Principal::parse_account(text).map_err(|error| InputError { field: "blocked", ..error })?;
+    Ok((Attribute::Block(account), Value::Blocked))
+}
+
+fn parse_parent(text: &str, no_inherit: &str) -> Result<(Attribute, Value), InputError> {
     let parent = (!text.is_empty()).then(|| Identifier::parse("parent", text)).transpose()?;
-    Ok((Attribute::Parent, Value::Parent(parent.map(Box::new))))
+    let is_restricted = match no_inherit.trim().to_ascii_lowercase().as_str() {
+        "true" | "t" | "yes" | "1" => true,
+        "false" | "f" | "no" | "0" => false,
+        _ if !holds_value(no_inherit) => false,
+        _ => {
+            let reason = format!("expected true or false, not {no_inherit:?}");
+            return Err(InputError::new("no_inherit", reason));
+        }
+    };
+    // Without a parent, there are no grants to inherit.
+    let is_restricted = is_restricted && parent.is_some();
+    Ok((Attribute::Parent, Value::Parent(parent.map(Box::new), is_restricted)))
 }
 
 fn parse_status(text: &str, object: &Object) -> Result<(Attribute, Value), InputError> {

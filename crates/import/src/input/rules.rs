@@ -5,7 +5,8 @@ use serde::Deserialize;
 
 use super::Row;
 use super::columns::{
-    ACCOUNT, COLUMN_NAMES, ColumnMapping, Columns, DOCUMENT, EXPIRES_AT, GROUP, PARENT, PRINCIPAL,
+    ACCOUNT, BLOCKED, COLUMN_NAMES, ColumnMapping, Columns, DOCUMENT, EXPIRES_AT, GROUP,
+    NO_INHERIT, PARENT, PRINCIPAL,
 };
 use super::damaged_id::find_damage;
 use crate::{IdDamage, ImportError};
@@ -67,6 +68,7 @@ impl InputRules {
         }
         let column = COLUMN_NAMES.iter().position(|it| is_column_name(name, it));
         let column = column.or_else(|| is_column_name(name, "expires at").then_some(EXPIRES_AT));
+        let column = column.or_else(|| is_column_name(name, "no inherit").then_some(NO_INHERIT));
         column.filter(|column| !self.is_mapped(*column) && !self.is_ignored(name))
     }
 
@@ -98,7 +100,7 @@ fn validate_ids(
     fields: Columns<&str>,
     format: Option<TableFormat>,
 ) -> Result<(), ImportError> {
-    for column in [DOCUMENT, PRINCIPAL, GROUP, ACCOUNT, PARENT] {
+    for column in [DOCUMENT, PRINCIPAL, GROUP, ACCOUNT, PARENT, BLOCKED] {
         let Some(text) = fields[column].filter(|it| column != PARENT || !it.is_empty()) else {
             continue;
         };

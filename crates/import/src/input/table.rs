@@ -5,8 +5,8 @@
 use std::borrow::Cow;
 
 use super::columns::{
-    ACCOUNT, COLUMN_NAMES, Columns, DOCUMENT, EXPIRES_AT, GROUP, PARENT, PRINCIPAL, ROLE, STATUS,
-    is_nullable, is_status,
+    ACCOUNT, BLOCKED, COLUMN_NAMES, Columns, DOCUMENT, EXPIRES_AT, GROUP, NO_INHERIT, PARENT,
+    PRINCIPAL, ROLE, STATUS, is_nullable, is_status,
 };
 use super::copy_text::{NULL_FIELD, decode_copy_text};
 use super::header::{Header, Padding, is_header};
@@ -196,7 +196,7 @@ impl Table<'_> {
         // No role or status is a prefix of another, and `anyone` is a prefix of no other principal.
         let is_id = match column {
             Some(DOCUMENT | PARENT) => !matches!(last.text.trim(), "" | NULL_FIELD),
-            Some(PRINCIPAL | GROUP | ACCOUNT) => last.text.contains(':'),
+            Some(PRINCIPAL | GROUP | ACCOUNT | BLOCKED) => last.text.contains(':'),
             _ => false,
         };
         let position = match missing_column {
@@ -236,10 +236,16 @@ impl Table<'_> {
                     Err("a space precedes an opening quote; remove the space")
                 }
                 trimmed if trimmed.len() == text.len() || trimmed.is_empty() => Ok(trimmed),
-                trimmed if matches!(column, ROLE | STATUS | EXPIRES_AT) => Ok(trimmed),
+                trimmed if matches!(column, ROLE | STATUS | EXPIRES_AT | NO_INHERIT) => Ok(trimmed),
                 // No id is before the prefix of a principal.
-                _ if matches!(column, PRINCIPAL | GROUP | ACCOUNT) && text.contains(':') => self
-                    .remove_padding(text.trim_ascii_start(), self.find_id_padding(fields, index)),
+                _ if matches!(column, PRINCIPAL | GROUP | ACCOUNT | BLOCKED)
+                    && text.contains(':') =>
+                {
+                    self.remove_padding(
+                        text.trim_ascii_start(),
+                        self.find_id_padding(fields, index),
+                    )
+                }
                 trimmed if column == PRINCIPAL => Ok(trimmed),
                 _ => self.remove_padding(text, self.find_id_padding(fields, index)),
             }
@@ -251,7 +257,8 @@ impl Table<'_> {
     /// Returns where spaces around the id at `index` are padding: where its column's name has them too,
     /// and after a separator if one precedes a value of the row that cannot start with a space.
     fn find_id_padding(&self, fields: &[Field], index: usize) -> Padding {
-        let indexes = [PRINCIPAL, ROLE, GROUP, ACCOUNT, EXPIRES_AT, STATUS].into_iter();
+        let indexes =
+            [PRINCIPAL, ROLE, GROUP, ACCOUNT, EXPIRES_AT, STATUS, NO_INHERIT, BLOCKED].into_iter();
         let mut others =
             indexes.filter_map(|column| fields.get(self.header.column_indexes[column]?));
         let is_typed = index > 0 && others.any(|field| Padding::from(field).is_at_start);

@@ -27,7 +27,10 @@ fn format_row(row: Row) -> String {
                 parts.extend(role.map(|role| role.to_string()));
                 parts.extend(expires_at.map(|time| time.to_string()));
             }
-            (_, Value::Parent(Some(parent))) => parts.push(format!("in {parent}")),
+            (_, Value::Parent(Some(parent), false)) => parts.push(format!("in {parent}")),
+            (_, Value::Parent(Some(parent), true)) => parts.push(format!("restricted in {parent}")),
+            (_, Value::Parent(None, _)) => parts.push("Parent(None)".to_owned()),
+            (Attribute::Block(account), _) => parts.push(format!("blocks {account}")),
             (_, value) => parts.push(format!("{value:?}")),
         }
     }
@@ -351,4 +354,33 @@ fn stated_format_keeps_every_character_of_a_field() {
 fn grant_with_a_stray_quote_above_the_header_is_not_skipped() {
     let error = read_rows(format!("\"Draft,a,user:a,editor\n{CLEAN}")).unwrap_err();
     assert!(error.starts_with("line 1: expected the CSV header"), "{error}");
+}
+
+#[test]
+fn restrictions_blocks_and_subgroups_are_read_or_refused_with_their_cause() {
+    for (text, expected) in [
+        ("document,parent,no_inherit\nplan,team,TRUE\n", "plan|restricted in team"),
+        ("Document; Parent; No Inherit\nplan; team; t\n", "plan|restricted in team"),
+        ("document,parent,no_inherit\nplan,team,\n", "plan|in team"),
+        ("document,parent,no_inherit\nplan,,true\n", "plan|Parent(None)"),
+        (r#"{"document":"plan","parent":"team","no_inherit":true}"#, "plan|restricted in team"),
+        (r#"{"document":"plan","parent":"team","no_inherit":null}"#, "plan|in team"),
+        ("document,blocked\nplan, user:eve\n", "plan|blocks user:eve"),
+        ("group,principal\ngroup:staff,group:sales\n", "group:staff|group:sales"),
+    ] {
+        assert_eq!(read_rows(text), Ok(vec![expected.to_owned()]), "{text:?}");
+    }
+    for (text, expected) in [
+        ("document,parent,no_inherit\nplan,team,wahr\n", "expected true or false"),
+        ("document,parent,no_inherit\nplan,team", "may be truncated"),
+        ("document,status,no_inherit\nplan,active,true\n", "no_inherit"),
+        ("document,principal,role,blocked\nplan,user:eve,viewer,true\n", "blocked"),
+        ("document,parent,blocked\nplan,team,user:eve\n", "blocked"),
+        ("document,blocked\nplan,group:staff\n", "expected user:ID or service:ID"),
+        ("document,blocked\nplan,user:ev", "may be truncated"),
+        ("group,principal\ngroup:staff,anyone\n", "expected user:ID, service:ID or group:ID"),
+    ] {
+        let error = read_rows(text).unwrap_err();
+        assert!(error.contains(expected), "{text:?}: {error}");
+    }
 }
