@@ -5,6 +5,7 @@ mod archive;
 mod checkpoint;
 mod node_reports;
 mod report;
+mod reverse_index;
 mod shard;
 mod window;
 
@@ -104,6 +105,13 @@ pub async fn audit_ledger(
             Err(ShardError::Failure(error)) => {
                 failure = failure.filter(|_| !error.is_verification_failure()).or(Some(error));
             }
+        }
+    }
+    // A shard with a finding may be unable to prove its state.
+    if failure.is_none() && report.findings.is_empty() {
+        match reverse_index::find_unindexed_members(&context.client).await {
+            Ok(findings) => report.findings = findings,
+            Err(error) => failure = Some(error.into()),
         }
     }
     report.shards.sort_by_key(|shard| shard.head.shard);

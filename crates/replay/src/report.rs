@@ -67,6 +67,8 @@ pub enum FindingKind {
     InvalidLeaf,
     /// The certified head does not follow from the certified leaves.
     InvalidHead,
+    /// A complete reverse index lacks the record of a member that this leaf has added.
+    UnindexedMember,
 }
 
 /// Why an audit has no result.
