@@ -172,7 +172,18 @@ class DocumentStore:
     def move_document(self, user: str, document: str, parent: str) -> None:
         version = self._require_role(user, document, "owner")
         self._require_role(user, parent, "editor")
-        self._write_acl("/v1/set-parent", user, document, parent=parent, if_version=version)
+        # A private document stays private. The version covers that read too.
+        no_inherit = "no_inherit" in self._ledger.post("/v1/document-status", document=document)
+        move = {"parent": parent, "no_inherit": no_inherit}
+        self._write_acl("/v1/set-parent", user, document, **move, if_version=version)
+
+    def block_user(self, user: str, document: str, blocked: str) -> None:
+        self._require_role(user, document, "owner")
+        self._ledger.write("/v1/block", document=document, principal=blocked, actor=user)
+
+    def unblock_user(self, user: str, document: str, blocked: str) -> None:
+        condition = {"if_version": self._require_role(user, document, "owner"), "actor": user}
+        self._ledger.write("/v1/unblock", document=document, principal=blocked, **condition)
 
     def remove_viewer(self, user: str, document: str, viewer: str) -> None:
         # A narrowing has no `if_version`, so that no other write to the document can make it fail.
@@ -181,10 +192,12 @@ class DocumentStore:
 
     def make_private(self, user: str, document: str) -> None:
         version = self._require_role(user, document, "owner")
-        if "parent" in self._ledger.post("/v1/document-status", document=document):
-            # `user` may own the document only through the folder that it leaves.
+        if parent := self._ledger.post("/v1/document-status", document=document).get("parent"):
+            # The document stays in its folder, so it is still deleted with that.
+            restriction = {"action": "set_parent", "parent": parent, "no_inherit": True}
+            # `user` may own the document only through the folder.
             grant = {"action": "grant", "principal": user, "role": "owner"}
-            write = {"kind": "document", "changes": [{"action": "clear_parent"}, grant]}
+            write = {"kind": "document", "changes": [restriction, grant]}
             self._write_acl("/v1/write", user, document, **write, if_version=version)
         # Revoking each entry of a listing would miss a grant that timed out and is still in flight.
         self._write_acl("/v1/revoke-all", user, document, **{"except": [user]})
@@ -306,6 +319,10 @@ class RequestHandler(BaseHTTPRequestHandler):
                 self.store.add_viewer(user, document, f"user:{viewer}")
             case ["DELETE", "documents", document, "viewers", viewer]:
                 self.store.remove_viewer(user, document, f"user:{viewer}")
+            case ["PUT", "documents", document, "blocked", blocked]:
+                self.store.block_user(user, document, f"user:{blocked}")
+            case ["DELETE", "documents", document, "blocked", blocked]:
+                self.store.unblock_user(user, document, f"user:{blocked}")
             case ["PUT", "documents", document, "private"]:
                 self.store.make_private(user, document)
             case ["PUT", "documents", document, "parent", parent]:

@@ -94,3 +94,33 @@ def test_reconcile_reports_ancestors_and_suspensions(agent: Agent, document: str
     result = agent.post("/v1/reconcile", documents=[document], since=cursor)
     assert (result["trashed"], result["changed"]) == ([document], [document])
     assert (result["suspended_accounts"], result["resumed_accounts"]) == ([suspended], [resumed])
+
+
+def test_subgroups_restrictions_and_blocks_decide_checks(agent: Agent, document: str) -> None:
+    folder, user = f"{document}-folder", f"user:{document}"
+    outer, inner = f"group:{document}-outer", f"group:{document}-inner"
+    cursor = agent.post("/v1/heads")["cursor"]
+    agent.post("/v1/grant", document=folder, principal=outer, role="editor")
+    agent.post("/v1/group/add", group=outer, principal=inner)
+    agent.post("/v1/group/add", group=inner, principal=user)
+    assert "cycle" in agent.post("/v1/group/add", 400, group=inner, principal=outer)["message"]
+    for no_inherit, expected in [(True, "denied"), (False, "allowed")]:
+        agent.post("/v1/set-parent", document=document, parent=folder, no_inherit=no_inherit)
+        assert agent.get_decision(document, user) == expected
+        assert agent.post("/v1/acl", document=document).get("no_inherit", False) == no_inherit
+    for path, expected, blocked in [("block", "denied", [user]), ("unblock", "allowed", None)]:
+        agent.post(f"/v1/{path}", document=folder, principal=user)
+        assert agent.get_decision(document, user) == expected
+        assert agent.post("/v1/acl", document=folder).get("blocked") == blocked
+    agent.post("/v1/block", 400, document=folder, principal=outer)
+    agent.post("/v1/group/remove", group=outer, principal=inner)
+    assert agent.get_decision(document, user) == "denied"
+
+    restriction = {"action": "set_parent", "parent": folder, "no_inherit": True}
+    changes = [restriction, {"action": "block", "principal": user}]
+    agent.post("/v1/write", 400, **build_write(document, restriction | {"no_inherit": "false"}))
+    agent.post("/v1/write", **build_write(document, *changes))
+    assert agent.post("/v1/document-status", document=document)["no_inherit"] is True
+    lines = agent.post("/v1/changes", since=cursor)
+    assert changes in [line.get("changes") for line in lines]
+    assert "add_reverse" in [line.get("operation") for line in lines]

@@ -261,6 +261,21 @@ def test_app_server_authorizes_moves_and_links(agent: Agent, tmp_path: Path) -> 
         assert app.send_request("alice", "GET", menu) == (200, "menu")
 
 
+def test_app_server_blocks_and_restricts_within_a_folder(agent: Agent, tmp_path: Path) -> None:
+    with start_app_server(tmp_path / "app.db", agent) as app:
+        team, other, plan = map(app.create_shared_document, ["team", "other", "plan"])
+        assert app.send_request("alice", "PUT", f"{plan}/parent/{team}") == (200, "")
+        for method, expected in [("PUT", (403, "denied")), ("DELETE", (200, "plan"))]:
+            assert app.send_request("bob", method, f"{team}/blocked/alice") == (403, "denied")
+            assert app.send_request("alice", method, f"{team}/blocked/bob") == (200, "")
+            assert app.send_request("bob", "GET", plan) == expected
+        for path in ["private", f"parent/{other}"]:
+            assert app.send_request("alice", "PUT", f"{plan}/{path}") == (200, "")
+            assert app.send_request("bob", "GET", plan) == (403, "denied")
+        assert app.send_request("alice", "DELETE", other) == (200, "")
+        assert app.send_request("alice", "GET", plan) == (403, "deleted")
+
+
 @pytest.mark.parametrize("is_reconciled", [True, False])
 def test_restored_app_server_purges_below_a_folder_that_its_backup_lacks(
     agent: Agent, tmp_path: Path, is_reconciled: bool

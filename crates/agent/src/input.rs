@@ -38,6 +38,7 @@ define_field!(
     |text| Principal::parse_listed(&text)
 );
 define_field!(Account(Principal), |text| Principal::parse_account(&text));
+define_field!(Member(Principal), |text| Principal::parse_member(&text));
 define_field!(Group(Identifier), |text| Identifier::parse_group(&text));
 
 /// A write's condition. A missing field sets none. `null` is the version that a read reports for an

@@ -10,6 +10,7 @@ use std::marker::PhantomData;
 use serde::de::value::{MapAccessDeserializer, MapDeserializer, StringDeserializer};
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use serde_json::Value;
 use serde_json::value::RawValue;
 
 /// A field that may be omitted, but is never `null`. It needs `#[serde(default)]`.
@@ -45,19 +46,19 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
     }
 }
 
-/// A `T` that is given as an object whose values, an enum's tag included, are all strings.
-pub(crate) struct StringObject<T>(pub(crate) T);
+/// A `T` that is given as an object whose values, an enum's tag included, are all strings or booleans.
+pub(crate) struct ScalarObject<T>(pub(crate) T);
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for StringObject<T> {
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for ScalarObject<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_map(ObjectVisitor::<T, true>(PhantomData)).map(Self)
     }
 }
 
-struct ObjectVisitor<T, const HAS_ONLY_STRINGS: bool>(PhantomData<T>);
+struct ObjectVisitor<T, const HAS_ONLY_SCALARS: bool>(PhantomData<T>);
 
-impl<'de, T: Deserialize<'de>, const HAS_ONLY_STRINGS: bool> Visitor<'de>
-    for ObjectVisitor<T, HAS_ONLY_STRINGS>
+impl<'de, T: Deserialize<'de>, const HAS_ONLY_SCALARS: bool> Visitor<'de>
+    for ObjectVisitor<T, HAS_ONLY_SCALARS>
 {
     type Value = T;
 
@@ -66,11 +67,38 @@ impl<'de, T: Deserialize<'de>, const HAS_ONLY_STRINGS: bool> Visitor<'de>
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<T, A::Error> {
-        if !HAS_ONLY_STRINGS {
+        if !HAS_ONLY_SCALARS {
             return T::deserialize(MapAccessDeserializer::new(map));
         }
-        let entries = std::iter::from_fn(|| map.next_entry::<String, String>().transpose());
-        T::deserialize(MapDeserializer::new(entries.collect::<Result<Vec<_>, _>>()?.into_iter()))
+        let entries = std::iter::from_fn(|| map.next_entry::<String, Scalar>().transpose());
+        let entries = entries.map(|entry| entry.map(|(key, Scalar(value))| (key, value)));
+        let entries = entries.collect::<Result<Vec<_>, _>>()?.into_iter();
+        T::deserialize(MapDeserializer::new(entries)).map_err(A::Error::custom)
+    }
+}
+
+/// A string or a boolean. Any other value is refused before it takes memory.
+struct Scalar(Value);
+
+impl<'de> Deserialize<'de> for Scalar {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self(Value::Null))
+    }
+}
+
+impl Visitor<'_> for Scalar {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string or a boolean")
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<Self, E> {
+        Ok(Self(text.into()))
+    }
+
+    fn visit_bool<E: Error>(self, value: bool) -> Result<Self, E> {
+        Ok(Self(value.into()))
     }
 }
 

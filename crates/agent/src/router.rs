@@ -121,6 +121,8 @@ async fn route_request(
         "/v1/delete-account" => post!(writes::handle_delete_account, writer),
         "/v1/suspend-account" => post!(writes::handle_suspend_account, writer),
         "/v1/resume-account" => post!(writes::handle_resume_account, writer),
+        "/v1/block" => post!(writes::handle_block, writer),
+        "/v1/unblock" => post!(writes::handle_unblock, writer),
         "/v1/set-parent" => post!(writes::handle_set_parent, writer),
         "/v1/clear-parent" => post!(writes::handle_clear_parent, writer),
         "/v1/group/add" => post!(writes::handle_group_add, writer),

@@ -210,6 +210,22 @@ fn folders_load_in_parts_and_decide_checks() {
 }
 
 #[test]
+fn hierarchy_loads_in_parts_and_decides_checks_beside_moves_and_group_changes() {
+    let (cluster, directory) = (start_cluster(), TempDir::new().unwrap());
+    let config = format!("--config {} --json", cluster.client_config_path().display());
+    let dataset = "--dataset hierarchy";
+    for part in ["1/2", "0/2"] {
+        let arguments = format!("load {config} --records 5000 {dataset} --part {part}");
+        parse_report(build_command(&directory, &arguments).output().unwrap());
+    }
+    let load =
+        "--clients 3 --arrival-window 1s --write-rate 200 --check-rate 500 --probe-share 0.3";
+    let output =
+        build_command(&directory, &format!("herd {config} {SMALL_RUN} {dataset} {load}")).output();
+    assert_all_completed(&parse_report(output.unwrap()), 3);
+}
+
+#[test]
 fn parts_load_run_and_merge() {
     let cluster = start_cluster();
     let directory = TempDir::new().unwrap();

@@ -42,7 +42,8 @@ pub(crate) fn describe_write_target(body: &WriteBody, target: TargetStatus) -> O
                 changes[..],
                 [DocumentChange::Grant(..)
                     | DocumentChange::GrantUntil(..)
-                    | DocumentChange::SetParent(_)]
+                    | DocumentChange::SetParent(_)
+                    | DocumentChange::SetRestrictedParent(_)]
             ) =>
         {
             Some(format!("new document: {}", quote_id(document)))

@@ -89,3 +89,10 @@ fn overlapping_random_faults_break_no_promise_with_folders_expiries_and_suspensi
     let Report { move_count, expiring_count, suspension_count, actor_count, .. } = report;
     assert!(![move_count, expiring_count, suspension_count, actor_count].contains(&0));
 }
+
+#[test]
+fn overlapping_random_faults_break_no_promise_with_subgroups_blocks_and_restrictions() {
+    let report = check_with_tenant_rates(Scenario::Mixed, SHARD_COUNT, [0, 8]);
+    let Report { subgroup_count, block_count, restriction_count, move_count, .. } = report;
+    assert!(![subgroup_count, block_count, restriction_count, move_count].contains(&0));
+}

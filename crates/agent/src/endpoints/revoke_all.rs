@@ -4,7 +4,7 @@ use serde::Deserialize;
 
 use super::writes::Writer;
 use crate::deadline::Deadline;
-use crate::input::{Account, Document, Grantee, Group};
+use crate::input::{Document, Grantee, Group, Member};
 use crate::json_types::Optional;
 use crate::response::{ApiResult, build_success};
 
@@ -27,7 +27,7 @@ pub(crate) struct RevokeAllInput {
 pub(crate) struct RemoveAllInput {
     group: Group,
     #[serde(default)]
-    except: Vec<Account>,
+    except: Vec<Member>,
     #[serde(default)]
     actor: Optional<Grantee>,
     #[serde(default)]
@@ -44,7 +44,7 @@ pub(crate) async fn handle_revoke_all(writer: Writer<'_>, input: RevokeAllInput)
 }
 
 pub(crate) async fn handle_remove_all(writer: Writer<'_>, input: RemoveAllInput) -> ApiResult {
-    let except = Vec::from_iter(input.except.into_iter().map(|account| account.0));
+    let except = Vec::from_iter(input.except.into_iter().map(|member| member.0));
     let client = writer.build_client(input.deadline_ms, input.actor, true)?;
     Ok(build_success(&client.remove_all_members(&input.group.0, &except).await?))
 }

@@ -7,8 +7,10 @@ use freshledger_protocol::{DocumentChange, GroupChange, WriteBody};
 use serde::{Deserialize, Deserializer};
 
 use crate::deadline::Deadline;
-use crate::input::{Account, Batch, Document, Expiry, Grantee, Group, IfVersion, Parent, RoleName};
-use crate::json_types::{Keyword, Optional, RawFields, StringObject};
+use crate::input::{
+    Account, Batch, Document, Expiry, Grantee, Group, IfVersion, Member, Parent, RoleName,
+};
+use crate::json_types::{Keyword, Optional, RawFields, ScalarObject};
 
 /// The fields that every write has.
 pub(crate) struct WriteOptions {
@@ -76,7 +78,13 @@ define_input!(GrantInput {
     expires_at: Optional<Expiry>
 });
 define_input!(RevokeInput { document: Document, principal: Grantee });
-define_input!(ParentInput { document: Document, parent: Parent });
+define_input!(ParentInput {
+    document: Document,
+    parent: Parent,
+    #[serde(default)]
+    no_inherit: bool
+});
+define_input!(BlockInput { document: Document, principal: Account });
 define_input!(DocumentInput { document: Document });
 define_input!(AccountInput {
     principal: Account,
@@ -85,13 +93,13 @@ define_input!(AccountInput {
 });
 define_input!(AdditionInput {
     group: Group,
-    principal: Account,
+    principal: Member,
     #[serde(default)]
     expires_at: Optional<Expiry>
 });
-define_input!(RemovalInput { group: Group, principal: Account });
-define_input!(DocumentWrite { document: Document, changes: Vec<StringObject<DocumentAction>> });
-define_input!(GroupWrite { group: Group, changes: Vec<StringObject<GroupAction>> });
+define_input!(RemovalInput { group: Group, principal: Member });
+define_input!(DocumentWrite { document: Document, changes: Vec<ScalarObject<DocumentAction>> });
+define_input!(GroupWrite { group: Group, changes: Vec<ScalarObject<GroupAction>> });
 define_input!(AccountWrite { account: Account });
 
 /// One atomic write, in the form in which the change feed reports it.
@@ -146,20 +154,28 @@ pub(crate) enum DocumentAction {
     Delete {},
     SetParent {
         parent: Parent,
+        #[serde(default)]
+        no_inherit: bool,
     },
     ClearParent {},
+    Block {
+        principal: Account,
+    },
+    Unblock {
+        principal: Account,
+    },
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, tag = "action", rename_all = "snake_case")]
 pub(crate) enum GroupAction {
     Add {
-        principal: Account,
+        principal: Member,
         #[serde(default)]
         expires_at: Optional<Expiry>,
     },
     Remove {
-        principal: Account,
+        principal: Member,
     },
 }
 
@@ -185,7 +201,11 @@ impl From<DocumentAction> for DocumentChange {
             DocumentAction::Trash {} => Self::Trash,
             DocumentAction::Untrash {} => Self::Untrash,
             DocumentAction::Delete {} => Self::Delete,
-            DocumentAction::SetParent { parent } => Self::for_parent(Some(parent.0)),
+            DocumentAction::SetParent { parent, no_inherit } => {
+                Self::for_move(Some(parent.0), no_inherit)
+            }
+            DocumentAction::Block { principal } => Self::Block(principal.0),
+            DocumentAction::Unblock { principal } => Self::Unblock(principal.0),
             DocumentAction::ClearParent {} => Self::ClearParent,
         }
     }

@@ -17,8 +17,8 @@ use serde::Serialize;
 use super::State;
 use super::batch::build_batch_response;
 use super::write_inputs::{
-    AccountInput, AdditionInput, DocumentAction, DocumentInput, GrantInput, GroupAction,
-    ParentInput, RemovalInput, RevokeInput, WriteInput, WriteOptions, WritesInput,
+    AccountInput, AdditionInput, BlockInput, DocumentAction, DocumentInput, GrantInput,
+    GroupAction, ParentInput, RemovalInput, RevokeInput, WriteInput, WriteOptions, WritesInput,
 };
 use crate::caller::Caller;
 use crate::deadline::Deadline;
@@ -59,8 +59,20 @@ pub(crate) async fn handle_revoke(writer: Writer<'_>, input: RevokeInput) -> Api
 }
 
 pub(crate) async fn handle_set_parent(writer: Writer<'_>, input: ParentInput) -> ApiResult {
-    let (document, parent, options) = input.into_parts();
-    writer.change_document((document, options), DocumentChange::for_parent(Some(parent.0))).await
+    let (document, parent, no_inherit, options) = input.into_parts();
+    writer
+        .change_document((document, options), DocumentChange::for_move(Some(parent.0), no_inherit))
+        .await
+}
+
+pub(crate) async fn handle_block(writer: Writer<'_>, input: BlockInput) -> ApiResult {
+    let (document, account, options) = input.into_parts();
+    writer.change_document((document, options), DocumentChange::Block(account.0)).await
+}
+
+pub(crate) async fn handle_unblock(writer: Writer<'_>, input: BlockInput) -> ApiResult {
+    let (document, account, options) = input.into_parts();
+    writer.change_document((document, options), DocumentChange::Unblock(account.0)).await
 }
 
 pub(crate) async fn handle_clear_parent(writer: Writer<'_>, input: DocumentInput) -> ApiResult {

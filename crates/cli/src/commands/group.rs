@@ -24,7 +24,7 @@ pub(crate) struct GroupArguments {
 
 #[derive(Debug, Subcommand)]
 enum GroupCommand {
-    /// Add a member
+    /// Add an account or another group as a member
     Add {
         #[command(flatten)]
         change: ChangeArguments,
@@ -36,7 +36,7 @@ enum GroupCommand {
     Remove(ChangeArguments),
     /// Remove every member, including any whose addition had an unknown outcome
     RemoveAll(RemoveAllArguments),
-    /// List all members
+    /// List all direct members
     List {
         /// group:ID
         group: String,
@@ -60,8 +60,10 @@ struct MemberArguments {
 
 #[derive(Debug, Args)]
 struct ChangeArguments {
-    #[command(flatten)]
-    member: MemberArguments,
+    /// group:ID
+    group: String,
+    /// user:ID, service:ID or group:ID
+    principal: String,
     #[command(flatten)]
     condition: WriteCondition,
 }
@@ -93,12 +95,12 @@ pub(crate) fn run_group_command(
 
 fn change_group(
     client: &ClientArguments,
-    ChangeArguments { member, condition }: &ChangeArguments,
+    ChangeArguments { group, principal, condition }: &ChangeArguments,
     expiry: Option<ParsedExpiry>,
     build_change: impl FnOnce(Principal) -> GroupChange,
 ) -> anyhow::Result<Report> {
-    let group = Identifier::parse_group(&member.group)?;
-    let changes = vec![build_change(Principal::parse_account(&member.principal)?)];
+    let group = Identifier::parse_group(group)?;
+    let changes = vec![build_change(Principal::parse_member(principal)?)];
     submit_write(client, condition, WriteBody::Group { group, changes }, expiry)
 }
 

@@ -72,10 +72,14 @@ pub(crate) enum Command {
     Trash(write::DocumentWriteArguments),
     /// Restore a document from the trash
     Untrash(write::DocumentWriteArguments),
-    /// Make a document inherit the roles, the trash and the deletion of another, such as its folder
+    /// Make a document inherit the roles, the blocks, the trash and the deletion of another, such as its folder
     SetParent(write::SetParentArguments),
     /// Remove a document's parent
     ClearParent(write::MoveArguments),
+    /// Deny an account a document and all its descendants, whatever the grants say
+    Block(write::BlockArguments),
+    /// Remove an account's block on a document
+    Unblock(write::BlockArguments),
     /// Delete a user's or service's account permanently
     DeleteAccount(write::AccountWriteArguments),
     /// Deny a user or service all access, keeping its grants and memberships
@@ -86,7 +90,7 @@ pub(crate) enum Command {
     Group(group::GroupArguments),
     /// Decide whether a principal may access a document
     Check(check::CheckArguments),
-    /// List all grants of a document
+    /// List all grants and blocks of a document
     Acl(read::DocumentArguments),
     /// Show whether a document is active, trashed or deleted, and its version
     DocumentStatus(read::DocumentArguments),
@@ -96,7 +100,7 @@ pub(crate) enum Command {
     Heads(read::HeadsArguments),
     /// Verify a saved proof, or fork evidence, offline
     Verify(verify::VerifyArguments),
-    /// Load grants, memberships, parents or statuses from CSV or JSON Lines; repeat the command to resume
+    /// Load grants, memberships, blocks, parents or statuses from CSV or JSON Lines; repeat the command to resume
     Import(import::ImportArguments),
     /// List which documents of a restored backup are now deleted, trashed or changed
     Reconcile(reconcile::ReconcileArguments),
@@ -142,7 +146,11 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
             write::change_account(&arguments, WriteBody::ResumeAccount)
         }
         Command::SetParent(arguments) => write::run_set_parent(&arguments),
-        Command::ClearParent(arguments) => write::move_document(&arguments, None),
+        Command::ClearParent(arguments) => {
+            write::move_document(&arguments, DocumentChange::ClearParent)
+        }
+        Command::Block(arguments) => write::change_block(&arguments, DocumentChange::Block),
+        Command::Unblock(arguments) => write::change_block(&arguments, DocumentChange::Unblock),
         Command::Group(arguments) => group::run_group_command(arguments, is_json),
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Acl(arguments) => read::run_acl(&arguments, is_json),

@@ -70,7 +70,7 @@ pub(crate) fn run_remove_all(
     arguments: &RemoveAllArguments,
 ) -> anyhow::Result<Report> {
     let group = Identifier::parse_group(&arguments.group)?;
-    let except = arguments.exceptions.parse_principals(Principal::parse_account)?;
+    let except = arguments.exceptions.parse_principals(Principal::parse_member)?;
     let summary = client.run_operation(async |client| {
         Ok(arguments.actor.build_client(client)?.remove_all_members(&group, &except).await?)
     })?;

@@ -54,6 +54,17 @@ pub(crate) struct SetParentArguments {
     source: MoveArguments,
     /// The parent's id
     parent: String,
+    /// Inherit none of the ancestors' grants, but still their blocks, trash and deletion
+    #[arg(long)]
+    no_inherit: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct BlockArguments {
+    #[command(flatten)]
+    write: DocumentWriteArguments,
+    /// user:ID or service:ID
+    principal: String,
 }
 
 #[derive(Debug, Args)]
@@ -113,15 +124,15 @@ pub(crate) fn run_grant(arguments: &GrantArguments) -> anyhow::Result<Report> {
 
 pub(crate) fn run_set_parent(arguments: &SetParentArguments) -> anyhow::Result<Report> {
     let parent = Identifier::parse("parent", &arguments.parent)?;
-    move_document(&arguments.source, Some(parent))
+    move_document(&arguments.source, DocumentChange::for_move(Some(parent), arguments.no_inherit))
 }
 
 pub(crate) fn move_document(
     MoveArguments { write, override_deletion }: &MoveArguments,
-    parent: Option<Identifier>,
+    change: DocumentChange,
 ) -> anyhow::Result<Report> {
     let document = parse_document(&write.document)?;
-    let body = WriteBody::Document { document, changes: vec![DocumentChange::for_parent(parent)] };
+    let body = WriteBody::Document { document, changes: vec![change] };
     let policy =
         if *override_deletion { DeletionPolicy::Override } else { DeletionPolicy::default() };
     submit_with_policy(&write.client, &write.condition, body, None, policy)
@@ -130,6 +141,13 @@ pub(crate) fn move_document(
 pub(crate) fn run_revoke(arguments: &RevokeArguments) -> anyhow::Result<Report> {
     let principal = Principal::parse_listed(&arguments.principal)?;
     change_document(&arguments.write, DocumentChange::Revoke(principal))
+}
+
+pub(crate) fn change_block(
+    arguments: &BlockArguments,
+    build_change: fn(Principal) -> DocumentChange,
+) -> anyhow::Result<Report> {
+    change_document(&arguments.write, build_change(Principal::parse_account(&arguments.principal)?))
 }
 
 pub(crate) fn change_account(
@@ -198,7 +216,9 @@ async fn find_parent_warning(client: &Client, body: &WriteBody) -> Option<String
     let WriteBody::Document { document, changes } = body else { return None };
     let read_summary = async |id| client.read_summary(ObjectKey::for_document(id)).await.ok();
     let parent = match &changes[..] {
-        [DocumentChange::SetParent(parent)] => parent.document.clone(),
+        [DocumentChange::SetParent(parent) | DocumentChange::SetRestrictedParent(parent)] => {
+            parent.document.clone()
+        }
         [DocumentChange::Untrash] => read_summary(document).await?.parent?,
         _ => return None,
     };

@@ -1,0 +1,75 @@
+"""The independent verifier on nested groups, blocks, restrictions and sufficient roles."""
+
+import json
+
+import pytest
+
+from independent_verifier.check_rules import Decision
+from independent_verifier.primitives import VerificationError
+from local_cluster import start_cluster
+from test_saved_proofs import SavedProof
+
+WRITES = """
+    grant team group:staff editor
+    grant team user:eve owner
+    group add group:staff group:sales
+    group add group:sales group:emea
+    group add group:staff group:former --expires 2001-01-01T00:00:00Z
+    group add group:emea user:ann
+    group add group:emea user:returned
+    group add group:emea user:removed
+    group remove group:emea user:removed
+    group add group:former user:bob
+    set-parent plan team
+    set-parent salaries team --no-inherit
+    grant salaries user:ann viewer
+    grant salaries user:eve viewer
+    block team user:eve
+    block team user:returned
+    unblock team user:returned
+"""
+CASES = {
+    "plan user:ann": Decision("allowed", "editor"),
+    "plan user:returned": Decision("allowed", "editor"),
+    "plan user:removed": Decision("denied"),
+    "plan user:bob": Decision("denied"),
+    "plan user:eve": Decision("denied"),
+    "salaries user:ann": Decision("allowed", "viewer"),
+    "salaries user:returned": Decision("denied"),
+    "salaries user:eve": Decision("denied"),
+    "plan user:ann --role commenter --decision-only": Decision("allowed", "editor"),
+    "plan user:ann --role owner --decision-only": Decision("denied"),
+}
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """Run a separate cluster, because an expiry makes a node's later certificates timed."""
+    with start_cluster() as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def save_proof(cluster, tmp_path_factory):
+    for command in WRITES.strip().splitlines():
+        cluster.run_client(*command.split())
+    path = tmp_path_factory.mktemp("proofs") / "proof.json"
+
+    def run_check(case):
+        output = cluster.run_client("check", *case.split(), "--save-proof", path, exit_codes=(0, 1))
+        content, nonce = json.loads(path.read_text()), bytes.fromhex(output["nonce"])
+        return SavedProof(content, cluster.root_key, nonce, *case.split()[:2])
+
+    return run_check
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_proof_supports_only_the_expected_decision(save_proof, case):
+    proof = save_proof(case)
+    assert proof.verify() == CASES[case]
+    for claim in set(CASES.values()) - {CASES[case]}:
+        with pytest.raises(VerificationError, match="the claim differs"):
+            proof.verify(decision=claim.decision, role=claim.role)
+    for count in range(1, len(proof.content["steps"])):
+        with pytest.raises(VerificationError, match="reaches no decision"):
+            proof.verify(steps=proof.content["steps"][:count], reads=proof.content["reads"][:count])
