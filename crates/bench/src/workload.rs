@@ -31,8 +31,8 @@ const HIERARCHY_INHERITED_SHARE: f64 = 0.8;
 /// Shares of a hierarchy's writes.
 const MEMBERSHIP_SHARE: f64 = 0.1;
 const MOVE_SHARE: f64 = 0.1;
-/// Attempts to find documents that suit a route. A tiny data set may have none.
-const ROUTE_ATTEMPT_COUNT: usize = 100;
+/// Attempts to find documents that suit a move or a membership. A tiny data set may have none.
+const SEARCH_ATTEMPT_COUNT: usize = 100;
 /// Acknowledged grants that a process keeps before it revokes the oldest.
 const LIVE_GRANT_COUNT: usize = 64;
 /// A freshness probe targets one of this many most recently acknowledged writes.
@@ -41,7 +41,7 @@ const HOT_SHARD_DOCUMENTS_MAX: usize = 4_096;
 
 /// The record that gives a [`TemporaryGrant`] its effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Route {
+pub(crate) enum AccessRecord {
     /// A grant on this document or folder.
     Grant(u64),
     /// A membership in this group.
@@ -56,7 +56,7 @@ pub(crate) enum Route {
 pub(crate) struct TemporaryGrant {
     pub(crate) document: u64,
     pub(crate) user: u64,
-    pub(crate) route: Route,
+    pub(crate) record: AccessRecord,
     is_revocation_sent: AtomicBool,
 }
 
@@ -68,8 +68,8 @@ pub(crate) struct Change {
 }
 
 impl Change {
-    fn new(document: u64, user: u64, route: Route, role: Role) -> Self {
-        let grant = TemporaryGrant { document, user, route, is_revocation_sent: false.into() };
+    fn new(document: u64, user: u64, record: AccessRecord, role: Role) -> Self {
+        let grant = TemporaryGrant { document, user, record, is_revocation_sent: false.into() };
         Self { grant: Arc::new(grant), role: Some(role) }
     }
 }
@@ -235,12 +235,12 @@ impl Workload {
             let document = self.sample_active_document(rng);
             return self.build_grant(document, document, rng);
         }
-        let sample_route = match rng.random::<f64>() {
+        let sample_special = match rng.random::<f64>() {
             ..MOVE_SHARE => Self::sample_move,
             fraction if fraction < MOVE_SHARE + MEMBERSHIP_SHARE => Self::sample_membership,
             _ => |_: &Self, _: &mut SmallRng| None,
         };
-        (0..ROUTE_ATTEMPT_COUNT).find_map(|_| sample_route(self, rng)).unwrap_or_else(|| {
+        (0..SEARCH_ATTEMPT_COUNT).find_map(|_| sample_special(self, rng)).unwrap_or_else(|| {
             let document = self.sample_active_document(rng);
             self.build_grant(document, self.sample_from_chain(document, rng), rng)
         })
@@ -261,14 +261,14 @@ impl Workload {
     /// Grants a new user a role on `target`, which is `document` or an ancestor.
     fn build_grant(&self, document: u64, target: u64, rng: &mut SmallRng) -> Change {
         let role = *Role::ALL.choose(rng).expect("there are roles");
-        Change::new(document, sample_new_index(), Route::Grant(target), role)
+        Change::new(document, sample_new_index(), AccessRecord::Grant(target), role)
     }
 
     fn sample_membership(&self, rng: &mut SmallRng) -> Option<Change> {
         let document = self.sample_active_document(rng);
         let source = self.dataset.get_document(self.sample_from_chain(document, rng));
-        let route = Route::Membership(choose_member_group(&source, source.group?, rng));
-        Some(Change::new(document, sample_new_index(), route, Role::Commenter))
+        let record = AccessRecord::Membership(choose_member_group(&source, source.group?, rng));
+        Some(Change::new(document, sample_new_index(), record, Role::Commenter))
     }
 
     fn sample_move(&self, rng: &mut SmallRng) -> Option<Change> {
@@ -280,9 +280,9 @@ impl Workload {
             (sample_folder()?, sample_folder()?);
         let user = granting.grantees.get_user(0);
         let role = self.dataset.compute_decision(&granting, user).role()?;
-        let route = Route::Move { granting_folder, denying_folder };
+        let record = AccessRecord::Move { granting_folder, denying_folder };
         (self.dataset.compute_decision(&denying, user) == Decision::Denied)
-            .then(|| Change::new(sample_new_index(), user, route, role))
+            .then(|| Change::new(sample_new_index(), user, record, role))
     }
 
     pub(crate) fn record_acknowledgement(&self, change: Change) {
@@ -368,7 +368,7 @@ mod tests {
     }
 
     #[test]
-    fn hierarchy_has_mostly_inherited_checks_and_every_route() {
+    fn hierarchy_has_mostly_inherited_checks_and_every_kind_of_write() {
         let dataset = Dataset::for_hierarchy(1, 400_000);
         let workload = Workload::new(dataset, OPTIONS, CheckScope::Decision, 64);
         let mut rng = SmallRng::seed_from_u64(1);
@@ -379,10 +379,12 @@ mod tests {
         });
         let inherited_count = inherited_checks.count();
         assert!((4_800..=5_800).contains(&inherited_count), "{inherited_count}");
-        let routes =
-            Vec::from_iter((0..10_000).map(|_| workload.sample_change(&mut rng).grant.route));
-        let move_count = routes.iter().filter(|it| matches!(it, Route::Move { .. })).count();
-        let member_count = routes.iter().filter(|it| matches!(it, Route::Membership(_))).count();
+        let records =
+            Vec::from_iter((0..10_000).map(|_| workload.sample_change(&mut rng).grant.record));
+        let move_count =
+            records.iter().filter(|it| matches!(it, AccessRecord::Move { .. })).count();
+        let member_count =
+            records.iter().filter(|it| matches!(it, AccessRecord::Membership(_))).count();
         assert!(move_count.abs_diff(1_000) < 100 && member_count.abs_diff(1_000) < 100);
     }
 

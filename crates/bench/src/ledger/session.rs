@@ -16,7 +16,7 @@ use super::old_heads::{Backup, fetch_old_heads};
 use crate::dataset::Dataset;
 use crate::plan::{Benchmark, ClientRoute, Part, Plan};
 use crate::system::{Answers, CallError, PREPARATION_TIMEOUT, Session, System, Traffic};
-use crate::workload::{Change, Check, CheckScope, Route};
+use crate::workload::{AccessRecord, Change, Check, CheckScope};
 
 /// Creates clients that keep their heads in memory.
 pub(crate) struct LedgerSystem {
@@ -142,13 +142,19 @@ impl Session for LedgerSession {
         let client = self.client.with_trace(trace);
         let (format_document, format_group) =
             (|it| self.dataset.format_document(it), |it| self.dataset.format_group(it));
-        let receipt = match (change.grant.route, change.role) {
-            (Route::Grant(it), Some(role)) => client.grant(&format_document(it), &user, role).await,
-            (Route::Grant(it), None) => client.revoke(&format_document(it), &user).await,
-            (Route::Membership(it), Some(_)) => client.add_member(&format_group(it), &user).await,
-            (Route::Membership(it), None) => client.remove_member(&format_group(it), &user).await,
-            (Route::Move { granting_folder: folder, .. }, Some(_))
-            | (Route::Move { denying_folder: folder, .. }, None) => {
+        let receipt = match (change.grant.record, change.role) {
+            (AccessRecord::Grant(it), Some(role)) => {
+                client.grant(&format_document(it), &user, role).await
+            }
+            (AccessRecord::Grant(it), None) => client.revoke(&format_document(it), &user).await,
+            (AccessRecord::Membership(it), Some(_)) => {
+                client.add_member(&format_group(it), &user).await
+            }
+            (AccessRecord::Membership(it), None) => {
+                client.remove_member(&format_group(it), &user).await
+            }
+            (AccessRecord::Move { granting_folder: folder, .. }, Some(_))
+            | (AccessRecord::Move { denying_folder: folder, .. }, None) => {
                 client.set_parent(&document, &format_document(folder)).await
             }
         }?;

@@ -11,7 +11,9 @@ use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Hello, Refusal, Request, RequestFrame, Response,
     ResponseFrame,
 };
-use freshledger_protocol::{Chain, Greeting, Manifest, NodeId, Read, ShardId, ShardMask};
+use freshledger_protocol::{
+    Chain, Greeting, Manifest, NodeId, Read, ShardId, ShardMask, WriteBody,
+};
 use freshledger_transport::{NodeTls, PrivateKey, TextFile};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -41,7 +43,7 @@ pub(crate) enum Tampering {
     RefuseWrite,
     /// Sends every request to the node twice.
     DuplicateRequest,
-    /// Keeps requests that hold writes, and does not send them to the node.
+    /// Keeps requests that hold writes, and does not send them to the node. Writes of the index pass.
     HoldWrites,
     /// Delays the part of each request that is for `shard`, until the tampering ends.
     DelayShard {
@@ -196,7 +198,7 @@ impl Relay {
                     let frames = {
                         let mut state = self.state.lock();
                         delayed_frames.extend(state.split_delayed_part(&mut frame));
-                        state.alter_request(&key, &frame)
+                        state.alter_request(&frame)
                     };
                     request_keys.insert(frame.id, key);
                     for frame in frames {
@@ -244,6 +246,11 @@ impl Relay {
 fn build_key(request: &Request) -> ResponseKey {
     let Request::Certified(request) = request else { return Vec::new() };
     request.shards.iter().map(|it| (it.shard, it.reads.clone(), it.writes.len())).collect()
+}
+
+fn has_object_write(frame: &RequestFrame) -> bool {
+    let shards = frame.as_certified().into_iter().flat_map(|request| &request.shards);
+    shards.flat_map(|shard| &shard.writes).any(|write| !matches!(write.body, WriteBody::Index(_)))
 }
 
 fn has_writes(key: &ResponseKey) -> bool {
@@ -294,12 +301,12 @@ impl State {
         Some(RequestFrame::new(frame.id, request))
     }
 
-    fn alter_request(&mut self, key: &ResponseKey, frame: &RequestFrame) -> Vec<RequestFrame> {
+    fn alter_request(&mut self, frame: &RequestFrame) -> Vec<RequestFrame> {
         let frames = match self.tampering {
             Some(Tampering::DuplicateRequest) => {
                 vec![RequestFrame { id: !frame.id, ..frame.clone() }, frame.clone()]
             }
-            Some(Tampering::HoldWrites) if has_writes(key) => {
+            Some(Tampering::HoldWrites) if has_object_write(frame) => {
                 self.held_requests.push(frame.clone());
                 Vec::new()
             }

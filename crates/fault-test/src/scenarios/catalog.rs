@@ -6,7 +6,8 @@ use super::proxy::tamper_with_responses;
 use super::slow_nodes::{Slowdown, slow_down_leader};
 use super::{
     altered_frames, check_races, clocks, disk, duplicate, folders, freshness, growth, healing,
-    late_writes, learners, load, mixed, network, process, proxy, stalled_reads, write_races,
+    hierarchies, late_writes, learners, load, mixed, network, process, proxy, stalled_reads,
+    write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -111,6 +112,12 @@ pub enum Scenario {
     MoveDuringCheck,
     /// Deliver expired moves, extensions and a resumption after a narrowing and a restart
     LateMove,
+    /// Remove an edge, block or restrict, and then widen access, while one read of a check is delayed
+    PathDuringCheck,
+    /// Deliver an expired unblock, subgroup and end of a restriction after a narrowing and a restart
+    LateUnblock,
+    /// Deliver a move after the deletion of the folder that it leaves, and a restart
+    DeletionDuringMove,
     /// Send a move to a node with an empty disk, while all its peers are paused
     MoveThroughEmptyNode,
     /// Deliver a delayed move that completes a cycle of parents
@@ -218,6 +225,9 @@ impl Scenario {
             Self::StoppedClocks => clocks::stop_clocks_of_leader(harness),
             Self::SkewedClock => clocks::skew_one_clock(harness),
             Self::MoveDuringCheck => folders::move_during_check(harness),
+            Self::PathDuringCheck => hierarchies::break_path_during_check(harness),
+            Self::LateUnblock => hierarchies::deliver_late_widenings(harness),
+            Self::DeletionDuringMove => hierarchies::delete_folder_during_move(harness),
             Self::ParentCycle => folders::form_cycle(harness),
             Self::MoveThroughEmptyNode => folders::move_through_empty_node(harness),
             Self::LateMove => folders::deliver_late_moves(harness),

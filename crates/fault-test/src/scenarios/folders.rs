@@ -21,14 +21,14 @@ use crate::model::{Change, Expiry, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId
 use crate::workload::RecordingClient;
 
 /// The kind and the index of one of a tenant's objects.
-type Target = (Kind, u8);
+pub(super) type Target = (Kind, u8);
 
-const DOCUMENT: Target = (Kind::Document, 0);
-const FOLDER: Target = (Kind::Document, 1);
-const GROUP: Target = (Kind::Group, 0);
+pub(super) const DOCUMENT: Target = (Kind::Document, 0);
+pub(super) const FOLDER: Target = (Kind::Document, 1);
+pub(super) const GROUP: Target = (Kind::Group, 0);
 const ACCOUNT: Target = (Kind::Account, USER_SLOT);
-const ENTRY: Change = Change::SetParent(Some(FOLDER.1));
-const EXIT: Change = Change::SetParent(None);
+pub(super) const ENTRY: Change = Change::SetParent(Some(FOLDER.1));
+pub(super) const EXIT: Change = Change::SetParent(None);
 const TRASH: Change = Change::SetStatus(ObjectStatus::Trashed);
 const SUSPENSION: Change = Change::SetStatus(ObjectStatus::Suspended);
 const REACTIVATION: Change = Change::SetStatus(ObjectStatus::Active);
@@ -48,7 +48,7 @@ pub(super) fn move_during_check(harness: &mut Harness) -> Result<()> {
 }
 
 /// Delays each read of the object of the second racing write, on another shard than the first one's.
-fn run_race(
+pub(super) fn run_race(
     harness: &mut Harness,
     initial_writes: &[(Target, Change)],
     racing_writes: [(Target, Change); 2],

@@ -11,6 +11,7 @@ mod freshness;
 mod growth;
 mod harness;
 mod healing;
+mod hierarchies;
 mod late_writes;
 mod learners;
 mod load;

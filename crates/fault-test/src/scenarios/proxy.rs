@@ -127,8 +127,11 @@ pub(super) fn hold_write(
 ) -> Result<RequestFrame> {
     let proxied = ProxiedClient::start(harness, node)?;
     proxied.proxy.set_tampering(Some(Tampering::HoldWrites));
-    proxied.execute_tampered_call(harness, Call::Write(write))?;
-    let frame = proxied.proxy.take_held_request().context("the proxy holds no request")?;
+    // The call can time out in the steps that precede its write.
+    let frame = wait_until("the proxy holds a request", || {
+        proxied.execute_tampered_call(harness, Call::Write(write))?;
+        Ok(proxied.proxy.take_held_request())
+    })?;
     Ok(RequestFrame::new(frame.id, frame.request))
 }
 
