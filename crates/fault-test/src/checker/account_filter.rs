@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use freshledger_protocol::{
-    FormatVersion, GroupChange, Hash, ObjectKey, ObjectStatus, Principal, WriteBody, encode,
+    FormatVersion, GroupChange, Hash, ObjectKey, Principal, WriteBody, encode,
 };
 use sha2::{Digest, Sha256};
 
@@ -18,8 +18,9 @@ pub(super) struct FilterReplay {
     permits: BTreeSet<Hash>,
     notices: BTreeSet<[u8; 8]>,
     deleted_accounts: BTreeSet<Hash>,
-    /// The newest leaf of each group that carries changes to the filter.
-    last_leaf_indexes: HashMap<ObjectKey, u64>,
+    /// The newest leaf of each group that carries changes to the filter or an empty write, after the tag of
+    /// its header.
+    last_leaf_indexes: HashMap<ObjectKey, (u8, u64)>,
 }
 
 impl FilterReplay {
@@ -44,7 +45,8 @@ impl FilterReplay {
         if !group.as_str().starts_with("freshledger:account-filter:") {
             return false;
         }
-        self.last_leaf_indexes.insert(body.compute_object_key(), index);
+        let tag = if version >= FormatVersion::V5 { 4 } else { 0 };
+        self.last_leaf_indexes.insert(body.compute_object_key(), (tag, index));
         for change in
             changes.iter().filter(|_| (FormatVersion::V3..FormatVersion::V5).contains(&version))
         {
@@ -74,9 +76,10 @@ impl FilterReplay {
     }
 
     pub(super) fn encode_records(&self) -> Vec<StateRecord> {
-        let mut records = Vec::from_iter(self.last_leaf_indexes.iter().map(|(group, index)| {
-            (encode(&(group, [0_u8; 33])), encode(&(ObjectStatus::Active, index, None::<u64>)))
-        }));
+        let mut records =
+            Vec::from_iter(self.last_leaf_indexes.iter().map(|(group, tagged_index)| {
+                (encode(&(group, [0_u8; 33])), encode(&(tagged_index, None::<u64>)))
+            }));
         records.extend((self.stage > 0).then(|| (build_key(0, &[]), vec![self.stage])));
         records.extend(self.permits.iter().map(|digest| (build_key(2, digest), Vec::new())));
         records.extend(self.notices.iter().map(|prefix| (build_key(3, prefix), Vec::new())));
