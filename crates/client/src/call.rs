@@ -131,6 +131,10 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
         self.tags[index].as_ref().map(|(shard, _)| *shard)
     }
 
+    pub(crate) fn has_pending_job(&self) -> bool {
+        self.pending_count > 0
+    }
+
     /// Removes the jobs that have not started. The caller must submit them.
     pub(crate) fn take_step(&mut self) -> Step {
         let is_first = !std::mem::replace(&mut self.context.has_started, true);
@@ -157,7 +161,7 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
     }
 
     /// Returns whether [`Self::receive_result`] has a result that needs no waiting.
-    fn has_result(&self) -> bool {
+    pub(crate) fn has_result(&self) -> bool {
         !self.received.is_empty()
     }
 

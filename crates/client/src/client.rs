@@ -5,8 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{
-    Endpoint, InputError, NodeId, NodeLocation, Principal, ShardId, SignedCredential,
-    SignedManifest,
+    InputError, NodeId, NodeLocation, Principal, ShardId, SignedCredential, SignedManifest,
 };
 use freshledger_transport::{ClientTls, TextFile};
 use freshledger_verifier::{SavedHeads, TrustedManifest};
@@ -17,11 +16,11 @@ use crate::clock_reading::ClockReading;
 use crate::credential_reload::reload_periodically;
 use crate::engine::{Engine, Runtime, Step};
 use crate::frontier_file::load_frontiers;
-use crate::gateway_file::load_gateways;
 use crate::head_store::HeadStore;
 use crate::job::{Job, Work};
 use crate::relay::{Relay, RelayedRequest};
-use crate::route::{Gateways, Route};
+use crate::route::{Route, RouteHints};
+use crate::route_file::load_route_hints;
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, report_recorded_forks, resolve_names};
 use crate::{
@@ -76,7 +75,8 @@ impl Client {
         config.load_learner_list().into_iter().for_each(|it| client.state.update_learner_list(it));
         client.add_frontiers(load_frontiers(&config.head_file));
         let enrolled = Some(hosts.list_gateways()).filter(|gateways| !gateways.is_empty());
-        load_gateways(&config.head_file).or(enrolled).inspect(|it| client.add_gateways(it));
+        let enrolled = enrolled.map(|gateways| RouteHints { gateways, has_hierarchies: false });
+        load_route_hints(&config.head_file).or(enrolled).inspect(|it| client.add_route_hints(it));
         if client.validate_coordinator().is_err() {
             // The coordinator may have joined after the stored manifest was written.
             discover_manifest(&client.state, usize::MAX, || client.validate_coordinator().is_ok())
@@ -160,19 +160,15 @@ impl Client {
         self.state.hosts.lock().merge_hosts(hosts);
     }
 
-    /// Lets the first call go to the serving set that has these dedicated `gateways`, which may be none.
-    /// [`Self::open`] takes them from a file beside the head file. It has no effect after a greeting.
-    pub fn add_gateways(&self, gateways: &[Endpoint]) {
-        self.state.routes.update_inputs(|inputs| {
-            if inputs.gateways == Gateways::Unknown {
-                inputs.gateways = Gateways::Dedicated(gateways.into());
-            }
-        });
+    /// Lets a new client choose the route of its first call by the `hints` of an earlier one.
+    /// [`Self::open`] takes them from a file beside the head file.
+    pub fn add_route_hints(&self, hints: &RouteHints) {
+        self.state.routes.add_hints(hints);
     }
 
-    /// Returns the dedicated gateways, or `None` unless the nodes are known to serve as gateways.
-    pub fn find_gateways(&self) -> Option<Vec<Endpoint>> {
-        self.state.routes.find_gateways().map(|gateways| gateways.to_vec())
+    /// Returns the hints for a later client, or `None` unless the nodes are known to serve as gateways.
+    pub fn find_route_hints(&self) -> Option<RouteHints> {
+        self.state.routes.find_hints()
     }
 
     /// Overrides the choice between gateways and direct connections, for the later calls of all clones.
@@ -303,7 +299,7 @@ impl Client {
         Self { trace: Some(trace.clone()), ..self.clone() }
     }
 
-    /// Begins to connect to a gateway or to every cell, so that the first call need not wait for a handshake.
+    /// Begins to connect to a gateway or to every cell, so that a restore need not wait for a handshake.
     pub fn open_connections(&self) {
         self.runtime.submit_step(Step { jobs: Vec::new(), is_first: false });
     }
@@ -435,7 +431,10 @@ impl Client {
             runtime: &*self.runtime,
             deadline,
             class: self.class,
-            is_direct: self.state.routes.is_direct(),
+            is_direct: match self.class {
+                Class::Restore => self.state.routes.is_restore_direct(),
+                _ => self.state.routes.is_direct(),
+            },
             has_started: false,
             announced_cost: 0,
             trace: self.trace.as_ref(),

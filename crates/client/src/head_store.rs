@@ -23,7 +23,7 @@ use crate::call::CallContext;
 use crate::head_merge::HeadMerge;
 use crate::runtime::Runtime;
 use crate::state::ClientState;
-use crate::{ClientConfig, Error, Unavailable, save_cursor, save_frontiers, save_gateways};
+use crate::{ClientConfig, Error, Unavailable, save_cursor, save_frontiers, save_route_hints};
 use freshledger_protocol::schedule::Class;
 
 const FLUSH_INTERVAL: Backoff = Backoff::from_millis(1_000, 1_000);
@@ -234,12 +234,12 @@ impl HeadStore {
             if let Some(lock) = lock {
                 let is_new_manifest = !flushed.file_manifest.includes(current.manifest());
                 // The lock moves into the task, which outlives this future if the caller cancels it.
-                let gateways = context.state.routes.find_gateways();
+                let hints = context.state.routes.find_hints();
                 let write_files = move |store: &Self| {
                     if let Some(Err(error)) =
-                        gateways.map(|it| save_gateways(&store.head_file, &it))
+                        hints.map(|it| save_route_hints(&store.head_file, &it))
                     {
-                        tracing::debug!(%error, "cannot replace the gateway file");
+                        tracing::debug!(%error, "cannot replace the route file");
                     }
                     store.write_files(&merged, &frontiers, is_new_manifest, lock).map(|()| merged)
                 };

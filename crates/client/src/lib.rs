@@ -17,13 +17,13 @@ pub mod engine;
 mod error;
 mod fork_report_state;
 mod frontier_file;
-mod gateway_file;
 mod head_merge;
 mod head_store;
 mod host_list;
 mod job;
 mod relay;
 mod route;
+mod route_file;
 mod runtime;
 mod shard_growth;
 mod state;
@@ -48,10 +48,10 @@ pub use freshledger_verifier::{
     SavedCheck, SavedHeads, SavedHistory, TrustedHead, TrustedManifest, WriteRequest,
 };
 pub use frontier_file::save_frontiers;
-pub use gateway_file::save_gateways;
 pub use host_list::{HOSTS_FILE, HostList};
 pub use relay::{RelayEvent, RelayedRequest};
-pub use route::Route;
+pub use route::{Route, RouteHints};
+pub use route_file::save_route_hints;
 pub use state::ClientParts;
 pub use statistics::Statistics;
 pub use trace::{CallTrace, NodeTraffic, TraceRecord};

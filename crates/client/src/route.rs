@@ -1,21 +1,41 @@
 //! Whether a client's calls go through a gateway, or directly to each cell that they need.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-use freshledger_protocol::Endpoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::{Endpoint, Read};
+use freshledger_verifier::ProvenRead;
 use parking_lot::Mutex;
 
-/// Up to this many cells, a client without dedicated gateways connects to each.
+/// Up to this many cells, a client connects to each, unless there are dedicated gateways or hierarchies.
 /// `journal/gateway-routes.md` has the measurements.
 const DIRECT_CELL_COUNT_MAX: usize = 1;
 /// The same for a restore, whose bytes a voter would send a second time.
 const DIRECT_RESTORE_CELL_COUNT_MAX: usize = 3;
 
+/// A client that has met a hierarchy keeps to its gateway until this many answers in sequence have none.
+const FLAT_ANSWER_COUNT_MAX: u32 = 1_000;
+
+/// What a client has learned for its choice of a route. None of it needs trust.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RouteHints {
+    /// The dedicated gateways, which may be none.
+    pub gateways: Vec<Endpoint>,
+    /// Whether recent checks have read folders or nested groups, which a gateway follows in one trip.
+    pub has_hierarchies: bool,
+}
+
+/// Returns whether `result` leads a check to further reads that may lead to more.
+pub(crate) fn is_in_hierarchy(result: &ProvenRead) -> bool {
+    result.parent().is_some()
+        || matches!(result.read(), Read::Reverse { .. } | Read::Subgroups { .. })
+}
+
 /// The argument of [`Client::set_route`](crate::Client::set_route).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Route {
-    /// Through a gateway, unless the cluster is small and has no dedicated ones.
+    /// Through a gateway, unless the cluster is small, has no dedicated ones, and the checks meet no hierarchy.
     #[default]
     Automatic,
     /// One connection and one spare for each cell.
@@ -42,6 +62,7 @@ pub(crate) struct RouteInputs {
     pub(crate) gateways: Gateways,
     pub(crate) cell_count: usize,
     pub(crate) has_fixed_coordinator: bool,
+    has_hierarchies: bool,
 }
 
 impl RouteInputs {
@@ -53,7 +74,7 @@ impl RouteInputs {
             // A wrong guess costs one handshake, and a few direct connections cost little more.
             (_, Gateways::Unknown) => self.cell_count <= DIRECT_RESTORE_CELL_COUNT_MAX,
             (_, Gateways::Dedicated(nodes)) => {
-                nodes.is_empty() && self.cell_count <= cell_count_max
+                nodes.is_empty() && !self.has_hierarchies && self.cell_count <= cell_count_max
             }
         }
     }
@@ -65,6 +86,8 @@ pub(crate) struct RouteChoice {
     inputs: Mutex<RouteInputs>,
     is_direct: AtomicBool,
     is_restore_direct: AtomicBool,
+    /// The flat answers that remain until `has_hierarchies` ends.
+    hierarchy_credit: AtomicU32,
 }
 
 impl RouteChoice {
@@ -82,6 +105,36 @@ impl RouteChoice {
         self.is_direct.store(inputs.is_direct(DIRECT_CELL_COUNT_MAX), Ordering::Relaxed);
         let is_restore_direct = inputs.is_direct(DIRECT_RESTORE_CELL_COUNT_MAX);
         self.is_restore_direct.store(is_restore_direct, Ordering::Relaxed);
+    }
+
+    /// Notes an answer to checks, and whether it `has_hierarchy`.
+    pub(crate) fn record_answer(&self, has_hierarchy: bool) {
+        let old = self.hierarchy_credit.load(Ordering::Relaxed);
+        let new = if has_hierarchy { FLAT_ANSWER_COUNT_MAX } else { old.saturating_sub(1) };
+        // All threads read it, so it is written only when it changes.
+        if new != old {
+            self.hierarchy_credit.store(new, Ordering::Relaxed);
+        }
+        if (new == 0) != (old == 0) {
+            self.update_inputs(|inputs| {
+                inputs.has_hierarchies = self.hierarchy_credit.load(Ordering::Relaxed) > 0
+            });
+        }
+    }
+
+    /// Takes `hints`, but not their gateways if a greeting has listed any.
+    pub(crate) fn add_hints(&self, hints: &RouteHints) {
+        self.record_answer(hints.has_hierarchies);
+        self.update_inputs(|inputs| {
+            if inputs.gateways == Gateways::Unknown {
+                inputs.gateways = Gateways::Dedicated(hints.gateways[..].into());
+            }
+        });
+    }
+
+    pub(crate) fn find_hints(&self) -> Option<RouteHints> {
+        let gateways = self.find_gateways()?.to_vec();
+        Some(RouteHints { gateways, has_hierarchies: self.inputs.lock().has_hierarchies })
     }
 
     pub(crate) fn is_direct(&self) -> bool {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use freshledger_client::{
-    CallTrace, ClientConfig, Decision, SavedHeads, Statistics, save_frontiers,
+    CallTrace, ClientConfig, Decision, SavedHeads, Statistics, save_frontiers, save_route_hints,
 };
 use freshledger_cluster::Watchdog;
 use freshledger_protocol::ShardMask;
@@ -71,6 +71,7 @@ impl AgentSystem {
             let heads_text = SavedHeads::format_pinned_heads(ledger.parts.heads.manifest(), heads);
             let head_file = client_directory.join(&config.head_file);
             save_frontiers(&head_file, frontiers.iter().map(|(shard, it)| (*shard, it)))?;
+            ledger.route_hints.iter().try_for_each(|hints| save_route_hints(&head_file, hints))?;
             fs::write(head_file, heads_text)?;
         }
         let free_processes = Arc::new(Semaphore::new(LIVE_AGENTS_MAX));

@@ -4,10 +4,9 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::Result;
-use freshledger_client::protocol::Endpoint;
 use freshledger_client::{
     CallTrace, CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Error, Route,
-    SavedHeads,
+    RouteHints, SavedHeads,
 };
 use freshledger_protocol::{Identifier, NodeLocation, Principal, ShardId, ShardMask};
 
@@ -18,6 +17,9 @@ use crate::plan::{Benchmark, ClientRoute, Part, Plan};
 use crate::system::{Answers, CallError, PREPARATION_TIMEOUT, Session, System, Traffic};
 use crate::workload::{AccessRecord, Change, Check, CheckScope};
 
+/// The checks from which a client learns its route.
+const ROUTE_SAMPLE_COUNT: u64 = 64;
+
 /// Creates clients that keep their heads in memory.
 pub(crate) struct LedgerSystem {
     pub(super) parts: ClientParts,
@@ -27,7 +29,7 @@ pub(crate) struct LedgerSystem {
     has_first_attempt_expiry: bool,
     route: Route,
     /// What a client would find beside its head file.
-    gateways: Option<Vec<Endpoint>>,
+    pub(super) route_hints: Option<RouteHints>,
     pub(super) dataset: Dataset,
     /// The heads in each herd client's backup, by client index.
     pub(super) old_heads: HashMap<u64, Backup>,
@@ -41,6 +43,9 @@ impl LedgerSystem {
         let client = Client::from_parts(parts.clone(), options)?.with_timeout(PREPARATION_TIMEOUT);
         let heads = client.fetch_heads().await?;
         parts.heads = SavedHeads::new(heads.manifest().clone(), []);
+        // A backup's route file tells whether its server's checks have met hierarchies.
+        let documents = 0..dataset.document_count.min(ROUTE_SAMPLE_COUNT);
+        client.check_many(&Vec::from_iter(documents.map(|it| format_key(&dataset, it, 0)))).await;
         let mut old_heads = HashMap::new();
         if let Benchmark::Herd(herd) = plan.benchmark {
             let client_indexes: Vec<_> = part.list_indexes(herd.client_count).collect();
@@ -61,7 +66,7 @@ impl LedgerSystem {
                 ClientRoute::Direct => Route::Direct,
                 ClientRoute::Gateway => Route::Gateway,
             },
-            gateways: client.find_gateways(),
+            route_hints: client.find_route_hints(),
             dataset,
             old_heads,
         })
@@ -71,7 +76,7 @@ impl LedgerSystem {
         let client = Client::from_parts(ClientParts { heads, ..self.parts.clone() }, self.options);
         let client = client.expect("`prepare` has used the same options");
         client.add_learners(&self.learners);
-        self.gateways.iter().for_each(|gateways| client.add_gateways(gateways));
+        self.route_hints.iter().for_each(|hints| client.add_route_hints(hints));
         client.set_route(self.route);
         LedgerSession {
             client: if self.has_first_attempt_expiry {

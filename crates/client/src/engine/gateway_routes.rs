@@ -103,10 +103,10 @@ pub(super) fn send_jobs(
     }
 }
 
-/// Begins to connect to a gateway, or to every cell.
+/// Begins to connect to a gateway or to every cell, as a restore would.
 pub(super) fn open_connections(context: &mut Context, cells: &mut [CellClient]) {
     let (gateway, cells) = cells.split_last_mut().expect("the gateways' client is last");
-    let is_direct = context.state.routes.is_direct();
+    let is_direct = context.state.routes.is_restore_direct();
     context.has_direct_work |= is_direct;
     for cell in if is_direct { cells } else { std::slice::from_mut(gateway) } {
         cell.pool.route_shard(context, ShardId(0));

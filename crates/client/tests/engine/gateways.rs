@@ -8,7 +8,8 @@ use freshledger_client::{CheckResult, Decision, Error, Route, Unavailable};
 use freshledger_protocol::call::{Call, CallKind, CallPart, Round, ShardProof};
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
 use freshledger_protocol::{
-    Endpoint, EntryPosition, NodeId, ObjectKey, Read, Role, ShardId, ShardMask,
+    DocumentChange, Endpoint, EntryPosition, NodeId, ObjectKey, Read, Role, ShardId, ShardMask,
+    WriteBody,
 };
 use itertools::Itertools;
 
@@ -317,13 +318,37 @@ fn greeting_with_dedicated_gateways_ends_the_direct_connections() {
     harness.states[..5].fill(NodeState::RefusesConnections);
     harness.states[0] = NodeState::Live;
     let direct_node = harness.run_head_call();
-    assert_eq!(harness.client.find_gateways(), Some(gateways));
+    assert_eq!(harness.client.find_route_hints().unwrap().gateways, gateways);
     harness.advance_ms(1_000);
     let head = harness.start_head_call(0);
     harness.wait_for_request();
     assert_ne!(answer_calls(&mut harness)[0].node, direct_node);
     head.take().unwrap().unwrap();
     assert!(!harness.connections.contains_key(&direct_node));
+}
+
+#[test]
+fn client_of_a_small_cluster_turns_to_a_gateway_in_a_hierarchy() {
+    let mut harness = Harness::new(1);
+    harness.gateways = Some(Arc::default());
+    harness.ledger.write(build_grant(9, 1));
+    for index in (0..9).rev() {
+        let changes = vec![DocumentChange::for_parent(Some(build_id(index + 1)))];
+        harness.ledger.write(WriteBody::Document { document: build_id(index), changes });
+    }
+    let results = start_checks(&mut harness, 1);
+    for _ in 0..2 {
+        harness.wait_for_request();
+        for request in std::mem::take(&mut harness.requests) {
+            assert!(matches!(request.request, Request::Certified(_)));
+            harness.send_answer(&request);
+        }
+    }
+    harness.wait_for_request();
+    assert!(matches!(get_call(&harness.requests[0]).kind, CallKind::Checks(..)));
+    assert!(harness.client.find_route_hints().unwrap().has_hierarchies);
+    answer_calls(&mut harness);
+    assert_allowed(&results);
 }
 
 #[test]

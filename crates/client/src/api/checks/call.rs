@@ -75,8 +75,9 @@ impl<'a> CheckCall<'a> {
             // A gateway would not tell which cells a check needs.
             needs_gateway_step: !context.is_direct && avoided_cells.is_none(),
         };
-        if !call.needs_gateway_step {
-            call.start_first_round();
+        match call.needs_gateway_step {
+            true => call.unstarted_indexes.extend(0..call.checks.len()),
+            false => call.start_first_round(),
         }
         call
     }
@@ -96,10 +97,11 @@ impl<'a> CheckCall<'a> {
 
     pub(crate) async fn run_steps(mut self) -> Vec<Result<CheckResult, Error>> {
         let CallContext { runtime, deadline, .. } = self.reads.call.context;
-        if self.needs_gateway_step {
-            self.run_gateway_step(Vec::new()).await;
-        }
         while self.decided_count < self.checks.len() {
+            self.turn_to_gateway();
+            if self.needs_gateway_step {
+                self.run_gateway_step(Vec::new()).await;
+            }
             while self.has_unsent_step() && !self.reads.wait_for_earlier_read().await {
                 self.replan_waiting_checks().await;
                 if runtime.get_time() >= deadline {

@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use freshledger_protocol::Read;
 use freshledger_verifier::{CheckDriver, CheckStep, ResultSet};
 
 use super::CheckCall;
@@ -21,63 +20,77 @@ const CHUNK_CHECK_COUNT: usize = 512;
 const OPEN_CHUNK_COUNT_MAX: usize = 4;
 /// What the evaluation of a check counts for its ancestors, groups and account.
 const OTHER_RECORD_BYTES: usize = 4 << 10;
+/// A direct call turns to a gateway once a check needs more steps than this.
+const DIRECT_STEP_COUNT_MAX: u32 = 2;
+
+struct ItemTag {
+    check_index: usize,
+    /// The index of its chunk's first job.
+    chunk: usize,
+    charge: ReadCharge,
+}
+
+type ItemCall<'a> = Call<'a, ItemTag, Arc<ResultSet>>;
 
 impl CheckCall<'_> {
-    /// Finishes the checks that a gateway's reads decide, and starts the others. `head_jobs` share the
-    /// first request.
+    /// Sends the unstarted checks to a gateway, and finishes those that its reads decide. `head_jobs` share
+    /// the first request. The others, and those that the budget does not admit, start their own steps.
     pub(crate) async fn run_gateway_step(&mut self, mut head_jobs: Vec<Job>) {
         let context = self.reads.call.context;
-        let (mut call, mut open_chunks) = (Call::new(context), VecDeque::new());
-        let chunk_count = self.checks.len().div_ceil(CHUNK_CHECK_COUNT).max(1);
-        let mut chunks = (0..chunk_count).peekable();
+        let (mut call, mut open_chunks) = (Call::new(context), Vec::new());
+        let mut unsent_indexes = std::mem::take(&mut self.unstarted_indexes);
         loop {
-            while let Some(chunk) = chunks.next_if(|_| open_chunks.len() < OPEN_CHUNK_COUNT_MAX) {
-                self.add_check_jobs(&mut call, chunk);
+            while open_chunks.len() < OPEN_CHUNK_COUNT_MAX && !call.has_result() {
+                let chunk = call.get_job_count();
+                self.add_chunk(&mut call, &mut unsent_indexes);
                 let mut step = call.take_step();
                 step.jobs.splice(..0, head_jobs.drain(..));
                 if !step.jobs.is_empty() {
                     context.runtime.submit_step(step);
                 }
-                open_chunks.push_back(chunk);
+                if call.get_job_count() == chunk {
+                    break;
+                }
+                open_chunks.push(chunk);
             }
             // A chunk may consist of checks on a stalled cell.
-            if chunks.peek().is_some()
+            if open_chunks.len() == OPEN_CHUNK_COUNT_MAX
                 && !call.wait_for_result(context.compute_hold_deadline()).await
             {
                 open_chunks.clear();
                 continue;
             }
-            let Some(((check_index, charge), result)) = call.receive_result().await else { break };
-            open_chunks.retain(|chunk| *chunk != check_index / CHUNK_CHECK_COUNT);
-            self.share.remove_read(charge);
+            let Some((tag, result)) = call.receive_result().await else { break };
+            open_chunks.retain(|chunk| *chunk != tag.chunk);
+            self.share.remove_read(tag.charge);
             match result {
                 Ok(_) if self.yield_if_due().await => {
-                    let shard = context.compute_shard(&self.get_check(check_index).reads()[0]);
-                    self.fail_check(check_index, Unavailable::Timeout(shard).into())
+                    let shard = context.compute_shard(&self.get_check(tag.check_index).reads()[0]);
+                    self.fail_check(tag.check_index, Unavailable::Timeout(shard).into())
                 }
-                Ok(results) => self.decide_from_results(check_index, &results),
-                Err(error) => self.fail_check(check_index, error),
+                Ok(results) => self.decide_from_results(tag.check_index, &results),
+                Err(error) => self.fail_check(tag.check_index, error),
             }
         }
         (self.reads.call.context.has_started, self.needs_gateway_step) = (true, false);
         self.start_first_round();
     }
 
-    fn add_check_jobs(
-        &mut self,
-        call: &mut Call<'_, (usize, ReadCharge), Arc<ResultSet>>,
-        chunk: usize,
-    ) {
-        let (context, start_index) = (call.context, chunk * CHUNK_CHECK_COUNT);
-        for check_index in start_index..self.checks.len().min(start_index + CHUNK_CHECK_COUNT) {
-            let item = self.get_check(check_index).get_query().to_item();
-            // Results are evaluated as they arrive, so the charge only shows for which cell the call waits.
-            let read = Read::Header { object: item.object };
-            let charge = self.share.compute_charge(context, &read);
-            self.share.add_read(charge);
-            call.add_job(context.compute_shard(&read), (check_index, charge), |reply| {
-                Work::Check(item, reply)
-            });
+    /// Adds jobs for the first of `unsent_indexes`. Those that the budget does not admit go last.
+    fn add_chunk(&mut self, call: &mut ItemCall<'_>, unsent_indexes: &mut VecDeque<usize>) {
+        let (context, chunk) = (call.context, call.get_job_count());
+        for _ in 0..unsent_indexes.len().min(CHUNK_CHECK_COUNT) {
+            let check_index = unsent_indexes.pop_front().expect("the index is in range");
+            let query = self.get_check(check_index).get_query();
+            let (item, read) = (query.to_item(), *query.get_subject_read());
+            if !self.share.admits_reads(context, &[read]) {
+                unsent_indexes.push_back(check_index);
+                continue;
+            }
+            let tag =
+                ItemTag { check_index, chunk, charge: self.share.compute_charge(context, &read) };
+            self.share.add_read(tag.charge);
+            call.add_job(context.compute_shard(&read), tag, |reply| Work::Check(item, reply));
         }
         self.share.publish_usage();
     }
@@ -93,5 +106,23 @@ impl CheckCall<'_> {
         if let CheckStep::Decided(result) = driver.decide_check(results) {
             self.finish_check(check_index, Ok(result), now);
         }
+    }
+
+    /// Restarts the open checks of a direct call for a gateway, if they are in a hierarchy. It does so
+    /// between two steps, and at most once.
+    pub(super) fn turn_to_gateway(&mut self) {
+        let context = self.reads.call.context;
+        if !context.is_direct
+            || context.state.routes.is_restore_direct()
+            || self.share.avoided_cells.is_some()
+            || self.reads.call.has_pending_job()
+            || !(self.waiting_indexes.iter()).any(|&index| {
+                self.checks[index].unwrap_running().step_index >= DIRECT_STEP_COUNT_MAX
+            })
+        {
+            return;
+        }
+        std::mem::take(&mut self.waiting_indexes).into_iter().for_each(|it| self.restart_check(it));
+        (self.reads.call.context.is_direct, self.needs_gateway_step) = (false, true);
     }
 }

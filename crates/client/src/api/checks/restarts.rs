@@ -28,7 +28,7 @@ impl CheckCall<'_> {
     }
 
     /// Drops the records of a started check that is in no queue, and lets it start last.
-    fn restart_check(&mut self, check_index: usize) {
+    pub(super) fn restart_check(&mut self, check_index: usize) {
         let running = self.checks[check_index].unwrap_running();
         running.check.restart();
         (running.results, running.missing_count, running.hinted_reads) = Default::default();

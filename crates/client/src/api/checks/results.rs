@@ -8,6 +8,7 @@ use super::running_check::{CheckState, ReadTag};
 use crate::api::check_budget::{estimate_check_bytes, estimate_record_bytes};
 use crate::api::reads::JobTags;
 use crate::call::CallContext;
+use crate::route::is_in_hierarchy;
 use crate::{Error, Unavailable};
 
 /// A call yields, and looks at its deadline, after it has evaluated records of this size.
@@ -100,6 +101,9 @@ impl CheckCall<'_> {
         self.first_step_count += usize::from(is_first_step);
         let state = self.reads.call.context.state;
         state.parent_hints.record_results(reads);
+        if reads.iter().any(is_in_hierarchy) {
+            state.routes.record_answer(true);
+        }
         running.check.record_results(reads);
         if !self.evaluate_check(check_index) {
             // After its second step a check holds a result for each group, so it goes first.
