@@ -7,7 +7,6 @@ An entry whose decision was replaced says so below its title.
 ## Designs that are not built yet
 
 - [design-gateways](design-gateways.md): one connection and one request; merged nonces and reads, and anchors for R4.
-- [design-membership](design-membership.md): a signed chain of configurations, and spares that replace members without the root key.
 - [design-hierarchies](design-hierarchies.md): nested groups, blocks, moves that cannot revive a document, and no account filter.
 - [design-recovery](design-recovery.md): every loss starts a new generation of its cell.
 - [design-listings](design-listings.md): proven listings, stable pages without a snapshot, and writes that require a role.
@@ -52,6 +51,8 @@ An entry whose decision was replaced says so below its title.
 - [rollback-evidence](rollback-evidence.md): what proves a disk old, and what does not.
 - [fencing](fencing.md): how a client's evidence stops a rolled-back shard, and where the fence is stored.
 - [membership](membership.md): replacing a member while retired nodes keep their keys.
+- [design-membership](design-membership.md): a signed chain of configurations, and spares that replace members without the root key.
+- [membership-checks](membership-checks.md): how chains are stored, their models, and what the simulator found.
 
 ## Trees and storage
 
