@@ -172,13 +172,13 @@ impl StateMachine {
         if batch.roster.manifest.as_ref().is_some_and(|last| last.cluster_id != cluster_id) {
             batch.replace_roster(Roster::default())?;
         }
-        // Only a restore gives an ordering shard this leaf. Its manifest supersedes any held one.
-        if batch.roster.manifest.is_some() {
-            batch.replace_roster(Roster {
-                manifest: None,
-                is_held: false,
-                ..Roster::clone(&batch.roster)
-            })?;
+        // Only a restore gives an ordering shard this leaf. Its manifest supersedes any held one, and
+        // a new root key ends every enrollment.
+        if let Some(last) = &batch.roster.manifest {
+            let is_same_cluster = last.cluster_id == manifest.cluster_id;
+            let roster =
+                if is_same_cluster { Roster::clone(&batch.roster) } else { Roster::default() };
+            batch.replace_roster(Roster { manifest: None, is_held: false, ..roster })?;
         }
         batch.start_epoch(next_epoch, &members.into_iter().collect())?;
         Ok(Some(LeafContent::Epoch(signed)))

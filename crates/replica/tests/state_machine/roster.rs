@@ -274,3 +274,18 @@ fn the_epoch_leaf_of_a_restore_ends_a_hold_and_keeps_the_removals() {
     assert!(fixture.apply_command(Members(sign_by_root(restored).into())));
     assert_eq!([7, 6].map(|successor| fixture.decide_replacement(2, successor)), [false, true]);
 }
+
+#[test]
+fn a_restore_under_a_new_root_key_empties_the_roster() {
+    let Fixture { mut shard, .. } = Fixture::start();
+    let root_key = build_key(100);
+    let manifest = build_manifest(1).replace_member(NodeId(1), build_member(8)).unwrap();
+    let manifest = Manifest { cluster_id: root_key.public_key().to_cluster_id(), ..manifest };
+    shard.machine.set_root_key(root_key.public_key());
+    shard.apply_commands(&[Command::Epoch(Chain::new(manifest, &root_key))]);
+    let ShardVersion { position, head, ref state, .. } = **shard.machine.version();
+    assert_eq!(
+        *ShardVersion::load(position, head, state.clone()).unwrap().roster,
+        Roster::default()
+    );
+}
