@@ -123,6 +123,12 @@ pub enum HealingBlocker {
     NoSpare,
 }
 
+impl std::fmt::Display for HealingBlocker {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
+}
+
 /// A voter's view of its cell's ability to replace members.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]

@@ -53,11 +53,11 @@ impl Consensus {
             return;
         }
         self.claim_spares(if is_held { 0 } else { status.suspects.len() });
-        if !status.suspects.is_empty()
-            && (&status.suspects, status.blocker) != (&previous.suspects, previous.blocker)
-        {
-            let HealingStatus { suspects, blocker, .. } = status;
-            tracing::warn!(?suspects, ?blocker, "members are due for replacement");
+        for suspect @ (member, reason) in &status.suspects {
+            if !previous.suspects.contains(suspect) || status.blocker != previous.blocker {
+                let blocker = status.blocker.map(tracing::field::display);
+                tracing::warn!(member = member.0, %reason, blocker, "a member is due for replacement");
+            }
         }
         if let Ok(Some(choice)) = result {
             let successor = spares[choice.spare_index].identity.clone();
