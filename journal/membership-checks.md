@@ -40,8 +40,6 @@ A run ends with five active members in each cell, then loses two for good, and m
 | A retired node waited for its dead successor, and the cell had no other spare with which to replace that. | the script of a doubly claimed spare | Three confirmations suffice. Deleting a key earlier cannot harm safety. |
 | A promoted empty spare lost its claim, and stayed empty while the cell waited for its answer. | 7 of about 800 seeds | Every voter claims absent former members again. |
 
-RESULTS
-
 Wrong guesses in the checks: the observer compared a spare's greeting with the first cell's shards, and the last two losses of a run raced a replacement for the spread. That race is real: see below.
 
 ## Limits
