@@ -72,8 +72,10 @@ class Agent:
             reply = parse_reply(operation, connection.getresponse())
         if reply.status == 200 and isinstance(body, dict):
             validate_value(body, operation["requestBody"]["content"]["application/json"])
-        if path == "/v1/checks" and not (isinstance(body, dict) and body.get("omit_versions")):
-            for result in reply.body.get("results", []):
+        options = body if isinstance(body, dict) else {}
+        has_versions = not (options.get("omit_versions") or options.get("decision_only"))
+        if path in ("/v1/check", "/v1/checks") and has_versions:
+            for result in reply.body.get("results", [reply.body]):
                 assert "version" in result or "error" in result, result
         return reply
 
