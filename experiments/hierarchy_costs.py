@@ -25,7 +25,7 @@ Check = tuple[str, str]
 
 def import_rows(cluster: Cluster, header: str, rows: Iterable[str]) -> None:
     path = cluster.directory / "rows.csv"
-    path.write_text("\n".join([header, *rows]))
+    path.write_text("\n".join([header, *rows, ""]))
     run_program("import", path, "--config", cluster.config_path, "--timeout", "60s")
 
 

@@ -20,6 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import local_cluster
 from local_agent import JSON_HEADERS, Agent
 from local_cluster import PROGRAM, Cluster, start_cluster, start_process, wait_until
 
@@ -121,6 +122,7 @@ with start_cluster(node_count=10) as cluster, contextlib.chdir(cluster.directory
         write_ledger(old_agent)
         expected = fetch_answers(old_agent)
         assert len(set(expected)) == len(ROLES) + 3, set(expected)
+        local_cluster.PROGRAM = NEW_PROGRAM
         with compare_continuously("old agent, restarts", old_agent, expected):
             for node_index in range(10):
                 upgrade_node(cluster, node_index)
