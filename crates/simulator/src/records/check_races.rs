@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{DocumentChange, ShardMask, WriteBody};
+use freshledger_protocol::{DocumentChange, GroupChange, ShardMask, WriteBody};
 
 use super::objects::{DELAYED_CLIENT, Objects};
 use super::run_writes;
 use crate::scenarios::CHECK_TIMEOUT;
-use crate::workload::{build_document_write, build_move};
+use crate::workload::{
+    build_document_write, build_group, build_group_write, build_move, build_restricted_move,
+    build_user,
+};
 use crate::{Fault, Violation, World};
 
 /// What happens during the check. Records from before and after it would combine into a wrong answer.
@@ -37,10 +40,22 @@ pub enum CheckRace {
     MembershipExpires,
     /// The group's grant expires, and the user then joins.
     GroupJoinedAfterExpiry,
+    /// The document loses its grant, and the account's block on its folder is then lifted.
+    UnblockAfterRevocation,
+    /// The folder loses its grant, and the document's restriction is then lifted.
+    InheritanceAfterRevocation,
+    /// The user leaves a group, which then becomes a subgroup of the granted one.
+    SubgroupAddedAfterRemoval,
 }
 
 impl CheckRace {
-    /// Every race.
+    /// The races that need format version 5.
+    pub const HIERARCHIES: [Self; 3] = [
+        Self::UnblockAfterRevocation,
+        Self::InheritanceAfterRevocation,
+        Self::SubgroupAddedAfterRemoval,
+    ];
+    /// Every other race.
     pub const ALL: [Self; 12] = [
         Self::FolderSharedAfterExit,
         Self::GroupJoinedAfterExit,
@@ -85,6 +100,25 @@ impl CheckRace {
                 vec![objects.build_suspension(), grant],
                 vec![revocation, objects.build_resumption()],
             ),
+            Self::UnblockAfterRevocation => {
+                let [block, unblock] =
+                    [DocumentChange::Block, DocumentChange::Unblock].map(|build_change| {
+                        build_document_write(folder, build_change(build_user(document)))
+                    });
+                (vec![entry, block, grant], vec![revocation, unblock])
+            }
+            Self::InheritanceAfterRevocation => (
+                vec![folder_grant, build_restricted_move(document, folder)],
+                vec![objects.build_revocation(folder), entry],
+            ),
+            Self::SubgroupAddedAfterRemoval => {
+                let [addition, removal] =
+                    [GroupChange::Add, GroupChange::Remove].map(|build_change| {
+                        build_group_write(folder, build_change(build_user(document)))
+                    });
+                let edge = build_group_write(document, GroupChange::Add(build_group(folder)));
+                (vec![objects.build_group_grant(document, None), addition], vec![removal, edge])
+            }
             Self::GrantExpires => (vec![entry, objects.build_grant(folder, Some(expiry))], vec![]),
             Self::MembershipExpires => (
                 vec![

@@ -231,6 +231,8 @@ fn each_rule_for_chains_expiries_and_suspensions_decides_a_race() {
         (IgnoredSuspension, GrantAfterSuspension, Property::AtomicAllow),
         (UnvalidatedAccount, GrantAfterSuspension, Property::AtomicAllow),
         (IgnoredResumption, ResumptionAfterRevocation, Property::AtomicAllow),
+        (IgnoredUnblockStart, UnblockAfterRevocation, Property::AtomicAllow),
+        (IgnoredMove, InheritanceAfterRevocation, Property::AtomicAllow),
         (UntimedExpiry, GrantExpires, Property::Expiry),
         (IgnoredMembershipExpiry, MembershipExpires, Property::Expiry),
         (UnvalidatedTime, GroupJoinedAfterExpiry, Property::Expiry),

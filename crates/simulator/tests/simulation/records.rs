@@ -38,7 +38,7 @@ pub(crate) fn check_race(race: CheckRace) -> ScriptResult {
 
 #[test]
 fn no_check_combines_records_from_before_and_after_a_race() -> ScriptResult {
-    CheckRace::ALL.into_iter().try_for_each(check_race)
+    CheckRace::ALL.into_iter().chain(CheckRace::HIERARCHIES).try_for_each(check_race)
 }
 
 pub(crate) fn check_late_write(kind: LateWrite) -> ScriptResult {
