@@ -27,6 +27,7 @@ An entry whose decision was replaced says so below its title.
 - [group-checks](group-checks.md): an allow that rests on two shards.
 - [common-instant](common-instant.md): each proven record has an interval, and an allow needs the intervals to intersect.
 - [one-evaluator](one-evaluator.md): one pure function for all checks, an untrusted planner, and equal reads of a call made once.
+- [hierarchy-checks](hierarchy-checks.md): checks through nested groups, blocks and restrictions; decisions; the end of the account filter.
 - [grant-indexes](grant-indexes.md): grants and untrashes record their index, which saves checks a step.
 - [account-filter](account-filter.md): an account's status beside the document: layouts, bytes and the activation.
 - [access-records](access-records.md): parents, suspensions and actors, and how older clients fail closed.

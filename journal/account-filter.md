@@ -1,5 +1,7 @@
 # Account status beside the document
 
+[Removed](hierarchy-checks.md#the-account-filter) in format 5.
+
 ## Problem
 A check read the account from its own shard, which is in another cell two times in three. A single fleet check took 1.7 requests, and a check
 cost 1,490 response bytes, against required figures of 1.25 and 1,200. [The roofline](response-bytes.md) of that layout was 1,250 bytes.

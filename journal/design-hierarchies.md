@@ -65,6 +65,8 @@ Read           += Block(Object, Position) | Reverse(Object, section, start, limi
 
 ## Evaluation
 
+[hierarchy-checks](hierarchy-checks.md) has what was built, where it differs, and the measurements.
+
 `evaluate_check` stays one pure function. `Goals` gains a sufficient role, for `--decision-only` and AuthZEN. A chain then accepts a `Header` read in place of `Access`, and `AccessPath` holds a list of edges. `list_early_reads` becomes linear, by the latest start of each shard.
 
 1. Follow the chain to its root. A cycle or more than 100 ancestors denies.
