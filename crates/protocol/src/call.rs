@@ -14,8 +14,8 @@ use crate::wire::{
 };
 use crate::wire_hints::EncodingHints;
 use crate::{
-    Certificate, Epoch, Head, InputError, Nonce, ObjectKey, ObjectKind, Principal, Read, Role,
-    ShardId, ShardMask, SignedCredential, UnixTime, encode,
+    Certificate, Head, InputError, Nonce, ObjectKey, ObjectKind, Principal, Read, Role, ShardId,
+    ShardMask, SignedCredential, UnixTime, encode,
 };
 
 const ANCHOR_DOMAIN: &[u8] = b"freshledger/v4/anchor";
@@ -33,8 +33,6 @@ pub struct Call {
     /// The size of the client's newest head of each shard when it created `nonce`, where that differs
     /// from the connection's previous call. All sizes are 0 before the first.
     pub known_sizes: Vec<(ShardId, u64)>,
-    /// Likewise the client's epoch of each cell, by the cell's index.
-    pub epochs: Vec<(u8, Epoch)>,
     /// The items.
     pub kind: CallKind,
 }
@@ -71,11 +69,9 @@ impl CallKind {
 impl Call {
     /// Checks the call against the limits.
     pub fn validate(&self, shard_count: u8) -> Result<(), InputError> {
-        let shards = self.known_sizes.iter().map(|(shard, _)| shard.0);
-        if let Some(index) =
-            shards.chain(self.epochs.iter().map(|(cell, _)| *cell)).find(|it| *it >= shard_count)
+        if let Some((shard, _)) = self.known_sizes.iter().find(|(shard, _)| shard.0 >= shard_count)
         {
-            let reason = format!("shard or cell {index} is not below {shard_count}");
+            let reason = format!("shard {shard} is not below {shard_count}");
             return Err(InputError::new("known_sizes", reason));
         }
         match &self.kind {

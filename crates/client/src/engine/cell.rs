@@ -455,6 +455,7 @@ impl CellClient {
             job.is_awaited(context.now)
         });
         let Some(failure_count) = jobs.iter().map(|job| job.failure_count).min() else { return };
+        context.has_direct_work |= !self.pool.is_gateway;
         context.statistics.retry_count += 1;
         context.statistics.hedge_count +=
             u64::from(matches!(*error, Error::Unavailable(Unavailable::SilentNode(_))));

@@ -9,7 +9,7 @@ use freshledger_protocol::{NodeId, ShardMask, encode};
 use rand::RngExt;
 
 use super::context::{Action, Context};
-use super::gateway_calls::StatedHeads;
+use super::gateway_calls::StatedSizes;
 use super::timers::Timer;
 use super::tuning::{
     CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_COUNT_MAX, CONNECTION_LIFETIME,
@@ -92,7 +92,7 @@ pub(super) struct Connection {
     pub(super) reports_speed: bool,
     pub(super) decoder: ResponseDecoder,
     /// Present if the node is the client's gateway.
-    pub(super) stated_heads: Option<Box<StatedHeads>>,
+    pub(super) stated_sizes: Option<Box<StatedSizes>>,
 }
 
 /// The node's measurement of an idle period begins a little later on a new connection.
@@ -127,7 +127,7 @@ impl Connection {
             refused_at: None,
             is_unreliable: false,
             watch: None,
-            stated_heads: None,
+            stated_sizes: None,
             decoder: ResponseDecoder::new(
                 context.state.shard_count,
                 context.state.dictionary.clone(),
@@ -162,7 +162,7 @@ impl Connection {
     /// Notes an answer to the watch. It needs no quorum, so the silence after a request continues.
     pub(super) fn record_pong(&mut self, now: Instant, has_unanswered_request: bool) {
         let Some(silence) = &mut self.silence else { return };
-        if self.stated_heads.is_some() {
+        if self.stated_sizes.is_some() {
             // A gateway's pong shows that it lives, so the next ping is due as after a notice.
             self.record_response(now, true, has_unanswered_request);
         } else if silence.due_frame == DueFrame::Pong {

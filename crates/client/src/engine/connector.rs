@@ -27,6 +27,8 @@ use super::tuning::{
 
 /// The zones of a deployment.
 const ZONE_COUNT: usize = 3;
+/// The races among the serving set alone. A large one may be unreachable as a whole, or be a lie.
+const FALLBACK_RACE_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -72,6 +74,8 @@ pub(super) struct Connector {
     third_connect_at: Option<Instant>,
     /// Whether the first completed connect wins, which is probably in the client's zone.
     pub(super) prefers_nearest: bool,
+    /// Gateways outside the serving set, which join the race once it has been slow.
+    pub(super) fallback_nodes: Vec<NodeId>,
     /// Whether a greeting has made it go on. A second one does not.
     is_redirected: bool,
     /// Whether a notice has named another node.
@@ -99,6 +103,7 @@ impl Connector {
             handshake_at: now,
             third_connect_at: None,
             prefers_nearest: false,
+            fallback_nodes: Vec::new(),
             is_redirected: false,
             has_moved_call: false,
             admission_time: None,
@@ -260,6 +265,14 @@ impl Connector {
                         .all(|(_, stage)| matches!(stage, Stage::Connecting { .. }));
             let failed = self.candidates.iter_mut().filter(|(_, stage)| *stage == Stage::Failed);
             failed.for_each(|(_, stage)| *stage = Stage::Untried);
+        }
+        if self.race_count == FALLBACK_RACE_COUNT {
+            let nodes = std::mem::take(&mut self.fallback_nodes);
+            self.candidates.sort_by_key(|(member, _)| !nodes.contains(&member.id));
+            let fallbacks = self.candidates.iter_mut().filter(|(it, _)| nodes.contains(&it.id));
+            fallbacks
+                .filter(|(_, stage)| *stage == Stage::Failed)
+                .for_each(|(_, stage)| *stage = Stage::Untried);
         }
         if self.race_count == 1 {
             self.cancel_preferred_connect(context);

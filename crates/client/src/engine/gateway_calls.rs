@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshledger_protocol::call::{Call, CallKind, CallPart};
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
-use freshledger_protocol::{Epoch, NodeId, Nonce, ShardId, ShardMask};
+use freshledger_protocol::{NodeId, Nonce, ShardId, ShardMask};
 use freshledger_verifier::{CertifiedState, PendingCall};
 use parking_lot::Mutex;
 
@@ -27,33 +27,30 @@ impl SentCall {
     }
 }
 
-/// What the calls of one connection have stated, so that each states only the changes.
-pub(super) struct StatedHeads {
-    sizes: [u64; SHARD_COUNT_MAX as usize],
-    epochs: [Epoch; SHARD_COUNT_MAX as usize],
-}
+/// The sizes that the calls of one connection have stated, so that each states only the changes.
+pub(super) struct StatedSizes([u64; SHARD_COUNT_MAX as usize]);
 
-impl Default for StatedHeads {
+impl Default for StatedSizes {
     fn default() -> Self {
-        Self { sizes: [0; _], epochs: [Epoch(0); _] }
+        Self([0; _])
     }
 }
 
-/// Lists each of `values` that differs from its element of `stated`, and replaces that element.
-fn list_changes<T: Copy + PartialEq>(
-    stated: &mut [T],
-    values: impl Iterator<Item = T>,
-) -> impl Iterator<Item = (u8, T)> {
-    let pairs = (0..).zip(stated.iter_mut().zip(values));
-    pairs.filter_map(|(index, (old, new))| {
-        (std::mem::replace(old, new) != new).then_some((index, new))
-    })
+impl StatedSizes {
+    /// Adopts `sizes`, and lists those that differ.
+    fn replace_sizes(&mut self, sizes: &[u64]) -> Vec<(ShardId, u64)> {
+        let pairs = (0..).map(ShardId).zip(self.0.iter_mut().zip(sizes));
+        let changes = pairs.filter_map(|(shard, (old, &new))| {
+            (std::mem::replace(old, new) != new).then_some((shard, new))
+        });
+        changes.collect()
+    }
 }
 
 /// Builds the call for a closed `batch`, and numbers its jobs for shards.
 pub(super) fn build_call(
     context: &mut Context,
-    stated: &mut StatedHeads,
+    stated: &mut StatedSizes,
     batch: &mut Batch,
 ) -> (Call, Arc<SentCall>) {
     let checks = std::mem::take(&mut batch.checks);
@@ -69,14 +66,11 @@ pub(super) fn build_call(
     // The batch is closed, so the nonce is created after all of its calls began.
     let nonce = Nonce((context.generate_seed)());
     let pending = context.state.trust.lock().tracker.begin_call(nonce, shards);
-    let sizes = list_changes(&mut stated.sizes, pending.get_known_sizes().iter().copied());
-    let epochs = pending.manifest().cells.iter().map(|cell| cell.epoch);
     let call = Call {
         nonce,
         manifest_version: pending.manifest().version,
         client_time: (context.get_unix_time)(),
-        known_sizes: sizes.map(|(index, size)| (ShardId(index), size)).collect(),
-        epochs: list_changes(&mut stated.epochs, epochs).collect(),
+        known_sizes: stated.replace_sizes(pending.get_known_sizes()),
         kind: match checks.is_empty() {
             true => CallKind::Shards(pending.get_shard_requests().to_vec()),
             false => CallKind::Checks(checks, mask),

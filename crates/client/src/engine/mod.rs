@@ -291,7 +291,8 @@ impl Engine {
         self.adopt_gateways();
         let Self { context, cells, call_queues, .. } = self;
         self.deliveries.advance_links(context, cells);
-        let first_index = if context.has_direct_work { 0 } else { cells.len() - 1 };
+        let is_direct = context.has_direct_work || context.state.routes.is_direct();
+        let first_index = if is_direct { 0 } else { cells.len() - 1 };
         cells[first_index..].iter_mut().for_each(|cell| cell.handle_timers(context));
         queue_moved_jobs(context, cells);
         call_queues.0.iter_mut().for_each(|queue| _ = queue.release_calls(context, cells));

@@ -153,7 +153,7 @@ impl SentRequests {
         let timeout_ms = timeouts.max().unwrap_or_default().as_micros().div_ceil(1_000);
         let schedule = Schedule { class, timeout_ms: timeout_ms.try_into().unwrap_or(u32::MAX) };
         let id = context.generate_request_id();
-        let (payload, pending, call) = match (&batch.jobs[0].work, &mut connection.stated_heads) {
+        let (payload, pending, call) = match (&batch.jobs[0].work, &mut connection.stated_sizes) {
             (Work::Certify(..) | Work::Check(..), Some(stated)) => {
                 let (call, sent) = build_call(context, stated, &mut batch);
                 (encode(&(id, Request::Call(call), schedule)), None, Some(sent))

@@ -18,7 +18,7 @@ pub(super) struct Roster {
     pub(super) nodes: Vec<Endpoint>,
     voters: Vec<NodeId>,
     is_fixed: bool,
-    /// Of gateways, the nodes outside the serving set. They are tried after all others have failed.
+    /// Of gateways, the nodes outside the serving set. They are tried only if that fails or is slow.
     pub(super) fallback_nodes: Vec<NodeId>,
 }
 

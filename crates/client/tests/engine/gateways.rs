@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_client::{CheckResult, Decision, Error, Route, Unavailable};
+use freshledger_client::{CheckResult, Decision, Error, Route, RouteHints, Unavailable};
 use freshledger_protocol::call::{Call, CallKind, CallPart, Round, ShardProof};
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
 use freshledger_protocol::{
@@ -151,13 +151,13 @@ fn checks_writes_and_restores_of_all_cells_each_take_one_request_on_one_connecti
 }
 
 #[test]
-fn call_states_only_the_sizes_and_epochs_that_have_changed() {
+fn call_states_only_the_sizes_that_have_changed() {
     let (mut harness, _) = create_warm_harness(1);
     for expected_size_count in [3, 0] {
         let results = start_checks(&mut harness, DOCUMENT_COUNT);
         let requests = answer_calls(&mut harness);
         let call = get_call(&requests[0]);
-        assert_eq!((call.known_sizes.len(), call.epochs.len()), (expected_size_count, 0));
+        assert_eq!(call.known_sizes.len(), expected_size_count);
         assert_allowed(&results);
     }
 }
@@ -349,6 +349,17 @@ fn client_of_a_small_cluster_turns_to_a_gateway_in_a_hierarchy() {
     assert!(harness.client.find_route_hints().unwrap().has_hierarchies);
     answer_calls(&mut harness);
     assert_allowed(&results);
+}
+
+#[test]
+fn unreachable_serving_set_delays_the_other_voters_by_about_a_second() {
+    let mut harness = create_harness(1);
+    let gateways = (11..111).map(|id| Endpoint::from(&build_member(NodeId(id)))).collect();
+    harness.client.add_route_hints(&RouteHints { gateways, has_hierarchies: false });
+    let head = harness.start_head_call(0);
+    assert!(harness.wait_for_request() < 1_000);
+    assert!(answer_calls(&mut harness)[0].node <= NodeId(10));
+    head.take().unwrap().unwrap();
 }
 
 #[test]

@@ -127,7 +127,7 @@ pub(crate) struct Connection {
 pub(crate) struct Harness {
     pub(crate) client: Client,
     pub(crate) ledger: Ledger,
-    /// In order of node id, with those of a cell that a test adds.
+    /// In order of node id, with those of a cell that a test adds. Any other drops packets.
     pub(crate) states: [NodeState; 15],
     pub(crate) zone_round_trip: Duration,
     /// What each greeting says. `None` gives the nodes of the previous release.
@@ -402,7 +402,8 @@ impl Harness {
         use NodeState::*;
         use SocketEvent::*;
         let round_trip = if get_zone(node) == "a" { Duration::ZERO } else { self.zone_round_trip };
-        let (delay, event) = match (self.states[node.0 as usize - 1], success) {
+        let state = self.states.get(node.0 as usize - 1).copied().unwrap_or(DropsPackets);
+        let (delay, event) = match (state, success) {
             (DropsPackets, _) | (Paused, Handshake) => return None,
             (BacklogFull, _) if self.get_elapsed_time().as_millis() < 100 => return None,
             (RefusesConnections, _) => (round_trip, Failed("connection refused")),

@@ -160,14 +160,7 @@ impl Harness {
             credential: Signed::new(credential, &derive_key(0)),
             class,
             deadline: self.now + TIMEOUT,
-            call: Call {
-                nonce,
-                manifest_version,
-                client_time,
-                known_sizes,
-                epochs: Vec::new(),
-                kind,
-            },
+            call: Call { nonce, manifest_version, client_time, known_sizes, kind },
         });
         self.calls.push(TestCall {
             pending,

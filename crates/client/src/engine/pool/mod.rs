@@ -235,6 +235,7 @@ impl Pool {
         postponed_nodes.extend(self.silent_node.filter(|_| candidates.len() > 1));
         let mut connector = Connector::new(candidates, &postponed_nodes, context.now);
         connector.prefers_nearest = prefers_nearest;
+        connector.fallback_nodes = self.roster.fallback_nodes.clone();
         self.connector = Some((connector, context.now));
     }
 
@@ -289,14 +290,16 @@ impl Pool {
         }
         let has_shares = shares.is_some() || self.is_gateway;
         let mut connection = Connection::new(context, node, connect_time, has_shares);
-        connection.stated_heads = self.is_gateway.then(Box::default);
+        connection.stated_sizes = self.is_gateway.then(Box::default);
         self.is_degraded = shares.as_ref().is_some_and(|it| it.count_down() >= CELL_SIZE - QUORUM);
         let may_move = self.connections.is_empty();
         let is_redirected =
             shares.is_some_and(|shares| connector.follow_redirect(context, node, &shares));
         let kept_node = choose_kept_node(&self.connections, now);
         let get_zone = |node| self.find_member(node).map(|member| &member.zone);
-        if !self.is_degraded && kept_node.and_then(get_zone) == get_zone(node) {
+        if (!self.is_degraded && kept_node.and_then(get_zone) == get_zone(node))
+            || self.roster.fallback_nodes.contains(&node)
+        {
             connection.expires_at = now + AVOIDANCE_DURATION;
         }
         let replaced = self
