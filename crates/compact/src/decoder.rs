@@ -55,13 +55,20 @@ impl ResponseDecoder {
 
     /// Returns the declaration to send with `request`, unless it would be empty.
     pub fn build_declaration(&mut self, request: &CertifiedRequest) -> Option<Declaration> {
-        let frontiers = request.shards.iter().filter_map(|request| self.declare_frontier(request));
+        self.declare_sizes(request.shards.iter().map(|request| (request.shard, request.known_size)))
+    }
+
+    /// Like [`Self::build_declaration`], for the `known_sizes` of a call to a gateway.
+    pub fn declare_sizes(
+        &mut self,
+        known_sizes: impl Iterator<Item = (ShardId, u64)>,
+    ) -> Option<Declaration> {
+        let frontiers = known_sizes.filter_map(|(shard, size)| self.declare_frontier(shard, size));
         let declaration = Declaration { frontiers: frontiers.collect(), values: Vec::new() };
         (declaration != Declaration::default()).then_some(declaration)
     }
 
-    fn declare_frontier(&mut self, request: &ShardRequest) -> Option<(ShardId, u64)> {
-        let ShardRequest { shard, known_size, .. } = *request;
+    fn declare_frontier(&mut self, shard: ShardId, known_size: u64) -> Option<(ShardId, u64)> {
         let is_carried = |previous: &PreviousHead| {
             (previous.head.size, previous.frontier.is_some()) >= (known_size, true)
         };

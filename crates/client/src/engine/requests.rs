@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{
-    CertifiedRequest, FollowUpRequest, Request, RequestFrame, Response, encode_certified_frame,
+    CertifiedRequest, Declaration, FollowUpRequest, Request, Response, encode_certified_frame,
 };
 use freshledger_protocol::{NodeId, Nonce, ShardId, ShardMask, encode};
 use freshledger_verifier::PendingRequest;
@@ -156,7 +156,9 @@ impl SentRequests {
         let (payload, pending, call) = match (&batch.jobs[0].work, &mut connection.stated_sizes) {
             (Work::Certify(..) | Work::Check(..), Some(stated)) => {
                 let (call, sent) = build_call(context, stated, &mut batch);
-                (encode(&(id, Request::Call(call), schedule)), None, Some(sent))
+                let declaration =
+                    connection.decoder.declare_sizes(call.known_sizes.iter().copied());
+                (encode_frame(id, &Request::Call(call), schedule, declaration), None, Some(sent))
             }
             _ => {
                 let (payload, pending) =
@@ -276,6 +278,18 @@ fn release_usage(usage: &mut Usage, request: &SentRequest) {
     }
 }
 
+/// Encodes a request frame without copying `request`.
+fn encode_frame(
+    id: u64,
+    request: &Request,
+    schedule: Schedule,
+    declaration: Option<Declaration>,
+) -> Vec<u8> {
+    let mut payload = encode(&(id, request, schedule));
+    payload.extend(declaration.iter().flat_map(encode));
+    payload
+}
+
 /// Returns the frame of `batch`, which is no call to a gateway, with any request to verify its answers by.
 fn encode_batch(
     context: &mut Context,
@@ -285,21 +299,19 @@ fn encode_batch(
     batch: &mut Batch,
 ) -> (Vec<u8>, Option<Arc<PendingRequest>>) {
     let shards = std::mem::take(&mut batch.shards);
-    let encode_frame = |request| {
-        encode(&RequestFrame { id, request, schedule: Some(schedule), declaration: None })
-    };
+    let encode_plain = |request| encode_frame(id, &request, schedule, None);
     let mut encode_certified = |pending: Arc<PendingRequest>| {
         let declaration = connection.decoder.build_declaration(pending.request());
         (encode_certified_frame(id, pending.request(), schedule, declaration), Some(pending))
     };
     match &batch.jobs[0].work {
         Work::Check(..) => unreachable!("only a gateway's queue takes a check"),
-        Work::ProveConsistency(heads, _) => (encode_frame(heads.to_request()), None),
-        Work::FetchLogRoot(head, size, _) => (encode_frame(head.to_prefix_request(*size)), None),
+        Work::ProveConsistency(heads, _) => (encode_plain(heads.to_request()), None),
+        Work::FetchLogRoot(head, size, _) => (encode_plain(head.to_prefix_request(*size)), None),
         &Work::FollowUp(nonce, ..) => {
             context.statistics.follow_up_count += 1;
             let reads = shards.into_values().map(|shard| (shard.shard, shard.reads)).collect();
-            (encode_frame(Request::FollowUp(FollowUpRequest { nonce, reads })), None)
+            (encode_plain(Request::FollowUp(FollowUpRequest { nonce, reads })), None)
         }
         Work::Connect(_) => unreachable!("a cell with a route finishes these jobs first"),
         Work::Relay(relay) => {
@@ -307,9 +319,7 @@ fn encode_batch(
             context.statistics.request_count += u64::from(certified.is_some());
             context.statistics.follow_up_count += u64::from(relay.find_follow_up().is_some());
             let declaration = certified.and_then(|it| connection.decoder.build_declaration(it));
-            let mut payload = encode(&(id, &relay.request, schedule));
-            payload.extend(declaration.iter().flat_map(encode));
-            (payload, None)
+            (encode_frame(id, &relay.request, schedule, declaration), None)
         }
         Work::Record(pending, _) => encode_certified(Arc::clone(pending)),
         Work::Certify(..) => {
