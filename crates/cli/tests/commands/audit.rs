@@ -131,7 +131,7 @@ fn audit_replays_every_kind_of_leaf() {
     cluster.run_script("cluster replace --dir . --node 1; delete a");
     cluster.run_json("trash a").expect_code(1);
     let report = cluster.run_successfully("audit");
-    assert_eq!(report["replayed_leaf_count"], 5 + 2 * 4);
+    assert_eq!(report["replayed_leaf_count"], 27);
     for (index, head) in
         cluster.run_successfully("heads")["heads"].as_array().unwrap().iter().enumerate()
     {
@@ -190,11 +190,12 @@ fn audit_exposes_a_state_that_lacks_a_move_an_expiry_or_a_suspension() {
     cluster.run_script(
         "set-parent a public --actor user:a; grant b anyone viewer --expires 1d; \
          group add group:g user:a --expires 1d; audit --state state; delete-account user:a; \
-         set-parent c a; clear-parent c; suspend-account user:b; resume-account user:b",
+         set-parent c b; clear-parent c; suspend-account user:b; resume-account user:b",
     );
-    assert_eq!(count_audited_leaves(&cluster, "audit --state state"), [5, 0]);
+    assert_eq!(count_audited_leaves(&cluster, "audit --state state"), [7, 0]);
     let (leaves, proxy) = (read_log(&cluster), Proxy::start(&cluster));
-    for index in 0..4 {
+    // Leaf 0 creates the index, and leaf 3 is a reverse record.
+    for index in [1, 2, 4, 5] {
         let mut leaf: Leaf = decode(&leaves[index]).unwrap();
         let LeafContent::Write { write, .. } = &mut leaf.content else { panic!("not a write") };
         match &mut write.body {
@@ -214,7 +215,7 @@ fn audit_exposes_a_state_that_lacks_a_move_an_expiry_or_a_suspension() {
         forged[index] = encode(&leaf);
         forge_log(&cluster, &proxy, forged);
         let finding = expect_finding(cluster.run_json("audit --node 1"));
-        assert_eq!(finding, json!(["invalid_head", 0, 8]), "leaf {index}");
+        assert_eq!(finding, json!(["invalid_head", 0, 12]), "leaf {index}");
     }
 }
 

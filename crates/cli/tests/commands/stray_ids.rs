@@ -21,7 +21,7 @@ fn lower_role_or_earlier_expiry_is_refused_if_stray_characters_would_make_it_mis
         let output = run_with_stray(&cluster, template, " ").expect_error(2, "--exact-ids");
         assert!(!output.stderr.contains("0123456789abcdef"), "{output:?}");
     }
-    assert_eq!(cluster.run_successfully("heads")["heads"][0]["size"], 3);
+    assert_eq!(cluster.run_successfully("heads")["heads"][0]["size"], 4);
     // These narrow nothing under the clean id, are confirmed, or name an entry that exists as given.
     for template in [
         "grant plan user:4# viewer --expires 1d",
