@@ -11,7 +11,7 @@ groups:
         expr: |
           (
             min by (cell) (sum by (cell, shard) (freshledger_replica_active))
-              or 0 * count by (cell) (up{job="freshledger"})
+              or 0 * count by (cell) (up{job="freshledger", cell!=""})
           ) unless cell:freshledger_copying_shards:max
 
       - alert: FreshledgerCellUnavailable
@@ -60,6 +60,34 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The loss of one zone would stop cell {{ $labels.cell }}."
+
+      # A voter of release 0.3.0 has no further identity either.
+      - alert: FreshledgerIdentitiesLow
+        expr: freshledger_unused_identities < 2
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} unused identities; run `cluster renew-certificates`."
+
+      - alert: FreshledgerGatewayCellSilent
+        expr: freshledger_gateway_silent_cells > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from {{ $value }} cells for its clients' calls."
+
+      - alert: FreshledgerGatewayRefusing
+        expr: rate(freshledger_gateway_refused_items_total[5m]) > 0.01 * rate(freshledger_gateway_items_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses over 1% of the items in its clients' calls."
+
+      - alert: FreshledgerGatewayInvalidResponses
+        expr: increase(freshledger_gateway_invalid_responses_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has received an invalid proof from a node."
 
       - alert: FreshledgerShardsWithoutLeader
         expr: |

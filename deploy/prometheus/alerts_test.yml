@@ -51,6 +51,38 @@ tests:
           - {labels: '{alertname="FreshledgerCellToleratesNoZoneLoss"}', value: 1}
           - {labels: '{alertname="FreshledgerReplacementsHeld"}', value: 1}
 
+  - name: a gateway, which has no cell, loses a cell and refuses items
+    interval: 1m
+    input_series:
+      - {series: 'up{job="freshledger",instance="g"}', values: 1x40}
+      - {series: 'freshledger_gateway_silent_cells{instance="g"}', values: 0x9 1x30}
+      - {series: 'freshledger_gateway_items_total{instance="g"}', values: 0+1000x40}
+      - {series: 'freshledger_gateway_refused_items_total{instance="g"}', values: 0+1x9 100+100x30}
+      - {series: 'freshledger_gateway_invalid_responses_total{instance="g"}', values: 0x19 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerGatewayCellSilent"}', value: 1}
+          - {labels: '{alertname="FreshledgerGatewayRefusing"}', value: 1}
+          - {labels: '{alertname="FreshledgerGatewayInvalidResponses"}', value: 1}
+
+  - name: a host uses up its identities
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_unused_identities{cell="0",instance="a"}', values: 2x99 1x99}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 90m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 180m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerIdentitiesLow"}', value: 1}
+
   - name: a shard is fenced
     interval: 1m
     input_series:

@@ -16,3 +16,8 @@ scrape_configs:
           - ledger-b1.example:7402
           - ledger-b2.example:7402
           - ledger-c1.example:7402
+          # A warm spare or a learner belongs to its cell.
+          - ledger-a3.example:7402
+      # Gateways and empty spares have no cell. A claimed spare labels its replicas itself.
+      - targets:
+          - gateway-a1.example:7402
