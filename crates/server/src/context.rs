@@ -60,6 +60,14 @@ impl NodeContext {
             || self.learners.is_removed(node, manifest)
     }
 
+    /// Returns the index of the node's cell, if the node was enrolled as an empty spare.
+    pub(crate) fn find_claiming_cell(&self, node: NodeId) -> Option<usize> {
+        let shard =
+            self.manifests.get_newest().contents.find_cell(self.cell_index)?.get_ordering_shard();
+        let role = self.shards.find_version(shard)?.roster.find_host(node)?.role;
+        (role == freshledger_protocol::HostRole::Spare(None)).then_some(self.cell_index)
+    }
+
     /// Clients of earlier releases could not decode the greeting that offers calls.
     pub(crate) fn is_gateway(&self) -> bool {
         *self.format_version.borrow() >= FormatVersion::V5

@@ -130,7 +130,14 @@ async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, 
     let CoreStatus { status, metrics, .. } = get_core_status(&context).await?;
     Ok(encode_metrics(|registry| {
         context.metrics.clone().register_in(registry);
-        register_status(registry, &status);
+        match context.find_claiming_cell(status.node) {
+            // Its scrape target has no cell, and alerts add up the replicas of each.
+            Some(cell) => register_status(
+                registry.sub_registry_with_label(("cell".into(), cell.to_string().into())),
+                &status,
+            ),
+            None => register_status(registry, &status),
+        }
         status.details.host.into_iter().for_each(|host| register_host(registry, host));
         status.details.clock.into_iter().for_each(|clock| register_clock(registry, clock));
         register_slowness(registry, &status);

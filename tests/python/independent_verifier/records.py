@@ -581,7 +581,78 @@ class Activation:
 
 
 @dataclass
+class RecordedMembers:
+    manifest: SignedManifest
+
+
+@dataclass
+class Voter:
+    pass
+
+
+@dataclass
+class Spare:
+    cell: U32 | None
+
+
+@dataclass
+class Learner:
+    cell: U32
+
+
+@dataclass
+class Gateway:
+    pass
+
+
+@dataclass
+class SignedEnrollment:
+    cluster_id: Hash
+    host: U32
+    last_id: U32
+    zone: str
+    address: str
+    peer_address: str
+    role: Voter | Spare | Learner | Gateway
+    signature: Signature
+
+
+@dataclass
+class SignedRemoval:
+    cluster_id: Hash
+    host: U32
+    signature: Signature
+
+
+@dataclass
+class SignedHold:
+    manifest: Manifest
+    previous: Hash
+    signature: Signature
+
+
+@dataclass
+class SignedRelease:
+    cluster_id: Hash
+    version: U64
+    signature: Signature
+
+
+@dataclass
+class Membership:
+    command: (
+        RecordedMembers
+        | SignedEnrollment
+        | SignedRemoval
+        | Transition
+        | ChainLink
+        | SignedHold
+        | SignedRelease
+    )
+
+
+@dataclass
 class Leaf:
     format_version: U8
     timestamp_ms: U64
-    content: WriteContent | SignedManifest | Activation
+    content: WriteContent | SignedManifest | Activation | Membership

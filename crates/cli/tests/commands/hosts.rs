@@ -2,13 +2,14 @@
 
 use std::fs;
 
-use freshledger_client::ClientOptions;
+use freshledger_client::{Client, ClientConfig, ClientOptions, load_cursor};
 use freshledger_cluster::{InitOptions, PortReservation};
 use freshledger_protocol::{Identifier, NodeId, Principal};
 use freshledger_transport::TextFile;
 use serde_json::{Value, json};
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
+use crate::raw_connection::fetch_endpoint;
 use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
 const ADD_SPARE: &str = "cluster add-spare --dir . --cell 0";
@@ -112,13 +113,27 @@ fn status_says_who_replaced_whom_and_what_the_cell_survives() {
     assert_eq!(cluster.read_status()["cells"][0]["critical_zones"], json!(["a", "b"]));
 }
 
-#[test]
-fn commands_follow_a_host_through_its_identities() {
+/// Checks through `coordinator` with the files in `old`, and returns the client.
+async fn check_with_old_files(cluster: &TestCluster, coordinator: u32) -> Client {
+    let config = ClientConfig::load(cluster.path().join("old/client.toml")).unwrap();
+    let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(NodeId(coordinator)) };
+    let client = Client::open(&config, options).await.unwrap();
+    client
+        .check(&Identifier::parse("document", "plan").unwrap(), &Principal::Anyone)
+        .await
+        .unwrap();
+    client
+}
+
+#[tokio::test]
+async fn commands_and_clients_follow_a_host_through_its_identities() {
     let cluster = heal_behind_directory();
+    copy_directory(&cluster.path().join("clients/reader"), &cluster.path().join("old"));
     cluster.run_script("cluster up --dir .");
     lose_voters(&cluster, &[6]);
     assert_eq!(cluster.read_status()["nodes"][4]["member_id"], 1_000_005);
     assert_eq!(cluster.check_access("plan user:alice --node 5"), "editor");
+    assert_eq!(check_with_old_files(&cluster, 5).await.statistics().request_count, 1);
     let files =
         cluster.run_command("cluster renew-certificates --dir . --node 5").expect_code(0).stdout;
     assert!(
@@ -148,6 +163,8 @@ fn cell_is_added_after_a_healing_and_both_cells_heal_afterward() {
     assert_eq!(list_field(&cluster.read_status()["cells"], "is_held"), [false; 2]);
     lose_voters(&cluster, &[6, 9]);
     assert_eq!(list_hosts_of_role(&cluster, "spare"), [6, 9]);
+    let metrics = fetch_endpoint(&cluster, NodeId(7), "/metrics").unwrap().1;
+    assert!(metrics.contains("freshledger_replica_active{cell=\"1\",shard=\"2\"} 1"), "{metrics}");
     assert_eq!(cluster.check_access("plan user:alice"), "editor");
     cluster.run_script("audit");
 }
@@ -204,18 +221,11 @@ async fn client_follows_links_in_its_first_request_and_saves_them() {
     copy_directory(&cluster.path().join("clients/writer"), &cluster.path().join("old"));
     cluster.run_script("cluster replace --dir . --node 1; cluster replace --dir . --node 2");
 
-    let config =
-        freshledger_client::ClientConfig::load(cluster.path().join("old/client.toml")).unwrap();
-    let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(NodeId(3)) };
-    let client = freshledger_client::Client::open(&config, options).await.unwrap();
-    client
-        .check(&Identifier::parse("document", "plan").unwrap(), &Principal::Anyone)
-        .await
-        .unwrap();
+    let client = check_with_old_files(&cluster, 3).await;
     assert_eq!(client.statistics().request_count, 1);
     client.flush().await.unwrap();
     assert_eq!(cluster.read_file("old/manifest"), client.manifest().signed().to_text() + "\n");
-    let heads = freshledger_client::load_cursor(&config.head_file, &config.root_key).unwrap();
+    let heads = load_cursor(&cluster.path().join("old/heads"), &cluster.root_key()).unwrap();
     assert_eq!(heads.manifest().signed().get_links().len(), 2);
 
     let saved = cluster.run_successfully("check plan user:alice --save-proof proof");

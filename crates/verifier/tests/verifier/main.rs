@@ -3,6 +3,7 @@
 mod account_filter;
 mod calls;
 mod chain_interleavings;
+mod chains;
 mod checks;
 mod compact;
 mod declarations;
