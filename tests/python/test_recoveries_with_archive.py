@@ -22,7 +22,7 @@ from test_recoveries import (
     wait_until_fenced,
 )
 
-LEARNER_ID = 11
+LEARNER_ID = 12
 SEGMENT_LEAF_COUNT = 65_536
 # A segment is archived only when it has left the duplicate window.
 ARCHIVING_LEAF_COUNT = 3 * SEGMENT_LEAF_COUNT

@@ -5,6 +5,7 @@
 //! itself again, and deletes the voucher before it opens the disk. Any other process ignores it.
 
 use std::error::Error;
+use std::mem::ManuallyDrop;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -14,6 +15,7 @@ use std::{env, fs};
 use freshledger_protocol::{DiskSurvey, Voucher};
 use freshledger_server::{NodeConfig, NodeExit};
 use freshledger_transport::{FileAccess, write_file_atomically};
+use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::Signal;
 
 use crate::ClusterError;
@@ -32,9 +34,11 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 pub fn run_node_process(config_path: &Path) -> Result<(), ClusterError> {
     let config = NodeConfig::load(config_path)?;
     let process = NodeProcess::new(&config);
-    process.wait_until_unlocked()?;
+    // Closing any descriptor of the lock file would release a lock that this process kept across `exec`.
+    let probe_file = process.wait_until_unlocked()?;
     // The node's threads outlive this function, so only the exit or an `exec` releases the locks.
-    std::mem::forget((claim_runtime_directory(&config)?, process.acquire_lock()?));
+    std::mem::forget(claim_runtime_directory(&config)?);
+    let lock_files = ManuallyDrop::new([probe_file, Some(process.acquire_lock()?)]);
     // Resolved now, because an upgrade may replace the file while the node runs.
     let program = env::current_exe().with_path(Path::new("/proc/self/exe"))?;
     let voucher_path = process.voucher_path();
@@ -44,6 +48,10 @@ pub fn run_node_process(config_path: &Path) -> Result<(), ClusterError> {
     }
     let exit = freshledger_server::run_node(config, voucher)?;
     if exit == NodeExit::Restart || read_own_voucher(&voucher_path).is_some() {
+        // Otherwise a command could take the node for stopped, and start a second one or not stop it.
+        for file in lock_files.iter().flatten() {
+            fcntl_setfd(file, FdFlags::empty()).with_path(&program)?;
+        }
         return Err(Command::new(&program).args(env::args_os().skip(1)).exec()).with_path(&program);
     }
     Ok(())

@@ -60,16 +60,18 @@ impl NodeProcess {
         }
     }
 
-    /// Fails if the node is running, but waits for a process that was just killed.
-    pub(crate) fn wait_until_unlocked(&self) -> Result<(), ClusterError> {
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        while let Some(pid) = self.find_pid()? {
+    /// Fails if another process runs the node, but waits for one that was just killed. Returns the
+    /// lock file, if it exists.
+    pub(crate) fn wait_until_unlocked(&self) -> Result<Option<File>, ClusterError> {
+        let (deadline, file) = (Instant::now() + LOCK_TIMEOUT, self.open_lock_file()?);
+        while let Some(pid) = self.query_lock(file.as_ref())? {
             if Instant::now() >= deadline {
+                let pid = pid.as_raw_pid().unsigned_abs();
                 return Err(ClusterError::AlreadyRunning { node: self.node, pid });
             }
             std::thread::sleep(EXIT_POLL_INTERVAL);
         }
-        Ok(())
+        Ok(file)
     }
 
     pub(crate) fn has_ever_started(&self) -> bool {
@@ -80,13 +82,21 @@ impl NodeProcess {
         self.lock_path.with_extension("voucher")
     }
 
-    fn find_lock_holder(&self) -> Result<Option<Pid>, ClusterError> {
-        let file = match File::open(&self.lock_path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            result => result.with_path(&self.lock_path)?,
-        };
-        let lock = fcntl_getlk(&file, &FlockType::WriteLock.into()).with_path(&self.lock_path)?;
+    fn open_lock_file(&self) -> Result<Option<File>, ClusterError> {
+        match File::open(&self.lock_path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).with_path(&self.lock_path),
+        }
+    }
+
+    fn query_lock(&self, file: Option<&File>) -> Result<Option<Pid>, ClusterError> {
+        let Some(file) = file else { return Ok(None) };
+        let lock = fcntl_getlk(file, &FlockType::WriteLock.into()).with_path(&self.lock_path)?;
         Ok(lock.and_then(|lock| lock.pid))
+    }
+
+    fn find_lock_holder(&self) -> Result<Option<Pid>, ClusterError> {
+        self.query_lock(self.open_lock_file()?.as_ref())
     }
 
     pub(crate) fn find_pid(&self) -> Result<Option<u32>, ClusterError> {

@@ -154,6 +154,21 @@ async fn commands_and_clients_follow_a_host_through_its_identities() {
 }
 
 #[test]
+fn retired_voter_never_looks_stopped_while_it_becomes_a_spare() {
+    let (cluster, host) = (heal_behind_directory(), NodeId(5));
+    cluster.start_node(host).unwrap();
+    let pid = cluster.find_pid(host).unwrap();
+    std::thread::scope(|scope| {
+        let waiter = scope
+            .spawn(|| wait_until(|| cluster.read_status()["cells"][0]["ready_spare_count"] == 1));
+        while !waiter.is_finished() {
+            assert_eq!(cluster.find_pid(host).unwrap(), pid);
+            std::thread::sleep(std::time::Duration::from_micros(200));
+        }
+    });
+}
+
+#[test]
 fn cell_is_added_after_a_healing_and_both_cells_heal_afterward() {
     let cluster = heal_behind_directory();
     cluster.run_script("cluster add-spare --dir .; cluster add-gateway --dir .");
