@@ -31,12 +31,14 @@ impl TrustedManifest {
             let transition = link.get_transition();
             self.signed().find_link(transition.cell, transition.epoch) == Some(link)
         };
-        if signed.without_links() == self.signed().without_links()
-            && signed.get_links().iter().all(has_link)
-        {
+        if self.has_root_of(&signed) && signed.get_links().iter().all(has_link) {
             return Ok(self.wrap_verified(signed));
         }
         Self::open(self.root_key(), signed)
+    }
+
+    fn has_root_of(&self, other: &SignedManifest) -> bool {
+        self.signed().without_links() == other.without_links()
     }
 
     fn wrap_verified(&self, signed: SignedManifest) -> Self {
@@ -83,7 +85,8 @@ impl TrustedManifest {
     /// of members, and no shard in a lower epoch.
     pub fn includes(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
-            || (self.get_rank() >= other.get_rank() && self.has_history_of(other))
+            || (self.has_history_of(other)
+                && (self.get_rank() > other.get_rank() || self.has_root_of(other.signed())))
     }
 
     /// Returns whether [`Self::merge`] fails.
