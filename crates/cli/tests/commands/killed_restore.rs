@@ -1,4 +1,4 @@
-//! A restore that is killed between its writes of `manifest` and of `manifest.stamp`.
+//! A restore that is killed right after its write of `manifest`.
 
 use freshledger_protocol::NodeId;
 
@@ -7,7 +7,7 @@ use crate::backup_cut::start_two_cells;
 use crate::support::{build_command, collect_output, compile_library};
 
 #[test]
-fn directory_is_no_copy_after_a_restore_is_killed_at_its_commit() {
+fn replacement_needs_only_its_own_cell_after_a_restore_is_killed_at_its_commit() {
     let cluster = start_two_cells();
     cluster.run_successfully(BACKUP);
     lose_all_disks(&cluster);
@@ -18,6 +18,5 @@ fn directory_is_no_copy_after_a_restore_is_killed_at_its_commit() {
 
     cluster.run_successfully("cluster up --dir .");
     cluster.kill_nodes(&Vec::from_iter((11..=15).map(NodeId))).unwrap();
-    // A copy of the directory would need an answer from the stopped cell.
-    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 16")["id"], 21);
+    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 16")["id"], 22);
 }

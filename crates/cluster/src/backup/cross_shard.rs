@@ -13,8 +13,8 @@ use freshledger_protocol::account_filter::{
 };
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
-    CredentialId, FormatVersion, Leaf, LeafContent, MembershipCommand, ObjectKey, ObjectKind,
-    Outcome, RecoveryReset, ShardId, ShardMask, WriteBody,
+    CredentialId, FormatVersion, Leaf, LeafContent, Manifest, MembershipCommand, ObjectKey,
+    ObjectKind, Outcome, RecoveryReset, ShardId, ShardMask, WriteBody,
 };
 
 #[derive(Debug, Default)]
@@ -70,6 +70,13 @@ impl CrossShardState {
                     self.marks.insert(Fingerprint::for_account(&account));
                 }
             }
+        }
+    }
+
+    /// A chained `manifest` proves format version 5, even if the logs are empty.
+    pub(super) fn record_manifest(&mut self, manifest: &Manifest) {
+        if manifest.is_chained {
+            self.format_version = self.format_version.max(FormatVersion::V5);
         }
     }
 

@@ -206,6 +206,7 @@ impl BackupStore {
             map_in_parallel(cut.heads.heads(), |head| self.verify_shard(head, &cut, &cross_shard))?;
         let mut cross_shard = cross_shard.into_inner().expect("no thread panicked");
         shards.iter().flat_map(|it| &it.cut.leaves).for_each(|leaf| cross_shard.record_leaf(leaf));
+        cross_shard.record_manifest(cut.heads.manifest());
         let concurrent_moves = list_concurrent_moves(&shards);
         let Cut { heads, stale_shards, complete_heads, start_ms, .. } = cut;
         let has_cut = start_ms.is_some() && complete_heads.iter().all(|it| self.has_cut(it));

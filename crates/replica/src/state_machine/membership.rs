@@ -167,11 +167,6 @@ impl StateMachine {
         let Some((members, next_epoch)) = members.zip(next_epoch) else { return Ok(None) };
         // The shard may change its cell, so the next `Members` creates the record again.
         batch.editor.remove(&get_members_key())?;
-        // A rehearsal continues the log under another root key, and must not contact the original's hosts.
-        let cluster_id = signed.get_unverified().cluster_id;
-        if batch.roster.manifest.as_ref().is_some_and(|last| last.cluster_id != cluster_id) {
-            batch.replace_roster(Roster::default())?;
-        }
         // Only a restore gives an ordering shard this leaf. Its manifest supersedes any held one, and
         // a new root key ends every enrollment.
         if let Some(last) = &batch.roster.manifest {
