@@ -47,8 +47,9 @@ impl Consensus {
         let (cell, witnesses) = (&self.context.cell, &self.context.learners.retirement_witnesses);
         // A rolled-back host has deleted this key before, and the cell may need its later identity.
         let node = self.context.node;
-        let has_later_seat =
-            cell.members.iter().any(|it| it.id > node && it.id.to_host() == node.to_host());
-        (has_later_seat || witnesses.len() >= QUORUM).then_some(HostAction::DeleteIdentity)
+        let has_later_identity = cell
+            .list_members_since(cell.first_epoch())
+            .any(|it| it.id > node && it.id.to_host() == node.to_host());
+        (has_later_identity || witnesses.len() >= QUORUM).then_some(HostAction::DeleteIdentity)
     }
 }
