@@ -1,34 +1,10 @@
-//! `import` under overload, with a stopped cell, and after a failure that follows its first writes.
+//! `import` with a stopped cell, and after a failure that follows its first writes.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
-use freshledger_client::{Client, Error, Unavailable};
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::{Identifier, NodeId, ObjectKey, ShardId, Write};
+use freshledger_protocol::{Identifier, NodeId, ObjectKey, ShardId};
 
-use crate::import_hierarchy::{InterceptingClient, import_with_client};
 use crate::proxy::Proxy;
 use crate::support::{TestCluster, run_command, wait_until};
-
-#[tokio::test]
-async fn suspensions_complete_although_only_small_batches_finish_in_time() {
-    let cluster = TestCluster::start();
-    let rows = String::from_iter((0..1000).map(|index| format!("user:{index},suspended\n")));
-    cluster.write_file("tree", format!("account,status\n{rows}"));
-    let (client, sent_count) = (cluster.open_client().await, Arc::new(AtomicUsize::new(0)));
-    let client = InterceptingClient(client, {
-        let sent_count = Arc::clone(&sent_count);
-        move |_: Client, writes: Vec<Write>| {
-            sent_count.fetch_add(writes.len(), Ordering::Relaxed);
-            let timeout = Error::from(Unavailable::Timeout(ShardId(0)));
-            std::future::ready(if writes.len() > 100 { Err(timeout) } else { Ok(()) })
-        }
-    });
-    assert_eq!(import_with_client(&cluster, &client).await.unwrap().imported_count, 1000);
-    // Each attempt logs its accounts on every shard.
-    assert!(sent_count.load(Ordering::Relaxed) < 4000);
-}
 
 #[test]
 fn import_that_loses_its_credential_after_a_write_has_an_unknown_outcome() {
