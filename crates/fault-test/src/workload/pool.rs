@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshledger_client::{ClientOptions, ClientParts, SavedHeads};
+use freshledger_client::{ClientOptions, ClientParts, Route, SavedHeads};
 use freshledger_protocol::{NodeId, NodeLocation};
 use parking_lot::RwLock;
 use rand::RngExt;
@@ -80,6 +80,10 @@ impl ClientPool {
         let parts = ClientParts { heads: heads.clone(), ..self.parts.clone() };
         let options = ClientOptions { coordinator, ..ClientOptions::default() };
         let client = RecordingClient::with_learners(&self.recorder, parts, options, &self.learners);
+        // In a cluster of one cell, few clients would choose a gateway by themselves.
+        if client.id.is_multiple_of(3) {
+            client.inner.set_route(Route::Gateway);
+        }
         if client.id.is_multiple_of(2) { client.with_first_attempt_expiry() } else { client }
     }
 
