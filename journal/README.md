@@ -128,6 +128,7 @@ The earlier designs:
 - [read-path](read-path.md): the requests, bytes and CPU time of a restore.
 - [restore-trips](restore-trips.md): a restore in five round trips, and why one member's commit position cannot prove R4.
 - [response-bytes](response-bytes.md): what each byte of a response is, and an encoding against the connection's state.
+- [hierarchy-bytes](hierarchy-bytes.md): the hierarchical data set, and the hashes of a check under five designs.
 - [declared-data](declared-data.md): omitting what the client sent or holds, and marks at the document's head.
 - [round-cost](round-cost.md): fewer and cheaper rounds under load, and the distance to the goals beside etcd.
 - [check-rounds](check-rounds.md): bounding the memory of a batch of checks.

@@ -123,7 +123,7 @@ Of the known wrong designs, this touches three. *Parallel reads* pass the interv
 
 ## Bytes
 
-An inherited allow takes about 6.5 paths: the document, three ancestors, the account and one or two groups. The bound above is the [360 KB with the filter](folder-costs.md), plus 22 KB of accounts. Build minimal witnesses, shared within a call. Compare them in `experiments/response-bytes` with a client's cache of verified nodes, counted at 5%, and with a key that keeps a workspace in one subtree, counted at 1.8 times fewer hashes. That key changes ids and concentrates load, so it stays an experiment unless links limit the benchmark.
+An inherited allow takes about 6.5 paths: the document, three ancestors, the account and one or two groups. The bound above is the [360 KB with the filter](folder-costs.md), plus 22 KB of accounts. Build minimal witnesses, shared within a call. [The comparison](hierarchy-bytes.md) kept them, and neither of two other designs. It was with a client's cache of verified nodes, counted at 5%, and with a key that keeps a workspace in one subtree, counted at 1.8 times fewer hashes. That key changes ids and concentrates load, so it stays an experiment unless links limit the benchmark.
 
 `--dataset hierarchy` derives every record and answer from the seed. 90% of its documents are in folders, 3 deep on average and up to 20, and most of their checks inherit. 30% of its groups are nested, up to 8 levels. The largest has 500,000 members and 10,000 subgroups, and 5% of the accounts are deleted.
 
