@@ -27,6 +27,7 @@ def test_current_volumes_that_lack_the_fence_records_are_reset(tmp_path, is_set_
         operator.start_nodes(SECOND_CELL, **(environment if is_set_before_fence else {}))
         discarded_client = operator.create_client()
         discarded_client.run_client("delete-account", account)
+        discarded_client.run_client("grant", document, "user:discarded", "viewer")
         operator.cluster.run_client("check", document, "anyone", exit_codes=(4,))
         wait_until_fenced(operator, [1], SECOND_CELL)
         wait_until(lambda: len(list(operator.directory.glob("nodes/*/*.fences"))) == 5)

@@ -49,7 +49,7 @@ pub struct Greeting {
     /// The members that are slow or down.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub shares: Option<AvoidedShares>,
-    /// `Some(false)`. Release 0.3.0 stated whether it had a complete account filter. It only selects a restore's reads, and is
+    /// `Some(false)`. Release 0.3.0 stated whether it had a complete account filter. It is
     /// present only after `shares`.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub has_complete_filter: Option<bool>,
