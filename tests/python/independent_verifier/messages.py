@@ -445,3 +445,4 @@ class Greeting:
     shares: Annotated[list[AvoidedShare] | None, Omissible()] = None
     has_complete_filter: Annotated[bool | None, Omissible()] = None
     learners: Annotated[list[Endpoint] | None, Omissible()] = None
+    gateways: Annotated[list[Endpoint] | None, Omissible()] = None

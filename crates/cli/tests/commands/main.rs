@@ -33,6 +33,7 @@ mod fencing;
 mod final_deletions;
 mod fixtures;
 mod full_new_cell;
+mod gateways;
 mod hierarchy_commands;
 mod hosts;
 mod idle_connections;

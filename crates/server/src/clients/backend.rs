@@ -86,6 +86,7 @@ impl ClientHost for NodeContext {
         completions: CompletionSender,
         credentials: Arc<Credentials>,
         caller: Caller,
+        _: SignedCredential,
     ) -> NodeBackend {
         NodeBackend::new(Arc::clone(self), completions, credentials, caller)
     }

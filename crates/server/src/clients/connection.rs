@@ -217,8 +217,9 @@ impl Connection {
         let (caller, credential) = match gateway {
             Some(node) => (Caller::Gateway(node), None),
             None => {
-                let verified =
-                    credentials.authenticate(hello.credential).map_err(CloseReason::Refused)?;
+                let verified = credentials
+                    .authenticate(hello.credential.clone())
+                    .map_err(CloseReason::Refused)?;
                 (Caller::for_client(verified.get_credential()), Some(verified))
             }
         };
@@ -233,7 +234,12 @@ impl Connection {
                 credential,
             )
             .with_wire_version(hello.wire_version),
-            backend: Arc::new(context.create_backend(sender.clone(), credentials, caller)),
+            backend: Arc::new(context.create_backend(
+                sender.clone(),
+                credentials,
+                caller,
+                hello.credential,
+            )),
             host: &**context,
             sender,
             encoder: ResponseEncoder::for_prover(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{FormatVersion, Greeting};
+use freshledger_protocol::{FormatVersion, Greeting, SignedCredential};
 use freshledger_replica::RequestHandle;
 use freshledger_service::{Action, Backend, Completion, Query, Service};
 use freshledger_transport::NodeTls;
@@ -30,6 +30,7 @@ pub(crate) trait ClientHost: Send + Sync + 'static {
         completions: CompletionSender,
         credentials: Arc<Credentials>,
         caller: Caller,
+        credential: SignedCredential,
     ) -> Self::Backend;
 
     fn deliver_notifications(&self) {

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response};
 use freshledger_protocol::{
-    ChainLink, CredentialRole, FormatVersion, NodeStatus, RELEASE, StatusDetails,
+    ChainLink, CredentialRole, FormatVersion, NodeStatus, RELEASE, ShardId, SignedCredential,
+    StatusDetails,
 };
 use freshledger_replica::RequestHandle;
 use freshledger_service::{Action, Answer, AnswerJob, Backend, ChainFollower, Query, StageTimes};
@@ -18,6 +19,7 @@ pub(crate) struct GatewayBackend {
     pub(super) context: Arc<GatewayContext>,
     pub(super) credentials: Arc<Credentials>,
     pub(super) caller: Caller,
+    pub(super) credential: SignedCredential,
 }
 
 impl GatewayBackend {
@@ -86,9 +88,14 @@ impl ConnectionBackend for GatewayBackend {
         let gateway = &self.context.gateway;
         match query {
             Query::RelayedConsistencyProof { shard, from, to } => {
+                gateway.authorize_credential(shard, &self.credential).await?;
                 gateway.relay_proof(shard, from, to).await
             }
-            Query::Manifest => Ok(Response::Manifest(gateway.upstream.manifest().signed().clone())),
+            Query::Manifest => {
+                let shard = ShardId(rand::random_range(0..gateway.upstream.manifest().shard_count));
+                gateway.authorize_credential(shard, &self.credential).await?;
+                Ok(Response::Manifest(gateway.upstream.manifest().signed().clone()))
+            }
             Query::Status => Ok(Response::Status(self.build_status())),
             Query::DetailedStatus => {
                 let status = self.build_status();

@@ -11,7 +11,9 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use freshledger_protocol::wire::{Refusal, Request, Response};
-use freshledger_protocol::{FormatVersion, Greeting, NodeId, ShardMask, SignedManifest};
+use freshledger_protocol::{
+    FormatVersion, Greeting, NodeId, ShardMask, SignedCredential, SignedManifest,
+};
 use freshledger_service::{SERVICE_TICK_INTERVAL, Service, ServiceConfig};
 use freshledger_transport::{NodeTls, TextFile};
 use parking_lot::Mutex;
@@ -81,8 +83,9 @@ impl ClientHost for GatewayContext {
         _: CompletionSender,
         credentials: Arc<Credentials>,
         caller: Caller,
+        credential: SignedCredential,
     ) -> GatewayBackend {
-        GatewayBackend { context: Arc::clone(self), credentials, caller }
+        GatewayBackend { context: Arc::clone(self), credentials, caller, credential }
     }
 }
 

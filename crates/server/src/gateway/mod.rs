@@ -13,10 +13,11 @@ use freshledger_client::{Client, ClientParts, RelayEvent, RelayedRequest};
 use freshledger_gateway::{
     CallId, ConnectionId, Gateway, IncomingCall, Output, RequestId, Statistics, UpstreamRequest,
 };
+use freshledger_protocol::call::{Forwarded, ForwardedRequest};
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
 use freshledger_protocol::{
-    Endpoint, Greeting, HostRole, Roster, ShardId, SignedCredential, SignedManifest,
+    Endpoint, Greeting, HostRole, Nonce, Roster, ShardId, SignedCredential, SignedManifest,
 };
 use freshledger_service::Completion;
 use freshledger_transport::{FileError, NodeTls};
@@ -134,7 +135,29 @@ impl GatewayHandle {
             .await
     }
 
-    /// Sends `request`, which has one response, to the cell of `shard`.
+    /// Has the cell of `shard` look up the revocation of `credential`, for a process without a state.
+    async fn authorize_credential(
+        &self,
+        shard: ShardId,
+        credential: &SignedCredential,
+    ) -> Result<(), Refusal> {
+        let request = ForwardedRequest::Certified(CertifiedRequest {
+            nonce: Nonce(rand::random()),
+            manifest_version: self.upstream.manifest().version,
+            is_bulk: false,
+            shards: vec![ShardRequest::new(shard, 0)],
+        });
+        let (credentials, write_credentials, links) =
+            (vec![credential.clone()], Vec::new(), Vec::new());
+        let request =
+            Request::Forwarded(Forwarded { credentials, write_credentials, links, request });
+        match self.relay_query(shard, request, QUERY_TIMEOUT).await? {
+            Response::Certified(_) => Ok(()),
+            _ => Err(Refusal::Unauthorized("the credential is revoked".to_owned())),
+        }
+    }
+
+    /// Sends `request` to the cell of `shard`, and returns the first response.
     async fn relay_query(
         &self,
         shard: ShardId,

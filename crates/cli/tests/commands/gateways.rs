@@ -1,0 +1,64 @@
+//! Calls through the gateways of real nodes, and through a dedicated one.
+
+use freshledger_client::{Decision, Route};
+use freshledger_cluster::InitOptions;
+use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::{Identifier, NodeId, Principal, Role, ShardId};
+use futures_util::future::join_all;
+
+use crate::raw_connection::{
+    RawConnection, build_grants, build_request, fetch_endpoint, fetch_node_metric,
+};
+use crate::support::{TIMEOUT, TestCluster};
+
+fn sum_metric(cluster: &TestCluster, node_count: u32, name: &str) -> u64 {
+    (1..=node_count).map(|id| fetch_node_metric(cluster, NodeId(id), name).unwrap()).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restores_on_two_cells_see_inherited_grants_and_their_revocation() {
+    let options = InitOptions { node_count: 10, shard_count: 8, ..InitOptions::default() };
+    let cluster = TestCluster::start_with_options(options);
+    cluster.run_script(
+        "group add group:staff user:alice; grant root group:staff viewer; set-parent folder root",
+    );
+    let documents = Vec::from_iter(
+        (0..8).map(|index| Identifier::parse("id", format!("page-{index}")).unwrap()),
+    );
+    documents.iter().for_each(|page| cluster.run_script(&format!("set-parent {page} folder")));
+    let user: Principal = "user:alice".parse().unwrap();
+    let checks = Vec::from_iter(documents.into_iter().map(|page| (page, user.clone())));
+    for expected in [Decision::Allowed(Role::Viewer), Decision::Denied] {
+        let call_count = sum_metric(&cluster, 10, "gateway_calls_total");
+        let clients = join_all((0..20).map(|_| cluster.open_client())).await;
+        let restores = clients.iter().map(async |client| {
+            client.set_route(Route::Gateway);
+            client.with_timeout(TIMEOUT).restore(&checks).await
+        });
+        for restored in join_all(restores).await {
+            assert_eq!(restored.heads.unwrap().heads().len(), 8);
+            assert!(restored.checks.into_iter().all(|result| result.unwrap().decision == expected));
+        }
+        assert!(sum_metric(&cluster, 10, "gateway_calls_total") >= call_count + 20);
+        cluster.run_script("group remove group:staff user:alice");
+    }
+    assert_eq!(sum_metric(&cluster, 10, "gateway_invalid_responses_total"), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dedicated_gateway_serves_no_shard_and_no_revoked_credential() {
+    let (cluster, gateway) = (TestCluster::start(), NodeId(6));
+    cluster.run_script("cluster add-gateway --dir .; grant plan user:alice editor");
+    assert_eq!(fetch_endpoint(&cluster, gateway, "/ready").unwrap().1, "ready\n");
+    let mut connection = RawConnection::open(&cluster, gateway, "writer").await;
+    let response = connection.run_request(build_request(vec![build_grants(ShardId(0), 1)])).await;
+    assert!(matches!(response, Response::Refused(_, Refusal::Invalid(_))), "{response:?}");
+    assert!(matches!(connection.run_request(Request::GetManifest).await, Response::Manifest(_)));
+
+    cluster.run_successfully("credential revoke writer --dir .");
+    let proof = Request::GetConsistencyProof { shard: ShardId(0), from: 1, to: 1 };
+    for request in [Request::GetManifest, proof] {
+        let response = connection.run_request(request).await;
+        assert!(matches!(response, Response::Refused(_, Refusal::Unauthorized(_))), "{response:?}");
+    }
+}
