@@ -112,7 +112,8 @@ async fn request_past_a_limit_is_refused_whole_and_one_at_the_limits_is_answered
     }
     expect_refusal(connection.run_request(build_request(Vec::new())).await, "invalid shards");
     for (shard, from, to, expected_text) in [
-        (1, 1, 1, "shard 1 is not in this node's cell"),
+        // The node relays it to the cell of shard 1, whose log is empty.
+        (1, 1, 1, "lagging"),
         (255, 1, 1, "shard 255 is not in this node's cell"),
         (0, 0, 5, "from is 0; expected 1 to 5"),
         (0, 6, 5, "from is 6; expected 1 to 5"),
