@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 
 use super::primitives::{Reader, Writer};
-use freshledger_protocol::{DecodeError, ObjectKey, Read, decode, encode};
+use freshledger_protocol::{DecodeError, ObjectKey, Read, decode};
 
 /// Each read's encoding begins with its variant and its object. The rest is its *suffix*.
 const PREFIX_BYTES: usize = 1 + size_of::<ObjectKey>();
@@ -15,8 +15,11 @@ pub(super) struct ReadWriter(HashMap<Vec<u8>, u32>);
 impl ReadWriter {
     pub(super) fn write_reads(&mut self, writer: &mut Writer, reads: &[Read]) {
         writer.write_varint(reads.len() as u64);
-        for bytes in reads.iter().map(encode) {
-            let (prefix, suffix) = bytes.split_at(PREFIX_BYTES);
+        let mut bytes = Writer(Vec::new());
+        for read in reads {
+            bytes.0.clear();
+            bytes.write_value(read);
+            let (prefix, suffix) = bytes.0.split_at(PREFIX_BYTES);
             writer.0.extend_from_slice(prefix);
             let next_index = self.0.len() as u32;
             let index = *self.0.entry_ref(suffix).or_insert(next_index);

@@ -1,5 +1,6 @@
 //! The inputs and outputs of a [`Gateway`](crate::Gateway).
 
+use std::iter::Sum;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
@@ -129,4 +130,23 @@ pub struct Statistics {
     pub round_bytes: usize,
     /// The cells whose last requests have failed for their silence.
     pub silent_cell_count: usize,
+}
+
+impl Sum for Statistics {
+    /// Adds up the gateways of one process, which all call the same cells.
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |total, part| Self {
+            call_count: total.call_count + part.call_count,
+            item_count: total.item_count + part.item_count,
+            refused_item_count: total.refused_item_count + part.refused_item_count,
+            repeated_item_count: total.repeated_item_count + part.repeated_item_count,
+            round_count: total.round_count + part.round_count,
+            request_count: total.request_count + part.request_count,
+            read_count: total.read_count + part.read_count,
+            invalid_response_count: total.invalid_response_count + part.invalid_response_count,
+            open_call_count: total.open_call_count + part.open_call_count,
+            round_bytes: total.round_bytes + part.round_bytes,
+            silent_cell_count: total.silent_cell_count.max(part.silent_cell_count),
+        })
+    }
 }

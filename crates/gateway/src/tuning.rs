@@ -11,6 +11,17 @@ pub(crate) const ACTIVE_ROUND_COUNT_MAX: usize = 2;
 pub(crate) const PACED_STEP_COUNT: u32 = 3;
 /// A round starts this long after an active one, for each cell that the active one has opened.
 pub(crate) const ROUND_INTERVAL_PER_CELL: Duration = Duration::from_micros(250);
+/// A lane whose requests take longer than this has queues in its cells. Its rounds are then spaced by
+/// [`SPACING_FACTOR`] times the excess, because a cell's cost depends on their number.
+pub(crate) const UNLOADED_LATENCY: Duration = Duration::from_millis(2);
+/// About twice the steps of a round, so that the calls which it has answered can join the next.
+pub(crate) const SPACING_FACTOR: u32 = 6;
+/// The longest such spacing.
+pub(crate) const SPACING_MAX: Duration = Duration::from_millis(120);
+/// Only a round of this many calls suggests that a wait would gather more.
+pub(crate) const SPACED_CALL_COUNT_MIN: usize = 4;
+/// With this many checks for each cell, the requests are a small part of a round's cost, and it does not wait.
+pub(crate) const UNSPACED_ITEM_COUNT_PER_CELL: usize = 96;
 /// The requests of a lane to one cell that may await their first response, unless they are late.
 pub(crate) const CELL_REQUEST_COUNT_MAX: usize = 2;
 /// Rounds skip a shard that this many late requests of their lane wait for.
@@ -23,7 +34,7 @@ pub(crate) const REQUEST_COST_MAX: usize = 1 << 20;
 /// A request is late after [`LATENCY_FACTOR`] times its lane's mean latency, and this much more.
 pub(crate) const LATENESS_MARGIN: Duration = Duration::from_millis(5);
 /// See [`LATENESS_MARGIN`].
-pub(crate) const LATENCY_FACTOR: u32 = 4;
+pub(crate) const LATENCY_FACTOR: u32 = 6;
 /// That mean covers about this many requests.
 pub(crate) const LATENCY_SAMPLE_COUNT: u32 = 32;
 /// A cell that has requests and sends nothing for this long fails them. Another gateway may reach it.

@@ -12,7 +12,7 @@ use freshledger_verifier::{HeadTracker, SignatureCache, TrustedManifest, VerifyE
 
 use crate::tuning::{
     LATENCY_FACTOR, LATENCY_SAMPLE_COUNT, LATENESS_MARGIN, LOG_NODE_BYTES_MAX, SILENCE_TIMEOUT,
-    VERIFICATION_INTERVAL,
+    SPACING_FACTOR, SPACING_MAX, UNLOADED_LATENCY, VERIFICATION_INTERVAL,
 };
 
 /// A cell's certificate with the heads that came with it. It proves any subset of them.
@@ -119,6 +119,11 @@ pub(crate) struct MeanLatency(Duration);
 impl MeanLatency {
     pub(crate) fn compute_timeout(self) -> Duration {
         LATENESS_MARGIN + LATENCY_FACTOR * self.0
+    }
+
+    /// Returns the least time between two rounds that have several calls each.
+    pub(crate) fn compute_spacing(self) -> Duration {
+        (SPACING_FACTOR * self.0.saturating_sub(UNLOADED_LATENCY)).min(SPACING_MAX)
     }
 
     /// A late request counts like one that was just in time, so that a stall changes little.

@@ -77,7 +77,7 @@ impl NodeContext {
     pub(crate) fn update_gateway(&self, known: &mut (Weak<VerifiedManifest>, Weak<Roster>)) {
         let manifest = self.manifests.get_newest();
         if !std::mem::replace(&mut known.0, Arc::downgrade(&manifest)).ptr_eq(&known.0) {
-            self.gateway.update_manifest(manifest.signed.clone());
+            self.gateway.update_manifest(&manifest.signed);
         }
         let cell = manifest.contents.cells.get(self.cell_index);
         if let Some(version) = cell.and_then(|it| self.shards.find_version(it.get_ordering_shard()))

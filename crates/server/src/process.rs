@@ -47,6 +47,8 @@ use crate::wal_writer::WalWriter;
 use crate::{NodeConfig, NodeError};
 
 const CLIENT_THREAD_COUNT_DEFAULT_MAX: usize = 16;
+/// A voter's gateway takes about a third of the CPU time of its clients' threads.
+const THREADS_PER_GATEWAY_WORKER: usize = 3;
 /// Blocking threads that remain for queries while all disk readers are busy.
 const QUERY_THREAD_COUNT: usize = 8;
 /// Client threads yield to the core, WAL and apply threads, so a herd causes no election.
@@ -296,7 +298,12 @@ fn open_context(
         lease_expiries: [None; _].into(),
         core: core.clone(),
         shards,
-        gateway: GatewayHandle::new(config, &dialer.manifests.get_newest().signed, &dialer.tls)?,
+        gateway: GatewayHandle::new(
+            config,
+            &dialer.manifests.get_newest().signed,
+            &dialer.tls,
+            count_client_threads(config, host_share) / THREADS_PER_GATEWAY_WORKER,
+        )?,
         metrics,
     };
     Ok((Arc::new(context), checkpoints))
@@ -322,6 +329,11 @@ fn find_host_share(host: &Host, dialer: &PeerDialer) -> HostShare {
     HostShare::new(dialer.node, &dialer.manifests.get_newest().contents, &followers)
 }
 
+fn count_client_threads(config: &NodeConfig, host_share: HostShare) -> usize {
+    let default_count = host_share.get_core_count().min(CLIENT_THREAD_COUNT_DEFAULT_MAX);
+    config.clients.thread_count.map_or(default_count, NonZeroUsize::get)
+}
+
 fn start_client_runtime(
     config: &NodeConfig,
     context: &Arc<NodeContext>,
@@ -330,8 +342,7 @@ fn start_client_runtime(
 ) -> Result<Runtime, NodeError> {
     let client_listener = bind_listener("listen_address", config.listen_address)?;
     let metrics_listener = bind_listener("metrics_listen_address", config.metrics_listen_address)?;
-    let default_thread_count = host_share.get_core_count().min(CLIENT_THREAD_COUNT_DEFAULT_MAX);
-    let thread_count = config.clients.thread_count.map_or(default_thread_count, NonZeroUsize::get);
+    let thread_count = count_client_threads(config, host_share);
     let niceness = rustix::process::getpriority_process(None).map_err(io::Error::from)?
         + CLIENT_THREAD_NICENESS;
     let runtime = Builder::new_multi_thread()
@@ -351,7 +362,7 @@ fn start_client_runtime(
         listener,
         connections_max,
     ));
-    context.gateway.spawn_task();
+    context.gateway.spawn_tasks();
     tokio::spawn(tick_service(Arc::clone(context)));
     tokio::spawn(serve_monitoring(TcpListener::from_std(metrics_listener)?, Arc::clone(context)));
     Ok(runtime)

@@ -13,6 +13,7 @@ mod results;
 mod round;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
 
 use freshledger_protocol::call::CheckItem;
 use freshledger_protocol::schedule::{Class, PerClass};
@@ -26,7 +27,7 @@ use self::round::CheckRound;
 use crate::context::{Context, is_transient};
 use crate::tuning::{
     ACTIVE_ROUND_COUNT_MAX, ATTEMPT_COUNT_MAX, IMMEDIATE_ATTEMPT_COUNT, LATE_REQUEST_COUNT_MAX,
-    ROUND_ITEM_COUNT_MAX,
+    ROUND_ITEM_COUNT_MAX, SPACED_CALL_COUNT_MIN, UNSPACED_ITEM_COUNT_PER_CELL,
 };
 use crate::upstream::MeanLatency;
 use crate::{CallId, RequestId};
@@ -39,6 +40,8 @@ struct Lane {
     /// The shards that new rounds skip.
     skipped_shards: ShardMask,
     latency: MeanLatency,
+    /// Until then, only a long queue starts a round.
+    spaced_until: Option<Instant>,
 }
 
 impl Lane {
@@ -203,13 +206,18 @@ impl Checks {
             lane.resume_items(context);
         }
         let active = Vec::from_iter(rounds.filter_map(|round| round.find_pacing_time(context.now)));
+        let is_long = lane.queue.len()
+            >= UNSPACED_ITEM_COUNT_PER_CELL * context.upstream.manifest.cells.len();
         let mut may_start = !lane.queue.is_empty()
+            && (is_long || lane.spaced_until.is_none_or(|time| context.has_reached(time)))
             && active.len() < ACTIVE_ROUND_COUNT_MAX
             && active.iter().all(|time| context.has_reached(*time));
         while std::mem::take(&mut may_start) || lane.queue.len() >= ROUND_ITEM_COUNT_MAX {
             let items = lane.take_items(context);
             if !items.is_empty() {
                 let mut round = CheckRound::start(context, class, lane, items);
+                lane.spaced_until = (round.members.len() >= SPACED_CALL_COUNT_MIN)
+                    .then(|| context.now + lane.latency.compute_spacing());
                 if !round.release_memory(context) {
                     self.rounds.insert(round.tree.id, round);
                 }

@@ -167,3 +167,23 @@ fn call_above_the_size_of_a_round_and_of_a_request_is_answered() {
     assert!(outcomes[..2_999].iter().all(|outcome| *outcome == DENIED));
     assert_eq!(outcomes[2_999], VIEWER);
 }
+
+#[test]
+fn rounds_are_spaced_only_while_the_cells_are_slow_and_calls_are_many() {
+    let (document, user) = (find_document(0, 0), find_user(0, 0));
+    // Returns the rounds for a call every `interval_ms` in 2 s, if the cell answers every `latency_ms`.
+    let count_rounds = |interval_ms: u64, latency_ms: u64| {
+        let mut harness = Harness::new();
+        for time_ms in 0..2_000 {
+            if time_ms % interval_ms == 0 {
+                harness.start_checks(time_ms, &[(&document, &user)]);
+            }
+            harness.run_for(Duration::from_millis(1), |_| false);
+            harness.answer_requests(|_| time_ms % latency_ms == 0);
+        }
+        harness.gateway.get_statistics().round_count
+    };
+    assert_eq!([count_rounds(4, 1), count_rounds(40, 30)], [500, 50]);
+    // Two rounds at a time would be about 130.
+    assert!(count_rounds(2, 30) < 100, "{} rounds", count_rounds(2, 30));
+}

@@ -36,6 +36,8 @@ pub(crate) struct NodeBackend {
     pub(super) completions: CompletionSender,
     credentials: Arc<Credentials>,
     caller: Caller,
+    /// As in the hello.
+    credential: SignedCredential,
 }
 
 /// Who is at the other end of a connection.
@@ -86,9 +88,9 @@ impl ClientHost for NodeContext {
         completions: CompletionSender,
         credentials: Arc<Credentials>,
         caller: Caller,
-        _: SignedCredential,
+        credential: SignedCredential,
     ) -> NodeBackend {
-        NodeBackend::new(Arc::clone(self), completions, credentials, caller)
+        NodeBackend { context: Arc::clone(self), completions, credentials, caller, credential }
     }
 }
 
@@ -238,15 +240,6 @@ impl Backend for NodeBackend {
 }
 
 impl NodeBackend {
-    pub(super) fn new(
-        context: Arc<NodeContext>,
-        completions: CompletionSender,
-        credentials: Arc<Credentials>,
-        caller: Caller,
-    ) -> Self {
-        Self { context, completions, credentials, caller }
-    }
-
     /// Refuses a client whose credential `version` revokes. The session checks those of a gateway.
     fn authorize_in_version(
         &self,
@@ -349,7 +342,7 @@ impl NodeBackend {
                     .map_err(|_| Refusal::NotActive)?
             }
             Query::RelayedConsistencyProof { shard, from, to } => {
-                self.context.gateway.relay_proof(shard, from, to).await
+                self.context.gateway.relay_proof(&self.credential, shard, from, to).await
             }
             Query::Manifest => {
                 Ok(Response::Manifest(self.context.manifests.get_newest().signed.clone()))

@@ -88,8 +88,7 @@ impl ConnectionBackend for GatewayBackend {
         let gateway = &self.context.gateway;
         match query {
             Query::RelayedConsistencyProof { shard, from, to } => {
-                gateway.authorize_credential(shard, &self.credential).await?;
-                gateway.relay_proof(shard, from, to).await
+                gateway.relay_proof(&self.credential, shard, from, to).await
             }
             Query::Manifest => {
                 let shard = ShardId(rand::random_range(0..gateway.upstream.manifest().shard_count));

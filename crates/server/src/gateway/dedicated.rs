@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -37,6 +38,8 @@ use crate::{NodeConfig, NodeError};
 
 /// File descriptors that clients cannot take: two connections to each cell, and those of the metrics.
 const RESERVED_FILE_COUNT: u64 = 512;
+/// A worker takes about half of the CPU time of a call, and TLS and the encodings the rest.
+const THREADS_PER_WORKER: usize = 2;
 const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct GatewayContext {
@@ -92,7 +95,9 @@ impl ClientHost for GatewayContext {
 /// Serves until SIGTERM or SIGINT.
 pub(crate) fn run_gateway(config: NodeConfig, metrics: Metrics) -> Result<(), NodeError> {
     let tls = load_tls(&config)?;
-    let gateway = GatewayHandle::new(&config, &SignedManifest::load(&config.manifest_file)?, &tls)?;
+    let thread_count = config.clients.thread_count.map_or_else(available_parallelism, Ok)?.get();
+    let manifest = SignedManifest::load(&config.manifest_file)?;
+    let gateway = GatewayHandle::new(&config, &manifest, &tls, thread_count / THREADS_PER_WORKER)?;
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
     let required = 2 * RESERVED_FILE_COUNT;
     if limit < required {
@@ -121,9 +126,8 @@ pub(crate) fn run_gateway(config: NodeConfig, metrics: Metrics) -> Result<(), No
     std::thread::Builder::new().name("tls-reload".into()).spawn(move || {
         watch_tls_identity(&watched_config, &watched.tls, &watched.metrics, || {})
     })?;
-    let mut builder = Builder::new_multi_thread();
-    config.clients.thread_count.inspect(|count| _ = builder.worker_threads(count.get()));
-    let runtime = builder
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count)
         .thread_name("clients")
         .event_interval(CLIENT_EVENT_INTERVAL)
         .enable_all()
@@ -147,7 +151,7 @@ async fn serve_ports(
         .route("/ready", get(check_readiness))
         .route("/metrics", get(render_metrics))
         .with_state(Arc::clone(&context));
-    context.gateway.spawn_task();
+    context.gateway.spawn_tasks();
     context.gateway.upstream.open_connections();
     tokio::spawn(serve_routes(TcpListener::from_std(monitoring)?, router));
     tokio::spawn(accept_clients(
@@ -190,7 +194,7 @@ async fn follow_cluster(config: NodeConfig, context: Arc<GatewayContext>) {
             gateway.relay_query(shard, Request::GetManifest, ROSTER_INTERVAL)
         );
         if let Ok(Response::Manifest(newest)) = newest {
-            gateway.update_manifest(newest);
+            gateway.update_manifest(&newest);
         }
         match roster {
             // An enrollment reaches the cells one after another, and a removal is final.

@@ -3,54 +3,39 @@
 mod backend;
 mod dedicated;
 mod metrics;
+mod worker;
 
-use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientParts, RelayEvent, RelayedRequest};
-use freshledger_gateway::{
-    CallId, ConnectionId, Gateway, IncomingCall, Output, RequestId, Statistics, UpstreamRequest,
-};
+use freshledger_gateway::{CallId, ConnectionId, IncomingCall, Statistics};
 use freshledger_protocol::call::{Forwarded, ForwardedRequest};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
 use freshledger_protocol::{
     Endpoint, Greeting, HostRole, Nonce, Roster, ShardId, SignedCredential, SignedManifest,
 };
-use freshledger_service::Completion;
 use freshledger_transport::{FileError, NodeTls};
 use freshledger_verifier::{SavedHeads, TrustedManifest};
 use parking_lot::Mutex;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::sleep_until;
+use tokio::sync::mpsc::unbounded_channel;
 
 pub(crate) use self::dedicated::run_gateway;
 pub(crate) use self::metrics::register_statistics;
+use self::worker::{Input, Worker, update_manifests};
 use crate::NodeConfig;
 use crate::events::CompletionSender;
 
-/// The inputs between two flushes.
-const INPUT_COUNT_MAX: usize = 256;
 /// How long a relayed query may take.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Admission bounds the calls in the queue, and the gateway its own requests.
-enum Input {
-    Call(Box<IncomingCall>, CompletionSender),
-    Disconnect(ConnectionId, Vec<CallId>),
-    Relayed(RequestId, Box<RelayEvent>),
-}
-
 /// The way to a node's gateway. It connects to a cell only when a call needs that cell.
 pub(crate) struct GatewayHandle {
-    inputs: UnboundedSender<Input>,
-    /// Until [`Self::spawn_task`] takes it.
-    receiver: Mutex<Option<UnboundedReceiver<Input>>>,
-    /// Chooses the connections to the cells, and holds the newest manifest of all of them.
+    /// Each merges the calls of its own share of the connections, on one thread at a time.
+    workers: Vec<Worker>,
+    /// That of the first worker. It holds the newest manifest that any worker has used.
     pub(crate) upstream: Client,
-    statistics: Arc<Mutex<Statistics>>,
     /// The cluster's dedicated gateways.
     endpoints: Mutex<Arc<[Endpoint]>>,
 }
@@ -60,49 +45,45 @@ impl GatewayHandle {
         config: &NodeConfig,
         manifest: &SignedManifest,
         tls: &NodeTls,
+        worker_count: usize,
     ) -> Result<Self, FileError> {
         let manifest = TrustedManifest::open(&config.root_public_key, manifest.clone())
             .map_err(|error| FileError::new(&config.manifest_file, error))?;
         let heads = SavedHeads::new(manifest, []);
         let parts =
             ClientParts { credential: SignedCredential::placeholder(), heads, seeds: Vec::new() };
-        let (inputs, receiver) = unbounded_channel();
-        Ok(Self {
-            inputs,
-            receiver: Mutex::new(Some(receiver)),
-            upstream: Client::for_gateway(parts, tls.build_gateway_connector()),
-            statistics: Arc::default(),
-            endpoints: Mutex::default(),
-        })
+        let build_worker =
+            |_| Worker::new(Client::for_gateway(parts.clone(), tls.build_gateway_connector()));
+        let workers = Vec::from_iter((0..worker_count.max(1)).map(build_worker));
+        Ok(Self { upstream: workers[0].upstream.clone(), workers, endpoints: Mutex::default() })
     }
 
-    /// Runs the gateway on the current runtime.
-    pub(crate) fn spawn_task(&self) {
-        let manifest = self.upstream.manifest();
-        let driver = Driver {
-            gateway: Gateway::new(Instant::now(), manifest.clone()),
-            manifest,
-            upstream: self.upstream.clone(),
-            inputs: self.inputs.clone(),
-            connections: HashMap::new(),
-            statistics: Arc::clone(&self.statistics),
-        };
-        tokio::spawn(driver.run(self.receiver.lock().take().expect("a gateway runs once")));
+    fn list_clients(&self) -> Vec<Client> {
+        self.workers.iter().map(|worker| worker.upstream.clone()).collect()
+    }
+
+    /// Runs the workers on the current runtime.
+    pub(crate) fn spawn_tasks(&self) {
+        self.workers.iter().for_each(|worker| worker.spawn_task(self.list_clients()));
+    }
+
+    fn get_worker(&self, connection: ConnectionId) -> &Worker {
+        // Requests take ids too, so the ids of connections can have any stride.
+        let hash = connection.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+        &self.workers[hash as usize % self.workers.len()]
     }
 
     pub(crate) fn submit_call(&self, call: IncomingCall, completions: CompletionSender) {
-        drop(self.inputs.send(Input::Call(Box::new(call), completions)));
+        self.get_worker(call.connection).send_input(Input::Call(Box::new(call), completions));
     }
 
     pub(crate) fn close_connection(&self, (connection, calls): (ConnectionId, Vec<CallId>)) {
-        drop(self.inputs.send(Input::Disconnect(connection, calls)));
+        self.get_worker(connection).send_input(Input::Disconnect(connection, calls));
     }
 
-    /// Takes the manifest of the node's own cell, which may be newer than the gateway's.
-    pub(crate) fn update_manifest(&self, manifest: SignedManifest) {
-        if let Err(error) = self.upstream.update_manifest(manifest) {
-            tracing::warn!(%error, "the gateway cannot adopt the node's manifest");
-        }
+    /// Takes a `manifest` that may be newer than the gateway's.
+    pub(crate) fn update_manifest(&self, manifest: &SignedManifest) {
+        update_manifests(&self.list_clients(), manifest);
     }
 
     /// Takes the dedicated gateways from a cell's `roster`.
@@ -124,18 +105,21 @@ impl GatewayHandle {
         Greeting { gateways: Some(Arc::clone(&self.endpoints.lock())), ..greeting }
     }
 
-    /// Asks the cell of `shard` for a consistency proof.
+    /// Asks the cell of `shard` for a consistency proof. The head that authorizes `credential` also
+    /// makes that node certify a size of at least `to`.
     pub(crate) async fn relay_proof(
         &self,
+        credential: &SignedCredential,
         shard: ShardId,
         from: u64,
         to: u64,
     ) -> Result<Response, Refusal> {
+        self.authorize_credential(shard, credential).await?;
         self.relay_query(shard, Request::GetConsistencyProof { shard, from, to }, QUERY_TIMEOUT)
             .await
     }
 
-    /// Has the cell of `shard` look up the revocation of `credential`, for a process without a state.
+    /// Has the cell of `shard` look up the revocation of `credential`.
     async fn authorize_credential(
         &self,
         shard: ShardId,
@@ -178,91 +162,6 @@ impl GatewayHandle {
     }
 
     pub(crate) fn get_statistics(&self) -> Statistics {
-        *self.statistics.lock()
-    }
-}
-
-struct Driver {
-    gateway: Gateway,
-    manifest: TrustedManifest,
-    upstream: Client,
-    inputs: UnboundedSender<Input>,
-    connections: HashMap<ConnectionId, CompletionSender>,
-    statistics: Arc<Mutex<Statistics>>,
-}
-
-impl Driver {
-    async fn run(mut self, mut receiver: UnboundedReceiver<Input>) {
-        let (mut timer, mut inputs) = (pin!(sleep_until(Instant::now().into())), Vec::new());
-        loop {
-            let deadline = self.gateway.next_deadline().map(Into::into);
-            // A timer that fires early costs less than one that is moved for each input.
-            if let Some(deadline) =
-                deadline.filter(|it| timer.is_elapsed() || *it < timer.deadline())
-            {
-                timer.as_mut().reset(deadline);
-            }
-            tokio::select! {
-                biased;
-                _ = receiver.recv_many(&mut inputs, INPUT_COUNT_MAX) => {}
-                () = &mut timer, if deadline.is_some() => {}
-            }
-            self.gateway.handle_time(Instant::now());
-            let manifest = self.upstream.manifest();
-            if manifest != self.manifest {
-                self.manifest = manifest.clone();
-                self.gateway.handle_manifest(manifest);
-            }
-            inputs.drain(..).for_each(|input| self.handle_input(input));
-            self.gateway.flush();
-            while let Some(output) = self.gateway.poll_output() {
-                self.handle_output(output);
-            }
-            *self.statistics.lock() = self.gateway.get_statistics();
-            // A flush can take milliseconds, which Tokio's budget counts as one step.
-            tokio::task::yield_now().await;
-        }
-    }
-
-    fn handle_input(&mut self, input: Input) {
-        match input {
-            Input::Call(call, completions) => {
-                self.connections.entry(call.connection).or_insert(completions);
-                self.gateway.handle_call(*call);
-            }
-            Input::Disconnect(connection, calls) => {
-                self.connections.remove(&connection);
-                self.gateway.handle_disconnect(connection, &calls);
-            }
-            Input::Relayed(id, event) => match *event {
-                RelayEvent::Response(node, response) => {
-                    self.gateway.handle_response(id, node, response)
-                }
-                RelayEvent::Failed(shards, refusal) => {
-                    self.gateway.handle_failure(id, shards, refusal)
-                }
-            },
-        }
-    }
-
-    fn handle_output(&self, output: Output) {
-        match output {
-            Output::Deliver(delivery) => {
-                if let Some(completions) = self.connections.get(&delivery.connection) {
-                    drop(completions.send(Completion::Delivered(delivery)));
-                }
-            }
-            Output::Request(UpstreamRequest { id, class, deadline, forwarded }) => {
-                let inputs = self.inputs.clone();
-                let sink =
-                    Arc::new(move |event| drop(inputs.send(Input::Relayed(id, Box::new(event)))));
-                let request = Request::Forwarded(forwarded);
-                self.upstream.relay_request(RelayedRequest { class, deadline, request, sink });
-            }
-            Output::AvoidNode(node) => {
-                tracing::warn!(%node, "a node sent the gateway an invalid response");
-                self.upstream.avoid_node(node);
-            }
-        }
+        self.workers.iter().map(Worker::get_statistics).sum()
     }
 }

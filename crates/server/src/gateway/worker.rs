@@ -1,0 +1,167 @@
+//! The task that runs one [`Gateway`], with its own connections to the cells.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Instant;
+
+use freshledger_client::{Client, RelayEvent, RelayedRequest};
+use freshledger_gateway::{
+    CallId, ConnectionId, Gateway, IncomingCall, Output, RequestId, Statistics, UpstreamRequest,
+};
+use freshledger_protocol::SignedManifest;
+use freshledger_protocol::wire::Request;
+use freshledger_service::Completion;
+use freshledger_verifier::TrustedManifest;
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::sleep_until;
+
+use crate::events::CompletionSender;
+
+/// The inputs between two flushes.
+const INPUT_COUNT_MAX: usize = 256;
+
+/// Admission bounds the calls in the queue, and the gateway its own requests.
+pub(super) enum Input {
+    Call(Box<IncomingCall>, CompletionSender),
+    Disconnect(ConnectionId, Vec<CallId>),
+    Relayed(RequestId, Box<RelayEvent>),
+}
+
+pub(super) struct Worker {
+    inputs: UnboundedSender<Input>,
+    /// Until [`Self::spawn_task`] takes it.
+    receiver: Mutex<Option<UnboundedReceiver<Input>>>,
+    /// Chooses the connections to the cells. A node links each head to the last on its connection, so
+    /// workers cannot share them.
+    pub(super) upstream: Client,
+    statistics: Arc<Mutex<Statistics>>,
+}
+
+impl Worker {
+    pub(super) fn new(upstream: Client) -> Self {
+        let (inputs, receiver) = unbounded_channel();
+        Self { inputs, receiver: Mutex::new(Some(receiver)), upstream, statistics: Arc::default() }
+    }
+
+    /// `clients` get each newer manifest that this worker's finds.
+    pub(super) fn spawn_task(&self, clients: Vec<Client>) {
+        let manifest = self.upstream.manifest();
+        let driver = Driver {
+            gateway: Gateway::new(Instant::now(), manifest.clone()),
+            manifest,
+            upstream: self.upstream.clone(),
+            clients,
+            inputs: self.inputs.clone(),
+            connections: HashMap::new(),
+            statistics: Arc::clone(&self.statistics),
+        };
+        tokio::spawn(driver.run(self.receiver.lock().take().expect("a worker runs once")));
+    }
+
+    pub(super) fn send_input(&self, input: Input) {
+        drop(self.inputs.send(input));
+    }
+
+    pub(super) fn get_statistics(&self) -> Statistics {
+        *self.statistics.lock()
+    }
+}
+
+pub(super) fn update_manifests(clients: &[Client], manifest: &SignedManifest) {
+    if let Err(error) =
+        clients.iter().try_for_each(|client| client.update_manifest(manifest.clone()))
+    {
+        tracing::warn!(%error, "the gateway cannot adopt a manifest");
+    }
+}
+
+struct Driver {
+    gateway: Gateway,
+    manifest: TrustedManifest,
+    upstream: Client,
+    /// Those of all workers.
+    clients: Vec<Client>,
+    inputs: UnboundedSender<Input>,
+    connections: HashMap<ConnectionId, CompletionSender>,
+    statistics: Arc<Mutex<Statistics>>,
+}
+
+impl Driver {
+    async fn run(mut self, mut receiver: UnboundedReceiver<Input>) {
+        let (mut timer, mut inputs) = (pin!(sleep_until(Instant::now().into())), Vec::new());
+        loop {
+            let deadline = self.gateway.next_deadline().map(Into::into);
+            // A timer that fires early costs less than one that is moved for each input.
+            if let Some(deadline) =
+                deadline.filter(|it| timer.is_elapsed() || *it < timer.deadline())
+            {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                _ = receiver.recv_many(&mut inputs, INPUT_COUNT_MAX) => {}
+                () = &mut timer, if deadline.is_some() => {}
+            }
+            self.gateway.handle_time(Instant::now());
+            let manifest = self.upstream.manifest();
+            if manifest != self.manifest {
+                // Sessions take the links for their clients from the first of them.
+                update_manifests(&self.clients, manifest.signed());
+                self.manifest = manifest.clone();
+                self.gateway.handle_manifest(manifest);
+            }
+            inputs.drain(..).for_each(|input| self.handle_input(input));
+            self.gateway.flush();
+            while let Some(output) = self.gateway.poll_output() {
+                self.handle_output(output);
+            }
+            *self.statistics.lock() = self.gateway.get_statistics();
+            // A flush can take milliseconds, which Tokio's budget counts as one step.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::Call(call, completions) => {
+                self.connections.entry(call.connection).or_insert(completions);
+                self.gateway.handle_call(*call);
+            }
+            Input::Disconnect(connection, calls) => {
+                self.connections.remove(&connection);
+                self.gateway.handle_disconnect(connection, &calls);
+            }
+            Input::Relayed(id, event) => match *event {
+                RelayEvent::Response(node, response) => {
+                    self.gateway.handle_response(id, node, response)
+                }
+                RelayEvent::Failed(shards, refusal) => {
+                    self.gateway.handle_failure(id, shards, refusal)
+                }
+            },
+        }
+    }
+
+    fn handle_output(&self, output: Output) {
+        match output {
+            Output::Deliver(delivery) => {
+                if let Some(completions) = self.connections.get(&delivery.connection) {
+                    drop(completions.send(Completion::Delivered(delivery)));
+                }
+            }
+            Output::Request(UpstreamRequest { id, class, deadline, forwarded }) => {
+                let inputs = self.inputs.clone();
+                let sink =
+                    Arc::new(move |event| drop(inputs.send(Input::Relayed(id, Box::new(event)))));
+                let request = Request::Forwarded(forwarded);
+                self.upstream.relay_request(RelayedRequest { class, deadline, request, sink });
+            }
+            Output::AvoidNode(node) => {
+                tracing::warn!(%node, "a node sent the gateway an invalid response");
+                self.upstream.avoid_node(node);
+            }
+        }
+    }
+}
