@@ -18,7 +18,7 @@ pub struct ConnectionId(pub u64);
 pub struct CallId(pub u64);
 
 /// Identifies an [`UpstreamRequest`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct RequestId {
     pub(crate) round: u64,
     pub(crate) index: u32,

@@ -11,9 +11,12 @@ pub(crate) const ACTIVE_ROUND_COUNT_MAX: usize = 2;
 pub(crate) const PACED_STEP_COUNT: u32 = 3;
 /// A round starts this long after an active one, for each cell that the active one has opened.
 pub(crate) const ROUND_INTERVAL_PER_CELL: Duration = Duration::from_micros(250);
-/// A lane whose requests take longer than this has queues in its cells. Its rounds are then spaced by
-/// [`SPACING_FACTOR`] times the excess, because a cell's cost depends on their number.
-pub(crate) const UNLOADED_LATENCY: Duration = Duration::from_millis(2);
+/// A lane has queues in its cells if its mean latency exceeds twice its fastest certification by more
+/// than this. Its rounds are then spaced by [`SPACING_FACTOR`] times the excess, because a cell's cost
+/// depends on their number. A long round trip alone spaces nothing.
+pub(crate) const QUEUEING_MARGIN: Duration = Duration::from_millis(1);
+/// That fastest certification is one of about this many.
+pub(crate) const MINIMUM_SAMPLE_COUNT: u32 = 1_024;
 /// About twice the steps of a round, so that the calls which it has answered can join the next.
 pub(crate) const SPACING_FACTOR: u32 = 6;
 /// The longest such spacing.

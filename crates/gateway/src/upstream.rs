@@ -11,8 +11,9 @@ use freshledger_protocol::{Head, NodeId, Nonce, ShardId, ShardMask};
 use freshledger_verifier::{HeadTracker, SignatureCache, TrustedManifest, VerifyError};
 
 use crate::tuning::{
-    LATENCY_FACTOR, LATENCY_SAMPLE_COUNT, LATENESS_MARGIN, LOG_NODE_BYTES_MAX, SILENCE_TIMEOUT,
-    SPACING_FACTOR, SPACING_MAX, UNLOADED_LATENCY, VERIFICATION_INTERVAL,
+    LATENCY_FACTOR, LATENCY_SAMPLE_COUNT, LATENESS_MARGIN, LOG_NODE_BYTES_MAX,
+    MINIMUM_SAMPLE_COUNT, QUEUEING_MARGIN, SILENCE_TIMEOUT, SPACING_FACTOR, SPACING_MAX,
+    VERIFICATION_INTERVAL,
 };
 
 /// A cell's certificate with the heads that came with it. It proves any subset of them.
@@ -112,24 +113,35 @@ pub(crate) struct SentRequest {
     pub(crate) late_at: Instant,
 }
 
-/// The mean latency of a lane's requests.
+/// The latency of a lane's requests.
 #[derive(Default, Clone, Copy)]
-pub(crate) struct MeanLatency(Duration);
+pub(crate) struct LatencyEstimate {
+    mean: Duration,
+    /// The lowest recent latency of a certified request.
+    minimum: Option<Duration>,
+}
 
-impl MeanLatency {
+impl LatencyEstimate {
     pub(crate) fn compute_timeout(self) -> Duration {
-        LATENESS_MARGIN + LATENCY_FACTOR * self.0
+        LATENESS_MARGIN + LATENCY_FACTOR * self.mean
     }
 
     /// Returns the least time between two rounds that have several calls each.
     pub(crate) fn compute_spacing(self) -> Duration {
-        (SPACING_FACTOR * self.0.saturating_sub(UNLOADED_LATENCY)).min(SPACING_MAX)
+        // A request waits for its cell's running round, and then for its own.
+        let unloaded = 2 * self.minimum.unwrap_or(self.mean) + QUEUEING_MARGIN;
+        (SPACING_FACTOR * self.mean.saturating_sub(unloaded)).min(SPACING_MAX)
     }
 
     /// A late request counts like one that was just in time, so that a stall changes little.
     pub(crate) fn record_latency(&mut self, latency: Duration) {
         let latency = latency.min(self.compute_timeout());
-        self.0 = (self.0 * (LATENCY_SAMPLE_COUNT - 1) + latency) / LATENCY_SAMPLE_COUNT;
+        self.mean = (self.mean * (LATENCY_SAMPLE_COUNT - 1) + latency) / LATENCY_SAMPLE_COUNT;
+    }
+
+    pub(crate) fn record_certification(&mut self, latency: Duration) {
+        let aged = self.minimum.map(|minimum| minimum + minimum / MINIMUM_SAMPLE_COUNT);
+        self.minimum = Some(aged.map_or(latency, |aged| aged.min(latency)));
     }
 }
 

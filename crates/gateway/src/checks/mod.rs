@@ -29,7 +29,7 @@ use crate::tuning::{
     ACTIVE_ROUND_COUNT_MAX, ATTEMPT_COUNT_MAX, IMMEDIATE_ATTEMPT_COUNT, LATE_REQUEST_COUNT_MAX,
     ROUND_ITEM_COUNT_MAX, SPACED_CALL_COUNT_MIN, UNSPACED_ITEM_COUNT_PER_CELL,
 };
-use crate::upstream::MeanLatency;
+use crate::upstream::LatencyEstimate;
 use crate::{CallId, RequestId};
 
 #[derive(Default)]
@@ -39,7 +39,7 @@ struct Lane {
     delayed: Vec<Item>,
     /// The shards that new rounds skip.
     skipped_shards: ShardMask,
-    latency: MeanLatency,
+    latency: LatencyEstimate,
     /// Until then, only a long queue starts a round.
     spaced_until: Option<Instant>,
 }

@@ -21,7 +21,7 @@ use crate::tuning::{
     CELL_BYTES_MAX, OVERLOAD_RETRY_MS, PACED_STEP_COUNT, READ_BYTES, REQUEST_READ_COUNT_MAX,
     ROUND_BYTES_MAX, ROUND_INTERVAL_PER_CELL,
 };
-use crate::upstream::{MeanLatency, SentRequest};
+use crate::upstream::{LatencyEstimate, SentRequest};
 use crate::{CallId, ConnectionId, RequestId};
 
 /// One call's part in a round.
@@ -357,7 +357,7 @@ impl CheckRound {
         index: u32,
         node: NodeId,
         response: Response,
-        latency: &mut MeanLatency,
+        latency: &mut LatencyEstimate,
     ) -> Option<()> {
         let Some(position) = self.record_frame(context, index) else { return Some(()) };
         let proofs = match response {
@@ -369,7 +369,10 @@ impl CheckRound {
                 self.links.add_links(links);
                 return Some(());
             }
-            Response::Certified(response) => self.add_heads(context, position, node, response)?,
+            Response::Certified(response) => {
+                latency.record_certification(context.now - self.requests[position].sent_at);
+                self.add_heads(context, position, node, response)?
+            }
             Response::StateProofs(proofs, _) => proofs,
             _ => return Some(()),
         };

@@ -15,7 +15,7 @@ use self::round::{Item, ShardRound};
 use crate::checks::Checks;
 use crate::context::{Context, is_transient};
 use crate::tuning::{ATTEMPT_COUNT_MAX, CELL_REQUEST_COUNT_MAX, IMMEDIATE_ATTEMPT_COUNT};
-use crate::upstream::MeanLatency;
+use crate::upstream::LatencyEstimate;
 use crate::{CallId, RequestId};
 
 /// What the items of one request have in common. A cell may refuse a whole request for one write.
@@ -46,7 +46,7 @@ impl LaneKey {
 #[derive(Default)]
 struct Lane {
     queue: VecDeque<Item>,
-    latency: MeanLatency,
+    latency: LatencyEstimate,
 }
 
 #[derive(Default)]

@@ -169,21 +169,28 @@ fn call_above_the_size_of_a_round_and_of_a_request_is_answered() {
 }
 
 #[test]
-fn rounds_are_spaced_only_while_the_cells_are_slow_and_calls_are_many() {
+fn rounds_are_spaced_only_while_the_cells_have_queues_and_calls_are_many() {
     let (document, user) = (find_document(0, 0), find_user(0, 0));
-    // Returns the rounds for a call every `interval_ms` in 2 s, if the cell answers every `latency_ms`.
-    let count_rounds = |interval_ms: u64, latency_ms: u64| {
-        let mut harness = Harness::new();
+    // Returns the rounds for a call every `interval_ms` in 2 s. The first request takes `first_ms`,
+    // and each later one `later_ms`.
+    let count_rounds = |interval_ms: u64, first_ms: u64, later_ms: u64| {
+        let (mut harness, mut due_times) = (Harness::new(), std::collections::HashMap::new());
         for time_ms in 0..2_000 {
             if time_ms % interval_ms == 0 {
                 harness.start_checks(time_ms, &[(&document, &user)]);
             }
+            harness.flush();
+            for request in &harness.requests {
+                let latency_ms = if due_times.is_empty() { first_ms } else { later_ms };
+                due_times.entry(request.id).or_insert(time_ms + latency_ms);
+            }
+            harness.answer_requests(|it| due_times[&it.id] <= time_ms);
             harness.run_for(Duration::from_millis(1), |_| false);
-            harness.answer_requests(|_| time_ms % latency_ms == 0);
         }
         harness.gateway.get_statistics().round_count
     };
-    assert_eq!([count_rounds(4, 1), count_rounds(40, 30)], [500, 50]);
-    // Two rounds at a time would be about 130.
-    assert!(count_rounds(2, 30) < 100, "{} rounds", count_rounds(2, 30));
+    assert_eq!([count_rounds(4, 1, 1), count_rounds(40, 1, 30)], [500, 50]);
+    let (distant_count, congested_count) = (count_rounds(2, 30, 30), count_rounds(2, 1, 30));
+    assert!(distant_count >= 120, "{distant_count} rounds with a long round trip");
+    assert!(congested_count < 100, "{congested_count} rounds with queues");
 }
