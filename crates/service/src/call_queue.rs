@@ -117,11 +117,17 @@ impl<Address> CallQueue<Address> {
     }
 
     /// Returns the time until the next notice for a call. Each costs two packets, but a client notices a
-    /// silent node only then. It must still have time for another one.
+    /// silent node only then. It must still have time for another one, unless an overload has already
+    /// [postponed](Self::postpone_old_calls) its call behind all others.
     pub(crate) fn compute_notice_interval(&self, now: Instant, handle: RequestHandle) -> Duration {
-        let expires_at = (self.calls.get(&handle).zip(self.origin))
-            .map_or(now, |((_, keys), origin)| origin + keys[Order::Expiry as usize]);
-        ((expires_at - now) / 2).clamp(NOTICE_INTERVAL_MIN, NOTICE_INTERVAL_MAX)
+        let Some(((call, keys), origin)) = self.calls.get(&handle).zip(self.origin) else {
+            return NOTICE_INTERVAL_MIN;
+        };
+        let remaining = origin + keys[Order::Expiry as usize] - now;
+        let is_postponed =
+            self.is_refusing(now) && remaining <= compute_wait_timeout(call.header) / 2;
+        let interval = if is_postponed { remaining + SERVICE_TICK_INTERVAL } else { remaining / 2 };
+        interval.clamp(NOTICE_INTERVAL_MIN, NOTICE_INTERVAL_MAX)
     }
 
     pub(crate) fn remove_call(&mut self, handle: RequestHandle) -> Option<WaitingCall<Address>> {
