@@ -11,6 +11,17 @@ use crate::costs::{CALIBRATED_COSTS, DEFAULT_COSTS, ModelCosts};
 
 const SHARDS_PER_CELL: u32 = 22;
 
+/// How the clients reach the cells.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum ClientRoute {
+    /// Directly, as no node serves as a gateway
+    WithoutGateways,
+    /// As the client library chooses
+    Automatic,
+    /// Through a gateway
+    Gateway,
+}
+
 /// The parameters of a run. The defaults are one cell of the reference deployment, with all clients
 /// and a third of their load. Counts and rates are totals before the division by `scale`.
 #[derive(Debug, Clone, Copy, PartialEq, Parser)]
@@ -34,6 +45,9 @@ pub struct Config {
     /// Gives the clients no list of learners, so that voters redirect them
     #[arg(long = "discover-learners")]
     pub discovers_learners: bool,
+    /// Whether the nodes serve as gateways, and the clients use them
+    #[arg(long, value_enum, default_value = "without-gateways")]
+    pub route: ClientRoute,
     /// Machines that run the clients
     #[arg(long = "load-hosts", default_value_t = 16, value_parser = value_parser!(u32).range(1..=4_096))]
     pub load_host_count: u32,

@@ -56,6 +56,8 @@ pub(crate) const SIGNATURE_VERIFICATION: Duration = Duration::from_micros(38);
 pub(crate) const PROOF: Duration = Duration::from_nanos(2_100);
 /// Verifying 1,024 bytes of proofs.
 pub(crate) const PROOF_VERIFICATION_PER_KIB: Duration = Duration::from_micros(5);
+/// A gateway's evaluation and splitting of one read, apart from the verification of its proof.
+pub(crate) const GATEWAY_READ: Duration = Duration::from_micros(6);
 /// The core thread's work for one request.
 pub(crate) const CORE_REQUEST: Duration = Duration::from_micros(4);
 /// Applying one write on one replica.

@@ -19,6 +19,7 @@
 //! It does not model cache misses, checkpoints, snapshots, receive windows, the listen backlog, TLS
 //! between peers or manifest discovery.
 
+mod client_driver;
 mod config;
 mod costs;
 mod dataset;
@@ -33,7 +34,7 @@ mod summary;
 mod timeline;
 mod trace;
 
-pub use config::Config;
+pub use config::{ClientRoute, Config};
 pub use recording::{CallKind, CallSummary, Counter, Gauge, Recording, Utilization};
 pub use scenario::{Disturbance, DisturbanceKind, Fault, Plan, SLOW_NODE, Scenario, Slowdown};
 pub use simulation::run_simulation;

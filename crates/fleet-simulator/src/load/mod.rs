@@ -1,6 +1,5 @@
 //! A machine that runs a part of the fleet and of each herd. Arrivals are an open loop.
 
-mod client_driver;
 mod workload;
 
 use std::ops::Range;
@@ -10,8 +9,8 @@ use freshledger_protocol::NodeId;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use self::client_driver::ClientDriver;
-use self::workload::{CHECKS_PER_CALL, Call, Workload};
+use self::workload::{CHECKS_PER_CALL, Call, CallOutcome, Workload};
+use crate::client_driver::ClientDriver;
 use crate::deployment::{Deployment, get_machine_index};
 use crate::machine::{Input, Machine, RunQueue, sample_next_time, to_virtual_time};
 use crate::scenario::LOAD_START;
@@ -51,7 +50,7 @@ pub(crate) struct LoadHost<'a> {
     client_rng: SmallRng,
     streams: Vec<CallStream>,
     /// The first `fleet_size` belong to the fleet, and the others to herds.
-    clients: Vec<ClientDriver>,
+    clients: Vec<ClientDriver<CallOutcome>>,
     fleet_size: u32,
     run_queue: RunQueue<u32, Timer>,
     call_count: usize,

@@ -26,8 +26,11 @@ impl Link {
     }
 
     pub(super) fn compute_duration(config: &Config, packet: &Packet) -> Duration {
+        // A scaled run has as many rounds of gateways, with fewer reads in each.
+        let byte_count = packet.count_bytes() as u64
+            * u64::from(if packet.connection.is_upstream() { config.scale } else { 1 });
         let duration_ns = 1_000_000_000 / u64::from(config.packet_rate)
-            + 1_000 * packet.count_bytes() as u64 / u64::from(config.bandwidth_mb);
+            + 1_000 * byte_count / u64::from(config.bandwidth_mb);
         let scale = packet.get_weight(config.scale);
         Duration::from_nanos(duration_ns) * scale
     }

@@ -20,7 +20,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, Pareto};
 
 use self::link::Link;
-pub(crate) use self::packet::{ConnectionId, Message, Packet};
+pub(crate) use self::packet::{ConnectionId, GATEWAY_INDEX, Message, Packet};
 pub(crate) use self::run_queue::RunQueue;
 pub(crate) use self::shared_hosts::SharedHosts;
 use self::sockets::Socket;
@@ -73,7 +73,7 @@ impl PacketFilter {
 
 pub(crate) struct Machine<Timer> {
     pub(crate) config: Config,
-    index: u32,
+    pub(crate) index: u32,
     pub(crate) now: Duration,
     pub(crate) rng: SmallRng,
     /// Separate, so that two designs meet the same stalls under one seed.

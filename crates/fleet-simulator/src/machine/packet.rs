@@ -6,6 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshledger_protocol::schedule::{CallHeader, CallNotice};
 
+use crate::{Config, costs};
+
 /// The IP and TCP headers, with timestamps.
 pub(super) const HEADER_BYTES: usize = 52;
 /// A frame's length prefix and its TLS record.
@@ -19,6 +21,21 @@ pub(crate) struct ConnectionId {
     pub(super) serial_number: u32,
     /// The index of its client on that machine, or `None` between nodes.
     pub(crate) client_index: Option<u32>,
+}
+
+/// The `client_index` of a gateway's connections to the cells.
+pub(crate) const GATEWAY_INDEX: u32 = u32::MAX;
+
+impl ConnectionId {
+    /// Returns whether it is from a gateway to a cell. Timers, not the load, set the rate of its rounds.
+    pub(crate) fn is_upstream(self) -> bool {
+        self.client_index == Some(GATEWAY_INDEX)
+    }
+
+    /// Returns the CPU time of one of its frames, before the machine multiplies that by the scale.
+    pub(crate) fn scale_frame_time(self, config: &Config) -> Duration {
+        costs::FRAME / if self.is_upstream() { config.scale } else { 1 }
+    }
 }
 
 /// A unit of a connection's stream. Handshakes have their sizes and round trips, but no contents.
@@ -117,7 +134,11 @@ impl Packet {
     /// Returns how many packets of an unscaled run this one represents. Timers, not the load, set
     /// the rate of rounds, heartbeats and probes, so those are not scaled.
     pub(super) fn get_weight(&self, scale: u32) -> u32 {
-        if self.connection.client_index.is_some() { scale } else { 1 }
+        if self.connection.client_index.is_some() && !self.connection.is_upstream() {
+            scale
+        } else {
+            1
+        }
     }
 
     pub(super) fn is_syn(&self) -> bool {

@@ -43,10 +43,14 @@ impl<Task: Copy + Ord, Timer: Copy> RunQueue<Task, Timer> {
     }
 
     pub(crate) fn finish_task(&mut self, machine: &mut Machine<Timer>, cpu_time: Duration) {
+        self.finish_paced_task(machine, cpu_time + machine.config.get_costs().wakeup_cpu_time);
+    }
+
+    /// Like [`Self::finish_task`], for one that runs as often at any scale. Its wakeups are negligible.
+    pub(crate) fn finish_paced_task(&mut self, machine: &mut Machine<Timer>, cpu_time: Duration) {
         // The other threads have used a part of the time in which no task ran.
         let idle_time = machine.now.saturating_sub(self.busy_until);
         let preemption = std::mem::take(&mut machine.priority_cpu_time).saturating_sub(idle_time);
-        let cpu_time = cpu_time + machine.config.get_costs().wakeup_cpu_time;
         self.busy_until = machine.now + machine.scale_cpu_time(cpu_time) + preemption;
         self.is_active = !self.tasks.is_empty();
         if self.is_active {

@@ -8,20 +8,22 @@ use freshledger_merkle::log::{hash_leaf, prove_prefix};
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{CredentialRole, ShardId, ShardMask, encode};
-use freshledger_replica::ShardVersion;
+use freshledger_protocol::{CredentialRole, ShardId, ShardMask, SignedCredential, encode};
+use freshledger_replica::{ShardVersion, VerifiedCredential};
 use freshledger_service::{Answer, AnswerJob, Backend, Query, StageTimes};
 
 use super::storage::Storage;
 use crate::costs;
+use crate::deployment::VERIFIED_CREDENTIAL;
 
 /// The node as one run of one session sees it.
 pub(super) struct MeteredBackend<'a> {
     storage: &'a Storage,
     leased_shards: ShardMask,
-    path_padding_bytes: usize,
+    pub(super) path_padding_bytes: usize,
     /// Whether some answers need a disk read.
     pub(super) has_cold_pages: bool,
+    pub(super) is_gateway: bool,
     pub(super) cpu_time: Cell<Duration>,
     /// The padding of the proofs that are not yet in a frame.
     pub(super) padding_bytes: Cell<usize>,
@@ -39,6 +41,7 @@ impl<'a> MeteredBackend<'a> {
             leased_shards,
             path_padding_bytes,
             has_cold_pages: false,
+            is_gateway: false,
             cpu_time: Cell::default(),
             padding_bytes: Cell::new(0),
             restore_stages: RefCell::default(),
@@ -60,6 +63,14 @@ impl<'a> MeteredBackend<'a> {
 }
 
 impl Backend for MeteredBackend<'_> {
+    fn is_gateway(&self) -> bool {
+        self.is_gateway
+    }
+
+    fn authenticate(&self, _credential: SignedCredential) -> Option<VerifiedCredential> {
+        Some(VERIFIED_CREDENTIAL.clone())
+    }
+
     /// A run has one manifest.
     fn check_manifest_version(&self, _version: u64) -> Result<(), Refusal> {
         Ok(())

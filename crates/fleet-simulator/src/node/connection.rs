@@ -4,17 +4,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshledger_protocol::call::CallPart;
 use freshledger_protocol::schedule::CallNotice;
-use freshledger_protocol::wire::Response;
+use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{decode, encode};
 use freshledger_service::{
-    Action, AdmittedCall, AnswerJob, BatchId, Completion, Notification, QueuedCall, Service,
+    Action, AdmittedCall, AnswerJob, BatchId, Completion, Notification, Query, QueuedCall, Service,
     Session,
 };
 
 use super::backend::MeteredBackend;
 use super::core_thread::CoreThread;
 use super::events::{CoreInput, NodeMachine, Timer};
+use super::gateway::GatewayInput;
 use crate::deployment::VERIFIED_CREDENTIAL;
 use crate::machine::{ConnectionId, Message, Wakeup, to_instant, to_virtual_time};
 use crate::{Counter, costs};
@@ -29,6 +31,8 @@ pub(super) struct Connection {
     pub(super) completions: Vec<Completion>,
     /// The jobs that need the disk, which the owner drains.
     pub(super) disk_jobs: Vec<(BatchId, AnswerJob)>,
+    /// Likewise those for the gateway.
+    pub(super) gateway_inputs: Vec<GatewayInput>,
     pub(super) wakeup: Wakeup,
     pub(super) must_close: bool,
 }
@@ -47,11 +51,12 @@ impl Connection {
                 to_instant(machine.now),
                 service,
                 id,
-                Some(VERIFIED_CREDENTIAL.clone()),
+                (!id.is_upstream()).then(|| VERIFIED_CREDENTIAL.clone()),
             ),
             messages: VecDeque::new(),
             completions: Vec::new(),
             disk_jobs: Vec::new(),
+            gateway_inputs: Vec::new(),
             wakeup: Wakeup::default(),
             must_close: false,
         }
@@ -77,6 +82,10 @@ impl Connection {
                 Action::Certify(handle, request) => {
                     core.queue_input(machine, CoreInput::Request(handle, request, self.id));
                 }
+                Action::Query(handle, Query::RelayedConsistencyProof { shard, from, to }) => {
+                    let request = Request::GetConsistencyProof { shard, from, to };
+                    self.gateway_inputs.push(GatewayInput::Query(handle, request));
+                }
                 Action::Query(handle, query) => {
                     self.completions
                         .push(Completion::Answered(handle, backend.answer_query(query)));
@@ -84,7 +93,7 @@ impl Connection {
                 Action::ReadDisk(batch, job, ..) | Action::ProveBulk(batch, job, _) => {
                     self.disk_jobs.push((batch, job))
                 }
-                Action::Call(_) => unreachable!("the backend is no gateway"),
+                Action::Call(call) => self.gateway_inputs.push(GatewayInput::Call(Box::new(call))),
                 Action::Close => self.must_close = true,
             }
         }
@@ -151,7 +160,15 @@ impl Connection {
         call.into_iter().for_each(|call| self.session.adopt_call(to_instant(machine.now), call));
         backend.add_cpu_time(costs::TLS_HANDSHAKE);
         machine.add_count(Counter::Handshakes, 1);
-        let greeting = encode(&core.node.build_greeting()).into();
+        let mut greeting = core.node.build_greeting();
+        if backend.is_gateway {
+            // Each trailer of a greeting needs the earlier ones.
+            greeting.shares.get_or_insert_default();
+            greeting.has_complete_filter.get_or_insert(false);
+            greeting.learners.get_or_insert_default();
+            greeting.gateways = Some(Arc::default());
+        }
+        let greeting = encode(&greeting).into();
         machine.queue_message(self.id, Message::ServerHello(greeting));
     }
 
@@ -177,7 +194,7 @@ impl Connection {
                     }
                 }
                 Message::Frame { payload, .. } => {
-                    backend.add_cpu_time(costs::FRAME);
+                    backend.add_cpu_time(self.id.scale_frame_time(&machine.config));
                     let frame = decode(&payload).expect("a client's frame is well formed");
                     self.session.handle_request(
                         to_instant(machine.now),
@@ -205,8 +222,11 @@ impl Connection {
                 }
                 _ => {}
             }
-            backend.add_cpu_time(costs::FRAME);
-            let padding_bytes = backend.padding_bytes.take();
+            backend.add_cpu_time(self.id.scale_frame_time(&machine.config));
+            let mut padding_bytes = backend.padding_bytes.take();
+            if let Response::CallPart(part) = &frame.response {
+                padding_bytes += count_paths(part) * backend.path_padding_bytes / 2;
+            }
             let message = Message::Frame { payload: encode(&frame).into(), padding_bytes };
             machine.add_count(Counter::ResponseBytes, message.count_bytes() as u64);
             machine.queue_message(self.id, message);
@@ -214,9 +234,24 @@ impl Connection {
         machine.flush_socket(self.id);
     }
 
-    pub(super) fn cancel_requests(self, machine: &mut NodeMachine, core: &mut CoreThread) {
+    /// Returns what the gateway must drop.
+    pub(super) fn cancel_requests(
+        self,
+        machine: &mut NodeMachine,
+        core: &mut CoreThread,
+    ) -> Option<GatewayInput> {
         self.session
             .list_handles()
             .for_each(|handle| core.queue_input(machine, CoreInput::Cancel(handle)));
+        self.session.list_open_calls().map(|(id, calls)| GatewayInput::Disconnect(id, calls))
     }
+}
+
+/// Counts two for each path of a state tree in `part`, and one for each of a log, as the backend does.
+fn count_paths(part: &CallPart) -> usize {
+    let answers = part.heads.iter().flat_map(|response| &response.answers);
+    let answer_counts = answers.map(|answer| {
+        1 + answer.write_leaf_indexes.len() + 2 * usize::from(!answer.state_proof.is_empty())
+    });
+    answer_counts.chain(part.proofs.iter().map(|proof| 2 * proof.reads.len())).sum()
 }

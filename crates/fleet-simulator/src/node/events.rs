@@ -14,6 +14,7 @@ pub(crate) enum Timer {
     RunCore,
     RunSession,
     WakeSession(ConnectionId),
+    WakeGateway,
     TickService,
     FinishSync,
     FinishDiskRead,

@@ -4,6 +4,7 @@ mod backend;
 mod connection;
 mod core_thread;
 mod events;
+mod gateway;
 mod process;
 mod storage;
 

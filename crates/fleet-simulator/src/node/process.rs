@@ -12,16 +12,24 @@ use super::backend::MeteredBackend;
 use super::connection::Connection;
 use super::core_thread::CoreThread;
 use super::events::{CoreInput, NodeMachine, Timer};
+use super::gateway::{GatewayInput, GatewayTask};
 use super::storage::{Storage, get_disk_time};
 use crate::deployment::Deployment;
 use crate::machine::{ConnectionId, Message, RunQueue, SocketEvent, to_instant};
-use crate::{Gauge, Slowdown};
+use crate::{ClientRoute, Gauge, Slowdown};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Task {
+    Session(ConnectionId),
+    Gateway,
+}
 
 pub(super) struct Process {
     core: CoreThread,
     service: Arc<Service<ConnectionId>>,
     connections: BTreeMap<ConnectionId, Box<Connection>>,
-    run_queue: RunQueue<ConnectionId, Timer>,
+    run_queue: RunQueue<Task, Timer>,
+    gateway: Option<GatewayTask>,
     /// The unfinished reads with their results, oldest first.
     disk_reads: VecDeque<(ConnectionId, Completion, Option<DiskRead<ConnectionId>>)>,
     /// As of the core's last batch.
@@ -49,6 +57,8 @@ impl Process {
             service: Arc::new(service.with_window_divisor(machine.config.scale as usize)),
             connections: BTreeMap::new(),
             run_queue: RunQueue::new(Timer::RunSession),
+            gateway: (machine.config.route != ClientRoute::WithoutGateways)
+                .then(|| GatewayTask::new(machine, deployment, id)),
             disk_reads: VecDeque::new(),
             leased_shards: ShardMask::EMPTY,
             path_padding_bytes: deployment.dataset.path_padding_bytes,
@@ -64,11 +74,20 @@ impl Process {
         match timer {
             Timer::UpdateFaults | Timer::Resume => {}
             Timer::RunCore => self.run_core(machine, storage),
-            Timer::RunSession => self.run_session(machine, storage),
+            Timer::RunSession => match self.run_queue.start_task() {
+                Task::Session(id) => self.run_session(machine, storage, id),
+                Task::Gateway => self.run_gateway(machine),
+            },
+            Timer::WakeGateway => {
+                if self.gateway.as_mut().is_some_and(|gateway| gateway.wakeup.take_due(machine.now))
+                {
+                    self.run_queue.wake_task(machine, Task::Gateway);
+                }
+            }
             Timer::WakeSession(id) => {
                 let connection = self.connections.get_mut(&id);
                 if connection.is_some_and(|connection| connection.wakeup.take_due(machine.now)) {
-                    self.run_queue.wake_task(machine, id);
+                    self.run_queue.wake_task(machine, Task::Session(id));
                 }
             }
             Timer::TickService => self.tick_service(machine),
@@ -97,6 +116,12 @@ impl Process {
     ) {
         match event {
             _ if id.client_index.is_none() => self.core.handle_socket_event(machine, id, event),
+            _ if let Some(gateway) =
+                self.gateway.as_mut().filter(|_| id.initiator == machine.index) =>
+            {
+                gateway.upstream.socket_events.push((id, event));
+                self.run_queue.wake_task(machine, Task::Gateway);
+            }
             SocketEvent::Received(Message::Syn) => {}
             SocketEvent::Received(message) => {
                 let accept_connection =
@@ -106,9 +131,9 @@ impl Process {
                     .or_insert_with(accept_connection)
                     .messages
                     .push_back(message);
-                self.run_queue.wake_task(machine, id);
+                self.run_queue.wake_task(machine, Task::Session(id));
             }
-            SocketEvent::Writable => self.run_queue.wake_task(machine, id),
+            SocketEvent::Writable => self.run_queue.wake_task(machine, Task::Session(id)),
             SocketEvent::Closed => self.close_connection(machine, id),
         }
     }
@@ -134,9 +159,9 @@ impl Process {
         }
     }
 
-    fn run_session(&mut self, machine: &mut NodeMachine, storage: &Storage) {
-        let id = self.run_queue.start_task();
+    fn run_session(&mut self, machine: &mut NodeMachine, storage: &Storage, id: ConnectionId) {
         let mut backend = MeteredBackend::new(storage, self.leased_shards, self.path_padding_bytes);
+        backend.is_gateway = self.gateway.is_some();
         backend.has_cold_pages =
             matches!(machine.slowdown, Some(Slowdown::SlowDisk | Slowdown::HungDisk));
         if let Some(connection) = self.connections.get_mut(&id) {
@@ -147,10 +172,15 @@ impl Process {
                 self.disk_reads.push_back((id, result, read));
                 machine.schedule_timer(machine.now + get_disk_time(machine), Timer::FinishDiskRead);
             }
-            if connection.must_close {
+            let (must_close, has_input) =
+                (connection.must_close, !connection.completions.is_empty());
+            for input in std::mem::take(&mut connection.gateway_inputs) {
+                self.queue_gateway_input(machine, id, input);
+            }
+            if must_close {
                 self.close_connection(machine, id);
-            } else if !connection.completions.is_empty() {
-                self.run_queue.wake_task(machine, id);
+            } else if has_input {
+                self.run_queue.wake_task(machine, Task::Session(id));
             }
         }
         if machine.config.is_traced {
@@ -158,7 +188,31 @@ impl Process {
                 backend.restore_stages.take().into_iter().map(|times| (machine.now, times));
             machine.recording.restore_stages.extend(stages);
         }
-        self.run_queue.finish_task(machine, backend.cpu_time.get());
+        match id.is_upstream() {
+            true => self.run_queue.finish_paced_task(machine, backend.cpu_time.get()),
+            false => self.run_queue.finish_task(machine, backend.cpu_time.get()),
+        }
+    }
+
+    fn queue_gateway_input(
+        &mut self,
+        machine: &mut NodeMachine,
+        id: ConnectionId,
+        input: GatewayInput,
+    ) {
+        if let Some(gateway) = &mut self.gateway {
+            gateway.inputs.push((id, input));
+            self.run_queue.wake_task(machine, Task::Gateway);
+        }
+    }
+
+    fn run_gateway(&mut self, machine: &mut NodeMachine) {
+        let gateway = self.gateway.as_mut().expect("only a gateway wakes this task");
+        let cpu_time = gateway.run_until_idle(machine);
+        for (id, completion) in std::mem::take(&mut gateway.completions) {
+            self.queue_completion(machine, id, completion);
+        }
+        self.run_queue.finish_paced_task(machine, cpu_time);
     }
 
     fn tick_service(&mut self, machine: &mut NodeMachine) {
@@ -189,14 +243,16 @@ impl Process {
     ) {
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.completions.push(completion);
-            self.run_queue.wake_task(machine, id);
+            self.run_queue.wake_task(machine, Task::Session(id));
         }
     }
 
     fn close_connection(&mut self, machine: &mut NodeMachine, id: ConnectionId) {
         machine.close_connection(id);
-        if let Some(connection) = self.connections.remove(&id) {
-            connection.cancel_requests(machine, &mut self.core);
+        if let Some(connection) = self.connections.remove(&id)
+            && let Some(input) = connection.cancel_requests(machine, &mut self.core)
+        {
+            self.queue_gateway_input(machine, id, input);
         }
         self.deliver_notifications(machine);
     }

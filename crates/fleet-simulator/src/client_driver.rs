@@ -3,29 +3,31 @@
 use std::time::Duration;
 
 use freshledger_client::engine::Action;
-use freshledger_client::{ClientOptions, ClientParts, SavedHeads};
+use freshledger_client::{ClientOptions, ClientParts, Route, RouteHints, SavedHeads};
 use freshledger_protocol::{NodeId, decode};
 use freshledger_simulator::virtual_client::VirtualClient;
 
-use super::workload::CallOutcome;
 use crate::deployment::{Deployment, get_machine_index};
 use crate::machine::{ConnectionId, Machine, Message, SocketEvent, Wakeup, to_instant};
-use crate::{Counter, SLOW_NODE, costs};
+use crate::{ClientRoute, Counter, SLOW_NODE, costs};
 
-pub(super) struct ClientDriver {
+pub(crate) struct ClientDriver<Outcome> {
     index: u32,
-    pub(super) executor: VirtualClient<CallOutcome>,
+    pub(crate) executor: VirtualClient<Outcome>,
     connections: Vec<(NodeId, ConnectionId)>,
-    pub(super) socket_events: Vec<(ConnectionId, SocketEvent)>,
-    pub(super) wakeup: Wakeup,
+    pub(crate) socket_events: Vec<(ConnectionId, SocketEvent)>,
+    pub(crate) wakeup: Wakeup,
     /// The node of the last certified response before the warmup's end, or else of the first handshake.
-    pub(super) first_node: Option<NodeId>,
+    pub(crate) first_node: Option<NodeId>,
+    /// The node whose gateway it serves.
+    pub(crate) own_node: Option<NodeId>,
+    has_refused_connect: bool,
     /// The cost of the present run.
     cpu_time: Duration,
 }
 
-impl ClientDriver {
-    pub(super) fn new<Timer>(
+impl<Outcome> ClientDriver<Outcome> {
+    pub(crate) fn new<Timer>(
         machine: &Machine<Timer>,
         deployment: &Deployment,
         index: u32,
@@ -40,6 +42,12 @@ impl ClientDriver {
         if !machine.config.discovers_learners {
             executor.client.add_learners(&deployment.learners.learners);
         }
+        if machine.config.route != ClientRoute::WithoutGateways {
+            executor.client.add_route_hints(&RouteHints::default());
+        }
+        if machine.config.route == ClientRoute::Gateway {
+            executor.client.set_route(Route::Gateway);
+        }
         Self {
             index,
             executor,
@@ -47,12 +55,14 @@ impl ClientDriver {
             socket_events: Vec::new(),
             wakeup: Wakeup::default(),
             first_node: None,
+            own_node: None,
+            has_refused_connect: false,
             cpu_time: Duration::ZERO,
         }
     }
 
     /// Runs until the calls and the engine all wait. Returns the CPU time.
-    pub(super) fn run_until_idle<Timer>(&mut self, machine: &mut Machine<Timer>) -> Duration {
+    pub(crate) fn run_until_idle<Timer>(&mut self, machine: &mut Machine<Timer>) -> Duration {
         let before = self.executor.client.statistics();
         self.executor.handle_time(to_instant(machine.now));
         for (connection, event) in std::mem::take(&mut self.socket_events) {
@@ -61,6 +71,9 @@ impl ClientDriver {
         self.executor.flush();
         while let Some(action) = self.executor.engine.poll_action() {
             self.execute_action(machine, action);
+        }
+        if std::mem::take(&mut self.has_refused_connect) {
+            self.cpu_time = self.run_until_idle(machine);
         }
         self.connections.iter().for_each(|(_, connection)| machine.flush_socket(*connection));
 
@@ -98,7 +111,8 @@ impl ClientDriver {
             }
             SocketEvent::Received(Message::Frame { payload, padding_bytes }) => {
                 let kib_count = (payload.len() + padding_bytes) as u32 / 1_024;
-                self.cpu_time += costs::FRAME + costs::PROOF_VERIFICATION_PER_KIB * kib_count;
+                self.cpu_time += connection.scale_frame_time(&machine.config)
+                    + costs::PROOF_VERIFICATION_PER_KIB * kib_count;
                 if let Some(response) = self.executor.engine.handle_frame(node, &payload) {
                     self.executor.engine.handle_verified(response.verify());
                     if machine.now < machine.config.warmup {
@@ -116,6 +130,10 @@ impl ClientDriver {
 
     fn execute_action<Timer>(&mut self, machine: &mut Machine<Timer>, action: Action) {
         match action {
+            Action::Connect(node, _) if Some(node) == self.own_node => {
+                self.executor.engine.handle_failure(node, "a machine has no loopback");
+                self.has_refused_connect = true;
+            }
             Action::Connect(node, _) => {
                 let connection = machine.open_connection(get_machine_index(node), Some(self.index));
                 self.connections.push((node, connection));
@@ -154,7 +172,7 @@ impl ClientDriver {
         message: Message,
     ) {
         if let Some((_, connection)) = self.connections.iter().find(|(other, _)| *other == node) {
-            self.cpu_time += costs::FRAME;
+            self.cpu_time += connection.scale_frame_time(&machine.config);
             machine.queue_message(*connection, message);
         }
     }
