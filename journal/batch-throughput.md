@@ -17,7 +17,7 @@ The second request is not the regression: `dddd2cd` also takes 1.96 requests for
 | Option | Decision |
 | --- | --- |
 | A batch reads all marks on a few shards, as a restore does | Not built. One unavailable shard would fail the checks of other shards. |
-| **A: the client keeps the proven buckets, under the filter's hash** | Kept. Every proof of a document already holds that hash. [`filter_cache.rs`](../crates/planner/src/filter_cache.rs) has the argument. |
+| **A: the client keeps the proven buckets, under the filter's hash** | Kept. Every proof of a document already holds that hash. `filter_cache.rs`, since deleted with the account filter, had the argument. |
 | A node proves its cell's memberships under the first certificate | Not built. It changes the wire format. The profile suggests a gain of 25 to 40%, which would not reach 3 times etcd. |
 
 A costs a client at most 1,024 buckets, about 600 KB. After a deletion or suspension, the checks that relied on the old filter repeat their first step.

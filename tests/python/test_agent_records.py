@@ -121,6 +121,6 @@ def test_subgroups_restrictions_and_blocks_decide_checks(agent: Agent, document:
     agent.post("/v1/write", 400, **build_write(document, restriction | {"no_inherit": "false"}))
     agent.post("/v1/write", **build_write(document, *changes))
     assert agent.post("/v1/document-status", document=document)["no_inherit"] is True
-    lines = agent.post("/v1/changes", since=cursor)
+    lines = agent.post("/v1/changes", since=cursor, all=True)
     assert changes in [line.get("changes") for line in lines]
     assert "add_reverse" in [line.get("operation") for line in lines]
