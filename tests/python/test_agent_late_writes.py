@@ -157,6 +157,8 @@ def test_every_write_takes_a_deadline(agent, document):
     requests = {
         "/v1/grant": access | {"role": "viewer"},
         "/v1/revoke": access,
+        "/v1/block": access,
+        "/v1/unblock": access,
         "/v1/group/add": member,
         "/v1/group/remove": member,
         "/v1/write": write,

@@ -173,7 +173,8 @@ fn narrowing_is_refused_if_stray_characters_would_make_it_miss() {
         }
     }
     cluster.run_json("revoke plan user:zoe\u{308}").expect_error(2, "nothing was written");
-    assert_eq!(cluster.run_successfully("heads")["heads"][0]["size"], 4);
+    // The 4 setup writes and the `AddReverse` of `group add`.
+    assert_eq!(cluster.run_successfully("heads")["heads"][0]["size"], 5);
 }
 
 #[test]
