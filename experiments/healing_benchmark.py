@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures how local cells heal under load. Each mode prints one JSON line.
 
-zone:   warm spares replace a zone during a herd, and a third voter of each cell is then killed.
+zone:   spares replace a zone during a herd, and a third voter of each cell is then killed.
 copy:   an empty spare replaces a killed voter, beside steady checks and writes.
 replay: herds restore with a manifest that is --changes replacements old, and with the current one.
 """
@@ -10,7 +10,6 @@ import argparse
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import tempfile
@@ -23,7 +22,7 @@ CELL_SIZE = 5
 POLL_SECONDS = 0.1
 HEALING_TIMEOUT_SECONDS = 300
 LOAD_START_SECONDS = 10
-REPORT_KEYS = ["p50_ms", "p99_ms", "max_ms", "failed_count", "longest_shard_gap_ms", "wrong_count"]
+REPORT_KEYS = ["p50_ms", "p99_ms", "max_ms", "failed_count", "longest_shard_gap_ms", "retry_count", "request_count", "wrong_count"]
 
 
 def fetch_page(node: dict[str, Any], path: str) -> str:
@@ -73,11 +72,10 @@ class Cluster:
         command = [program, "cluster", *map(str, arguments), "--dir", self.directory, "--json"]
         return json.loads(subprocess.check_output(command))
 
-    def start_bench(self, *arguments: object, config: Path | None = None) -> Any:
+    def start_bench(self, *arguments: object) -> Any:
         command = [self.options.binaries / "freshledger-bench", *map(str, arguments), "--json"]
-        config = config or self.directory / "client.toml"
-        command += ["--config", config, "--records", self.options.records]
-        return subprocess.Popen(command, stdout=subprocess.PIPE)
+        command += ["--config", self.directory / "client.toml", "--records", self.options.records]
+        return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def start_load(self, *arguments: object) -> Any:
         """Starts a benchmark beside the writes, and returns when its measured time begins."""
@@ -101,9 +99,10 @@ def measure_zone_loss(cluster: Cluster) -> dict[str, Any]:
     zones = sorted({voter["zone"] for voter in voters})
     for cell in range(options.cells):
         for zone in zones:
-            cluster.run_command("add-spare", "--cell", cell, "--zone", zone)
+            cell_options = [] if options.empty else ["--cell", cell]
+            cluster.run_command("add-spare", *cell_options, "--zone", zone)
     spares = cluster.list_nodes("spare")
-    wait_for_state(spares, ["ready"], len(spares))
+    wait_for_state(spares, ["ready", "empty"], len(spares))
     lost_nodes = [node for node in voters + spares if node["zone"] == zones[0]]
     survivors = [voter for voter in voters if voter not in lost_nodes]
     herd = cluster.start_load(
@@ -151,16 +150,22 @@ def measure_copy(cluster: Cluster) -> dict[str, Any]:
 
 
 def measure_old_manifest(cluster: Cluster) -> dict[str, Any]:
-    old_directory = cluster.directory.with_name("old")
-    shutil.copytree(cluster.directory, old_directory, ignore=shutil.ignore_patterns("nodes"))
+    def prepare_herd() -> Any:
+        """Returns a herd whose backups have the present manifest and heads."""
+        arguments = ["herd", "--clients", cluster.options.herd_clients, "--write-rate", 0]
+        window = f"{cluster.options.seconds}s"
+        herd = cluster.start_bench(*arguments, "--arrival-window", window, "--wait-for-start")
+        herd.stdout.readline()
+        return herd
+
+    old_herds = [prepare_herd() for _ in range(3)]
     for _ in range(cluster.options.changes):
         cluster.run_command("replace", "--node", cluster.list_nodes("voter")[-1]["id"])
-    arguments = ["herd", "--clients", cluster.options.herd_clients, "--write-rate", 0]
-    arguments += ["--arrival-window", f"{cluster.options.seconds}s"]
     result: dict[str, Any] = {"old": [], "current": []}
-    for name, directory in [("old", old_directory), ("current", cluster.directory)] * 3:
-        herd = cluster.start_bench(*arguments, config=directory / "client.toml")
-        result[name].append(summarize_load(herd))
+    for old_herd in old_herds:
+        for name, herd in [("old", old_herd), ("current", prepare_herd())]:
+            herd.stdin.write(f"{int(time.time()) + 2}\n".encode())
+            result[name].append(summarize_load(herd))
     return result
 
 
@@ -172,6 +177,7 @@ def main() -> None:
     parser.add_argument("mode", choices=MODES)
     parser.add_argument("binaries", type=Path, help="the directory of both programs")
     parser.add_argument("--records", default="2000000")
+    parser.add_argument("--empty", action="store_true", help="replace a zone by empty spares")
     for name, default in [
         ("cells", 3),
         ("herd-clients", 12_000),

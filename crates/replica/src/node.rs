@@ -386,7 +386,7 @@ impl Node {
         coordinator.retain_shards(ShardMask::EMPTY);
         coordinator.flush(follower, outputs);
         let voter = Voter::new(startup, self.tuning);
-        self.role = Role::Voter(voter.expect("the root key signs one key for each id"));
+        self.role = Role::Voter(voter.expect("the cell has admitted this key"));
         self.flush(outputs);
     }
 

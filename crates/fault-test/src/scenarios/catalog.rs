@@ -154,7 +154,7 @@ pub enum Scenario {
     StoppedClocks,
     /// With warm spares, lose a zone, reboot a third node, return the zone and lose another; runs late
     HealZones,
-    /// With a warm spare, pause and restart members and flap a link; runs late
+    /// With a warm spare, pause and restart members, flap a link and hang a disk; runs late
     HealDisturbances,
     /// Kill a voter, and cut the power of the empty spare that replaces it; runs late
     HealWithEmptySpare,

@@ -12,6 +12,7 @@ use freshledger_protocol::{Cell, HostRole, HostState, NodeId};
 use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until, wait_with_timeout};
 use super::probes::{DENIED, REVOCATION};
 use crate::history::{Condition, Effect, Event, Fault};
+use crate::injection::DiskMode;
 
 /// A spare restores the spread once it has been ready for 120 s, if its host was retired today.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(600);
@@ -157,6 +158,7 @@ pub(super) fn lose_zones(harness: &mut Harness) -> Result<()> {
 }
 
 /// A short pause, a rolling restart and a flapping link cause no replacement, and a slower flap one.
+/// That successor is replaced in turn when its disk hangs.
 pub(super) fn disturb_members(harness: &mut Harness) -> Result<()> {
     let (cell, voters) = (harness.fetch_cell()?, harness.shuffle_members());
     let member = cell.members.iter().find(|member| member.id.to_host() == voters[0]);
@@ -198,6 +200,12 @@ pub(super) fn disturb_members(harness: &mut Harness) -> Result<()> {
     })?;
     let replacements = &harness.fetch_cell()?.replacements[cell.replacements.len()..];
     ensure!(replacements.len() == 1, "one flapping link caused {replacements:?}");
+    harness.run_step("disturbance/hung-disk", |harness| {
+        harness.set_disk_mode(&[spare], DiskMode::Hung)?;
+        harness.wait_until_healed(&[spare])?;
+        harness.set_disk_mode(&[spare], DiskMode::Healthy)?;
+        harness.wait_until_state(spare, HostState::Ready)
+    })?;
     harness.remove_spares()
 }
 

@@ -17,7 +17,7 @@ use super::Purpose;
 use crate::context::NodeContext;
 use crate::events::Event;
 
-const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn watch_for_links(context: Arc<NodeContext>) {

@@ -142,6 +142,26 @@ fn pauses_a_flapping_link_a_total_partition_and_a_rolling_restart_replace_nobody
 }
 
 #[test]
+fn a_spare_whose_log_has_diverged_is_not_ready_and_does_not_vote_even_if_it_is_admitted()
+-> ScriptResult {
+    let mut world = start_with_spares(1)?;
+    world.inject_fault(Fault::CorruptLogRoots(6))?;
+    complete_change(&mut world, &[1], build_revocation())?;
+    crash_nodes(&mut world, &[5])?;
+    world.run_for(20 * SECOND)?;
+    assert_eq!(world.find_host_state(6), Some(HostState::Copying));
+    assert_eq!(find_blocker(&world, 1), Some(HealingBlocker::NoSpare));
+
+    let replacement = world.build_replacement(5, 6);
+    world.submit_change(1, &replacement).unwrap();
+    world.run_for(20 * SECOND)?;
+    assert_eq!(list_retirements(&world), [(5, Operator)]);
+    assert_eq!(world.find_host_state(6), Some(HostState::Copying));
+    assert_eq!(run_check(&mut world, &[1])?, DENIED);
+    Ok(())
+}
+
+#[test]
 fn repeated_outages_use_up_the_tokens_and_no_more() -> ScriptResult {
     let mut world = start_with_spares(1)?;
     for _ in 0..10 {

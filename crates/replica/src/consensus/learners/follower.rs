@@ -476,15 +476,18 @@ impl Follower {
             outputs.push(Output::StoreManifest(Box::new(self.manifest.clone())));
         }
         let is_following = self.is_following();
-        let Self { feed, outbox, shards, sources, voters, tick, .. } = self;
+        let Self { feed, outbox, shards, sources, voters, spare, tick, .. } = self;
         feed.send_entries(outbox, |id| {
             let shard = &shards[&id];
             (!shard.has_diverged).then(|| (&shard.log, shard.get_cursor().last_index))
         });
         outbox.emit_frames(self.format_version, outputs);
         for (&id, shard) in shards.iter_mut().filter(|_| is_following) {
-            let choose_voter =
-                || voters.choose_snapshot_source(id, *tick).unwrap_or(sources.delegate);
+            // A learner can wait, so it copies within its zone.
+            let choose_voter = || {
+                let source = spare.as_ref().and_then(|_| voters.choose_snapshot_source(id, *tick));
+                source.unwrap_or(sources.delegate)
+            };
             outputs.extend(shard.poll_output(choose_voter, *tick));
         }
     }

@@ -27,7 +27,8 @@ impl Consensus {
         if cell.find_member(from).is_some() || cell.find_member_of_any_epoch(from).is_none() {
             return;
         }
-        let is_signing = cell.shards.iter().all(|shard| self.is_active(shard));
+        let is_signing = cell.shards.iter().all(|shard| self.is_active(shard))
+            && self.get_fenced_shards().is_empty();
         let context = &mut self.context;
         if epoch < context.cell.epoch {
             context.learners.send_manifest(from, &context.manifest);

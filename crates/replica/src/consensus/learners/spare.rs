@@ -136,11 +136,17 @@ impl Follower {
     /// Takes the next step of a promotion, and returns whether [`Self::build_voter_startup`] is next.
     pub(crate) fn advance_promotion(&mut self) -> bool {
         // The cell replaces a diverged one again. Its data stays, since it may hold lost writes.
-        if !self.is_admitted() || self.shards.values().any(|shard| shard.has_diverged) {
-            return false;
-        }
-        // A failed transfer can leave a shard without a usable state. A start opens its checkpoint.
-        if self.shards.values().any(|shard| shard.is_fetching()) {
+        let is_due = self.is_admitted() && self.shards.values().all(|shard| !shard.has_diverged);
+        let Some(spare) = self.spare.as_mut().filter(|_| is_due) else { return false };
+        // A failed transfer can leave a shard without a usable state, a follower drops the shards that
+        // its cell hands over, and a voter needs the admitted key. A start opens or checks all of those.
+        let (manifest, member) =
+            (self.manifest.get_unverified(), &spare.identity.get_unverified().member);
+        if self.shards.values().any(|shard| shard.is_fetching())
+            || self.cell_index.map(|index| manifest.get_hosted_shards(index))
+                != Some(self.cell.shards)
+            || self.cell.find_member_of_any_epoch(self.node) != Some(member)
+        {
             self.host_action = Some(HostAction::Restart);
             return false;
         }
@@ -149,7 +155,6 @@ impl Follower {
         }
         // A voter's WAL begins at its checkpoints, so they must be durable before it acknowledges.
         let is_saved = self.shards.values().all(|shard| shard.is_saved());
-        let spare = self.spare.as_mut().expect("only a spare is admitted");
         if !is_saved && self.tick >= spare.checkpoint_tick {
             spare.checkpoint_tick = self.tick + ELECTION_TICKS;
             self.host_action = Some(HostAction::SaveCheckpoints);
