@@ -22,7 +22,16 @@ CELL_SIZE = 5
 POLL_SECONDS = 0.1
 HEALING_TIMEOUT_SECONDS = 300
 LOAD_START_SECONDS = 10
-REPORT_KEYS = ["p50_ms", "p99_ms", "max_ms", "failed_count", "longest_shard_gap_ms", "retry_count", "request_count", "wrong_count"]
+REPORT_KEYS = [
+    "p50_ms",
+    "p99_ms",
+    "max_ms",
+    "failed_count",
+    "longest_shard_gap_ms",
+    "retry_count",
+    "request_count",
+    "wrong_count",
+]
 
 
 def fetch_page(node: dict[str, Any], path: str) -> str:

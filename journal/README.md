@@ -86,6 +86,7 @@ An entry whose decision was replaced says so below its title.
 - [page-relocation](page-relocation.md): extents of two slots, pages that leave sparse extents, and shorter ids.
 - [node-memory](node-memory.md): the memory beyond the cache, and the default cache size.
 - [full-disk](full-disk.md): who refuses growth, snapshots that fit, and a restart on a full disk.
+- [spares](spares.md): a host's changes of role without an operator, and the measured healing.
 - [rebuild](rebuild.md): copying a verified replica from peers.
 - [backfill](backfill.md): when a rebuilt replica's disk stops counting as bad.
 

@@ -1,6 +1,6 @@
 # Design: membership in the log, and spares
 
-Built, with the changes in [membership-checks](membership-checks.md). It includes the corrections of [two reviews](design-reviews.md). Figures marked *counted* are computed, not measured. The promises, R1 to R7 and the fault model are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
+Built, with the changes in [membership-checks](membership-checks.md) and [spares](spares.md). It includes the corrections of [two reviews](design-reviews.md). Figures marked *counted* are computed, not measured. The promises, R1 to R7 and the fault model are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
 
 ## Problem
 
@@ -40,7 +40,7 @@ Commands enroll gateways and empty spares, and remove hosts, in every cell, and 
 2. Each member that is past log recovery, is not fenced and has **applied** the leaf signs the transition, while three remaining members are active. It sends `TransitionSignature(epoch, signature)` to its peers with each heartbeat, until it holds the link.
 3. Whoever has three signatures holds the link. It adopts the link exactly as it adopts a manifest today: it stores it in its WAL, stops signing for the old epoch, and passes it to peers, spares and gateways.
 4. Each shard commits `LinkEpoch`, and then its activation with three old members' statements. Requests wait for about two commits and a round trip, instead of being refused.
-5. The spare adopts the link and becomes a voter with a damaged disk. It compares its heads with a voter's, as `promotion.rs` does, and runs log recovery and ReadIndex catch-up. It keeps its process, shard stores and page cache.
+5. The spare adopts the link and becomes a voter with a damaged disk. It checkpoints its shards, and runs log recovery and ReadIndex catch-up. It keeps its process, shard stores and page cache.
 
 Every step resumes after a crash. A decision is final. If fewer than three recovered members remain within steps 2 to 5, the cell waits. `cluster replace` becomes `add-spare`, a `Remove` of the old host, and an admin's request for step 1, so that host's unused identities cannot return.
 
@@ -57,7 +57,7 @@ Empty -> Copying(cell) -> Ready(cell) -> Voter(cell) -> Retired -> Copying(cell)
 
 - A **warm spare** is a learner with identities. It is `Ready` when its history check has passed, its disk syncs, and it lags by under 1 s.
 - A leader that lacks a ready spare sends `Claim(cell)` to an **empty** one, for each missing voter at once. The spare syncs the claim to its disk before it answers, and refuses other cells. It then copies as a learner does. So only a node that has the data ever enters a configuration.
-- The copy pulls eight shards at a time from all live voters and warm spares, at the priority of bulk work. At [3.5 us a record](rebuild.md) it needs several cores to reach the required rate; hashing each record once would save a tenth.
+- The copy pulls eight shards at a time from all live voters, at the priority of bulk work. At [3.5 us a record](rebuild.md) it needs several cores to reach the required rate; hashing each record once would save a tenth.
 - A **retired** node waits until three members sign for every shard. It deletes that identity's signing key and TLS key and syncs the directory. Only then does it drop its WAL. Its shard stores become a learner's. Without a further identity it stops.
 - A starting or waiting node asks all enrolled hosts for links, not only its peers.
 
