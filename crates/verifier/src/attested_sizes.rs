@@ -10,17 +10,20 @@
 //! - The signer cannot raise it either: it counts only up to the node's size.
 //! - A replayed statement is older, so its sizes are lower and still true.
 //! - A request uses only the greetings that the tracker held when the request began.
+//! - The signer must be a member in the client's newest epoch. Links that arrive after the greeting
+//!   may be what shows that. They change neither its contents nor when it was received.
 //!
 //! A greeting is no head, and never a source of freshness. It decides only whether a check may end
 //! without repeating a read.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use freshledger_protocol::{
     Cell, ClusterId, Epoch, Greeting, Manifest, NodeId, PublicKey, ShardId, ShardMask, SignedSizes,
     SizeStatement,
 };
+use parking_lot::Mutex;
 
 use crate::BrokenVariant;
 
@@ -28,17 +31,32 @@ use crate::BrokenVariant;
 #[derive(Debug)]
 pub(crate) struct AttestedSizes {
     cluster_id: ClusterId,
-    epoch: Epoch,
     pub(crate) shards: ShardMask,
     node_sizes: Vec<u64>,
     statement: SignedSizes,
-    signer_key: PublicKey,
-    is_signature_valid: OnceLock<bool>,
+    /// Requests in flight share it, so they too follow the links.
+    signer: Mutex<Signer>,
     signature_count: Arc<AtomicU64>,
 }
 
+/// The signer of a statement, in one epoch.
+#[derive(Debug)]
+struct Signer {
+    epoch: Epoch,
+    /// `None` if it is no member then.
+    key: Option<PublicKey>,
+    is_signature_valid: Option<bool>,
+}
+
+impl Signer {
+    fn new(cell: &Cell, node: NodeId) -> Self {
+        let key = cell.find_member(node).map(|member| member.public_key);
+        Self { epoch: cell.epoch, key, is_signature_valid: None }
+    }
+}
+
 impl AttestedSizes {
-    /// Returns `None` unless `greeting` has sizes for `cell` from another member than `node`.
+    /// Returns `None` unless `greeting` has sizes for `cell` from another host than that of `node`.
     pub(crate) fn new(
         manifest: &Manifest,
         cell: &Cell,
@@ -47,24 +65,35 @@ impl AttestedSizes {
         signature_count: &Arc<AtomicU64>,
     ) -> Option<Self> {
         let statement = statement.filter(|statement| {
-            (statement.signer != node || BrokenVariant::SelfSignedSizes.is_enabled())
+            (statement.signer.to_host() != node.to_host()
+                || BrokenVariant::SelfSignedSizes.is_enabled())
                 && [statement.sizes.len(), node_sizes.len()] == [cell.shards.len(); 2]
         })?;
-        Some(Self {
+        let signer = Signer::new(cell, statement.signer);
+        (signer.key.is_some() || manifest.is_chained).then(|| Self {
             cluster_id: manifest.cluster_id,
-            epoch: cell.epoch,
             shards: cell.shards,
             node_sizes,
-            signer_key: cell.find_member(statement.signer)?.public_key,
             statement,
-            is_signature_valid: OnceLock::new(),
+            signer: signer.into(),
             signature_count: Arc::clone(signature_count),
         })
     }
 
-    /// Returns whether `manifest` still has the epoch whose members gave the sizes.
-    pub(crate) fn is_current(&self, manifest: &Manifest) -> bool {
-        manifest.cells.iter().any(|cell| (cell.shards, cell.epoch) == (self.shards, self.epoch))
+    /// Requires the statement to be from the epoch that its cell has in `manifest`. Returns whether it
+    /// can still be usable.
+    pub(crate) fn follow_manifest(&self, manifest: &Manifest) -> bool {
+        let Some(cell) = manifest.cells.iter().find(|cell| cell.shards == self.shards) else {
+            return false;
+        };
+        let mut signer = self.signer.lock();
+        if signer.epoch != cell.epoch {
+            if signer.is_signature_valid == Some(true) || !manifest.is_chained {
+                return false;
+            }
+            *signer = Signer::new(cell, self.statement.signer);
+        }
+        true
     }
 
     /// Returns whether both members state a quorum size of `shard` above `leaf_index`.
@@ -76,11 +105,14 @@ impl AttestedSizes {
     }
 
     fn verify_signature(&self) -> bool {
-        *self.is_signature_valid.get_or_init(|| {
-            let Self { cluster_id, epoch, shards, ref statement, .. } = *self;
+        let Self { cluster_id, shards, ref statement, .. } = *self;
+        let mut signer = self.signer.lock();
+        let Signer { epoch, key, ref mut is_signature_valid } = *signer;
+        *is_signature_valid.get_or_insert_with(|| {
+            let Some(key) = key else { return false };
             self.signature_count.fetch_add(1, Ordering::Relaxed);
             let signed = SizeStatement { cluster_id, epoch, shards, sizes: &statement.sizes };
-            self.signer_key.verify(&signed, &statement.signature).is_ok()
+            key.verify(&signed, &statement.signature).is_ok()
         })
     }
 }

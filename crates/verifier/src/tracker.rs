@@ -197,7 +197,7 @@ impl HeadTracker {
     }
 
     fn set_manifest(&mut self, manifest: TrustedManifest) {
-        let current = self.attested_sizes.iter().filter(|sizes| sizes.is_current(&manifest));
+        let current = self.attested_sizes.iter().filter(|sizes| sizes.follow_manifest(&manifest));
         self.attested_sizes = current.cloned().collect();
         self.manifest = manifest;
     }

@@ -6,7 +6,7 @@ use freshledger_verifier::*;
 use crate::ledger::*;
 
 /// Returns a chained manifest of two cells.
-fn build_first_manifest() -> TrustedManifest {
+pub(crate) fn build_first_manifest() -> TrustedManifest {
     sign_manifest(Manifest { is_chained: true, ..build_manifest(4, 1, 1) })
 }
 
@@ -30,7 +30,11 @@ fn build_link(manifest: &Manifest, cell: u32, successor: u32) -> ChainLink {
     ChainLink::Replacement(transition, signatures)
 }
 
-fn extend_chain(manifest: &TrustedManifest, cell: u32, successor: u32) -> TrustedManifest {
+pub(crate) fn extend_chain(
+    manifest: &TrustedManifest,
+    cell: u32,
+    successor: u32,
+) -> TrustedManifest {
     manifest.append_links(&[build_link(manifest, cell, successor)]).unwrap()
 }
 

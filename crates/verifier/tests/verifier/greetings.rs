@@ -5,6 +5,7 @@ use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{Cell, Epoch, Greeting, NodeId, ShardId, ShardMask};
 use freshledger_verifier::{HeadTracker, InvalidProof};
 
+use crate::chains::{build_first_manifest, extend_chain};
 use crate::history::Ids;
 use crate::ledger::*;
 
@@ -93,6 +94,31 @@ fn broken_variants_each_accept_a_forgery() {
         let accepted = list_accepted_forgeries();
         BrokenVariant::set_enabled(None);
         assert_eq!(accepted.first(), Some(&expected), "{variant:?}");
+    }
+}
+
+#[test]
+fn greeting_counts_for_the_epoch_that_later_links_prove() {
+    let first = build_first_manifest();
+    // The first member, node 1, is replaced. The greeting is from that epoch or from the first.
+    for (successor, signer, is_later, has_link, expected) in [
+        (20, 20, true, true, true),
+        (20, 3, true, true, true),
+        (20, 20, true, false, false),
+        (20, 1, true, true, false),
+        (20, 1, false, true, false),
+        (1_000_002, 1_000_002, true, true, false),
+    ] {
+        let (mut ledger, mut check) = create_ledger();
+        let (later, mut tracker) =
+            (extend_chain(&first, 0, successor), HeadTracker::new(first.clone()));
+        let cell = &if is_later { &later } else { &first }.cells[0];
+        tracker.record_greeting(NODE, build_greeting(cell, NodeId(signer), vec![0, 1]));
+        let [account, document] =
+            [1, 0].map(|index| ledger.run_read(&mut tracker, check.reads()[index]));
+        assert!(!has_link || tracker.append_links(later.signed().get_links()));
+        let is_allowed = check.handle_reads(&[document, account]).is_some();
+        assert_eq!(is_allowed, expected, "signer {signer}, later: {is_later}, link: {has_link}");
     }
 }
 
