@@ -32,8 +32,7 @@ impl Harness {
         };
         let options =
             ClientOptions { coordinator: coordinator.map(find_id), ..ClientOptions::default() };
-        let mut learners =
-            self.cluster.load_learners().expect("the harness wrote the list").learners;
+        let mut learners = self.cluster.list_learners().expect("the harness wrote the list");
         learners.retain(|learner| Some(learner.id) == coordinator);
         RecordingClient::with_learners(&self.recorder, self.parts.clone(), options, &learners)
     }
