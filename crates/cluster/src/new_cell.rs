@@ -83,7 +83,10 @@ impl ClusterDirectory {
             let reason = "the cluster is on real hosts; pass --topology with the five new nodes";
             return Err(InputError::new("topology", reason).into());
         }
-        let members = &manifest.cells.last().expect("a manifest has a cell").members;
+        // A healing may have left the present members in two zones.
+        let cell = manifest.cells.last().expect("a manifest has a cell");
+        let members =
+            cell.list_epoch_members(cell.first_epoch()).expect("a valid cell has a first epoch");
         let address: Address = members[0].address.parse()?;
         let used_ports = self.list_used_ports(manifest, &address)?;
         let mut addresses = (address.port()..=u16::MAX).map(|port| address.with_port(port));

@@ -42,6 +42,7 @@ impl ClusterDirectory {
         let survey = self.resume_held_manifest()?;
         let (current, next) = (survey.manifest.clone(), self.load_next_manifest()?);
         require_chained(&current)?;
+        self.require_no_foreign_hold(&survey)?;
         let is_complete = current.move_phase == MovePhase::Complete;
         let newest = next.as_ref().unwrap_or(&current);
         let is_same_cell = topology.map(|topology| describes_newest_cell(topology, newest));
@@ -56,12 +57,8 @@ impl ClusterDirectory {
             let next = Manifest { version, ..self.create_cell(&survey, topology)? };
             if let Err(error) = self.hold_and_sign(&current, next, timeout) {
                 // Without a move, nothing may keep the cells from healing. Cell 0 refuses if it has committed.
-                _ = self.release_holds(
-                    &current,
-                    version,
-                    0..current.cells.len(),
-                    timeout.min(PEER_TIMEOUT),
-                );
+                _ = (self.survey_cluster())
+                    .and_then(|it| self.release_leftover_holds(&it, timeout.min(PEER_TIMEOUT)));
                 return Err(error);
             }
         }
@@ -71,7 +68,7 @@ impl ClusterDirectory {
                     self.format_cell(cell, &next)?;
                     self.commit_next_manifest(&next, timeout)?;
                 }
-                (MovePhase::Copying(_), MovePhase::Complete) => {
+                (MovePhase::Copying(_) | MovePhase::Complete, MovePhase::Complete) => {
                     return Err(build_state_error("a cancellation is unfinished; repeat it first"));
                 }
                 _ => {}
@@ -190,6 +187,12 @@ impl ClusterDirectory {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let survey = self.resume_held_manifest()?;
         require_chained(&survey.manifest)?;
+        self.cancel_foreign_hold(&survey, timeout)?;
+        if let Some(next) = self.load_next_manifest()?
+            && [&next, &survey.manifest].iter().all(|it| it.move_phase == MovePhase::Complete)
+        {
+            return self.commit_next_manifest(&next, timeout).map(|()| Vec::new());
+        }
         if let Some(next) = self.load_next_manifest()?
             && matches!(next.move_phase, MovePhase::Copying(_))
         {

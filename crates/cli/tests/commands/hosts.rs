@@ -198,6 +198,19 @@ fn directory_finishes_the_move_that_a_lost_one_has_committed() {
 }
 
 #[test]
+fn cell_with_three_voters_in_a_zone_is_grown_and_restored() {
+    let cluster = TestCluster::start();
+    cluster.run_script(&format!("grant plan user:alice editor; {ADD_SPARE} --zone a"));
+    lose_voters(&cluster, &[5]);
+    cluster.run_script("cluster remove-spare --dir . --node 5");
+    assert_eq!(cluster.read_status()["cells"][0]["critical_zones"], json!(["a"]));
+    cluster.run_script(&format!("cluster add-cell --dir .; {BACKUP}"));
+    lose_all_disks(&cluster);
+    restore_and_start(&cluster);
+    assert_eq!(cluster.check_access("plan user:alice"), "editor");
+}
+
+#[test]
 fn restore_continues_links_that_its_backup_lacks_and_keeps_the_spares() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_script(&format!("grant plan user:alice editor; {BACKUP}; {ADD_SPARE}"));

@@ -35,6 +35,7 @@ mod fixtures;
 mod full_new_cell;
 mod gateways;
 mod hierarchy_commands;
+mod holds;
 mod hosts;
 mod idle_connections;
 mod import;

@@ -121,7 +121,7 @@ fn print_remote_steps(cluster: &ClusterDirectory, cell: &Cell) -> anyhow::Result
 fn cancel_move(cluster: &ClusterDirectory, timeout: Duration) -> anyhow::Result<Report> {
     let nodes = cluster.cancel_move(timeout)?;
     let text = match nodes.is_empty() {
-        true => "No move had begun. The cells replace members again.".to_owned(),
+        true => "No shard had begun to move. The cells replace members again.".to_owned(),
         false => format!(
             "The move is canceled. Stop nodes {} if they still run, and delete their directories.",
             join_values(&nodes)
