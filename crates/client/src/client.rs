@@ -299,7 +299,7 @@ impl Client {
         Self { trace: Some(trace.clone()), ..self.clone() }
     }
 
-    /// Begins to connect to a gateway or to every cell, so that a restore need not wait for a handshake.
+    /// Begins to connect to a gateway or to every cell, so that the first call need not wait for a handshake.
     pub fn open_connections(&self) {
         self.runtime.submit_step(Step { jobs: Vec::new(), is_first: false });
     }
@@ -431,10 +431,7 @@ impl Client {
             runtime: &*self.runtime,
             deadline,
             class: self.class,
-            is_direct: match self.class {
-                Class::Restore => self.state.routes.is_restore_direct(),
-                _ => self.state.routes.is_direct(),
-            },
+            is_direct: self.state.routes.is_direct(),
             has_started: false,
             announced_cost: 0,
             trace: self.trace.as_ref(),

@@ -9,11 +9,8 @@ use freshledger_verifier::ProvenRead;
 use parking_lot::Mutex;
 
 /// Up to this many cells, a client connects to each, unless there are dedicated gateways or hierarchies.
-/// `journal/gateway-routes.md` has the measurements.
-const DIRECT_CELL_COUNT_MAX: usize = 1;
-/// The same for a restore, whose bytes a voter would send a second time.
-const DIRECT_RESTORE_CELL_COUNT_MAX: usize = 3;
-
+/// A voter would send most bytes a second time. `journal/gateway-routes.md` has the measurements.
+const DIRECT_CELL_COUNT_MAX: usize = 3;
 /// A client that has met a hierarchy keeps to its gateway until this many answers in sequence have none.
 const FLAT_ANSWER_COUNT_MAX: u32 = 1_000;
 
@@ -66,15 +63,17 @@ pub(crate) struct RouteInputs {
 }
 
 impl RouteInputs {
-    fn is_direct(&self, cell_count_max: usize) -> bool {
+    fn is_direct(&self) -> bool {
         match (self.route, &self.gateways) {
             _ if self.has_fixed_coordinator => true,
             (Route::Direct, _) | (_, Gateways::Unsupported) => true,
             (Route::Gateway, _) => false,
             // A wrong guess costs one handshake, and a few direct connections cost little more.
-            (_, Gateways::Unknown) => self.cell_count <= DIRECT_RESTORE_CELL_COUNT_MAX,
+            (_, Gateways::Unknown) => self.cell_count <= DIRECT_CELL_COUNT_MAX,
             (_, Gateways::Dedicated(nodes)) => {
-                nodes.is_empty() && !self.has_hierarchies && self.cell_count <= cell_count_max
+                nodes.is_empty()
+                    && !self.has_hierarchies
+                    && self.cell_count <= DIRECT_CELL_COUNT_MAX
             }
         }
     }
@@ -85,7 +84,6 @@ impl RouteInputs {
 pub(crate) struct RouteChoice {
     inputs: Mutex<RouteInputs>,
     is_direct: AtomicBool,
-    is_restore_direct: AtomicBool,
     /// The flat answers that remain until `has_hierarchies` ends.
     hierarchy_credit: AtomicU32,
 }
@@ -102,9 +100,7 @@ impl RouteChoice {
     pub(crate) fn update_inputs(&self, update: impl FnOnce(&mut RouteInputs)) {
         let mut inputs = self.inputs.lock();
         update(&mut inputs);
-        self.is_direct.store(inputs.is_direct(DIRECT_CELL_COUNT_MAX), Ordering::Relaxed);
-        let is_restore_direct = inputs.is_direct(DIRECT_RESTORE_CELL_COUNT_MAX);
-        self.is_restore_direct.store(is_restore_direct, Ordering::Relaxed);
+        self.is_direct.store(inputs.is_direct(), Ordering::Relaxed);
     }
 
     /// Notes an answer to checks, and whether it `has_hierarchy`.
@@ -139,10 +135,6 @@ impl RouteChoice {
 
     pub(crate) fn is_direct(&self) -> bool {
         self.is_direct.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn is_restore_direct(&self) -> bool {
-        self.is_restore_direct.load(Ordering::Relaxed)
     }
 
     pub(crate) fn is_unsupported(&self) -> bool {

@@ -181,7 +181,6 @@ async fn begin_restore(client: &Client, check_count: usize) -> CallContext<'_> {
     // Each check reads a document and an account.
     context.announced_cost =
         2 * check_count * ITEM_COST + usize::from(context.state.shard_count) * HEAD_COST;
-    context.is_direct = context.state.routes.is_restore_direct();
     if context.class == Class::Restore && !context.is_direct {
         drop(context.run_job(ShardId(0), Work::Connect).await);
         // The greeting may have shown that no node serves as a gateway.

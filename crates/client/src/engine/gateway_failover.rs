@@ -15,7 +15,8 @@ use super::context::Context;
 use super::requests::SentRequest;
 use super::timers::Timer;
 use super::tuning::{
-    AVOIDANCE_DURATION, GATEWAY_REFUSAL_COUNT_MAX, GATEWAY_SWITCH_BACKOFF, SILENCE_BACKOFF,
+    AVOIDANCE_DURATION, GATEWAY_REFUSAL_COUNT_MAX, GATEWAY_SWITCH_BACKOFF, HEDGE_COST,
+    SILENCE_BACKOFF,
 };
 use crate::Unavailable;
 
@@ -34,7 +35,9 @@ impl CellClient {
         }
         if let Some(node) = self.find_hung_gateway(context)
             && self.switch_gateway(context, node)
+            && self.hedges.budget >= HEDGE_COST
         {
+            self.hedges.budget -= HEDGE_COST;
             self.retry_requests(context, node, &Unavailable::SilentNode(node).into());
         }
     }
@@ -51,6 +54,8 @@ impl CellClient {
         let request = self.requests.find_request_after(connection.node, connection.answered_id)?;
         let half_timeout = (request.jobs[0].deadline - request.sent_at) / 2;
         let delay = match request.class {
+            // In an overload every gateway is late, and copies would add to it. So only later calls move.
+            _ if self.hedges.budget < HEDGE_COST => half_timeout * 7 / 4,
             // These may wait for their admission on any node.
             Class::Restore | Class::Bulk => half_timeout.max(SILENCE_BACKOFF.initial),
             _ => half_timeout.clamp(

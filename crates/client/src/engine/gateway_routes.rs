@@ -86,9 +86,7 @@ pub(super) fn send_jobs(
     if context.has_direct_work {
         reserve_nodes(context, cells, false);
         // An unused direct connection may hold the only node that the gateways' pool can reach.
-        let has_gateway = !context.state.routes.is_direct()
-            && (cells[gateway_index].pool.is_connected()
-                || !context.state.routes.is_restore_direct());
+        let has_gateway = !context.state.routes.is_direct();
         for cell in &mut cells[..gateway_index] {
             if has_gateway {
                 cell.close_if_unused(context);
@@ -103,10 +101,10 @@ pub(super) fn send_jobs(
     }
 }
 
-/// Begins to connect to a gateway or to every cell, as a restore would.
+/// Begins to connect to a gateway or to every cell.
 pub(super) fn open_connections(context: &mut Context, cells: &mut [CellClient]) {
     let (gateway, cells) = cells.split_last_mut().expect("the gateways' client is last");
-    let is_direct = context.state.routes.is_restore_direct();
+    let is_direct = context.state.routes.is_direct();
     context.has_direct_work |= is_direct;
     for cell in if is_direct { cells } else { std::slice::from_mut(gateway) } {
         cell.pool.route_shard(context, ShardId(0));

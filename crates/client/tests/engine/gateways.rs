@@ -13,7 +13,7 @@ use freshledger_protocol::{
 };
 use itertools::Itertools;
 
-use crate::harness::{Harness, NodeState, Received, build_member, get_zone};
+use crate::harness::{Harness, NodeState, Received, TIMEOUT_MS, build_member, get_zone};
 use crate::ledger::{build_grant, build_id, build_user};
 use crate::runtime::CallResult;
 
@@ -243,6 +243,26 @@ fn gateway_that_answers_only_pings_is_left() {
 }
 
 #[test]
+fn late_call_is_not_copied_without_a_budget_but_later_calls_move() {
+    let (mut harness, first_node) = create_warm_harness(1);
+    open_spare(&mut harness);
+    let _results = start_checks(&mut harness, 1);
+    for _ in 0..TIMEOUT_MS / 50 {
+        for request in harness.requests.clone() {
+            harness.send_response(&request, Response::Pending, None);
+        }
+        harness.advance_ms(50);
+    }
+    let nodes = Vec::from_iter(harness.requests.drain(..).map(|request| request.node));
+    assert!(
+        matches!(nodes[..], [first, second] if first == first_node && second != first),
+        "{nodes:?}"
+    );
+    let _results = start_checks(&mut harness, 1);
+    assert_ne!(harness.take_request().node, nodes[1]);
+}
+
+#[test]
 fn refused_items_are_retried_alone_and_then_on_the_spare() {
     let (mut harness, node) = create_warm_harness(1);
     open_spare(&mut harness);
@@ -385,7 +405,7 @@ fn timeout_names_the_unreachable_gateway() {
     let mut harness = create_harness(1);
     harness.states.fill(NodeState::RefusesConnections);
     let head = harness.start_head_call(2);
-    harness.advance_ms(crate::harness::TIMEOUT_MS);
+    harness.advance_ms(TIMEOUT_MS);
     let error = head.take().unwrap().unwrap_err();
     assert!(
         matches!(error, Error::Unavailable(Unavailable::NoConnection(ShardId(2), _))),

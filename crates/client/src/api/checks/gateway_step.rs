@@ -113,7 +113,7 @@ impl CheckCall<'_> {
     pub(super) fn turn_to_gateway(&mut self) {
         let context = self.reads.call.context;
         if !context.is_direct
-            || context.state.routes.is_restore_direct()
+            || context.state.routes.is_direct()
             || self.share.avoided_cells.is_some()
             || self.reads.call.has_pending_job()
             || !(self.waiting_indexes.iter()).any(|&index| {
