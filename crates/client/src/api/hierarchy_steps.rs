@@ -9,7 +9,7 @@ use futures_util::future::{OptionFuture, join, join_all};
 
 use super::departures::WrittenDeparture;
 use super::move_guard::{DeletionPolicy, GuardedMoves, MoveGuard, find_guarded_move};
-use super::reverse_index::{KnownSizes, changes_member};
+use super::reverse_index::{KnownSizes, SharedRecords, changes_member};
 use super::write_base::Base;
 use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
 use crate::Error;
@@ -19,8 +19,9 @@ use crate::backoff::Backoff;
 const CONFLICT_BACKOFF: Backoff = Backoff::from_millis(5, 200);
 
 /// What the steps remember about one shard's queue.
-pub(super) struct HierarchySteps {
+pub(super) struct HierarchySteps<'s> {
     shard: ShardId,
+    shared: &'s SharedRecords,
     move_guard: MoveGuard,
     /// The error of each cell, by index, that a step has waited for in vain. No later step does.
     cell_errors: BTreeMap<usize, Error>,
@@ -36,7 +37,6 @@ pub(super) struct HierarchySteps {
     blocked_writes: Vec<(usize, Identifier, bool)>,
     /// From before the present attempt, if that removes a member.
     known_sizes: Option<KnownSizes>,
-    is_prune_due: bool,
 }
 
 /// The result of [`HierarchySteps::prepare_attempt`].
@@ -48,10 +48,11 @@ pub(super) struct Preparation {
     pub(super) deferred_writes: Vec<PendingWrite>,
 }
 
-impl HierarchySteps {
-    pub(super) fn new(shard: ShardId, policy: DeletionPolicy) -> Self {
+impl<'s> HierarchySteps<'s> {
+    pub(super) fn new(shard: ShardId, policy: DeletionPolicy, shared: &'s SharedRecords) -> Self {
         Self {
             shard,
+            shared,
             move_guard: MoveGuard::new(policy),
             cell_errors: BTreeMap::new(),
             conflict_count: 0,
@@ -60,7 +61,6 @@ impl HierarchySteps {
             obsolete_departures: Vec::new(),
             blocked_writes: Vec::new(),
             known_sizes: None,
-            is_prune_due: false,
         }
     }
 
@@ -96,7 +96,7 @@ impl HierarchySteps {
         if base.is_ok() && index.is_ok_and(|index| index.has_index) {
             let (sender, mut cell_errors) = (build_sender(), self.cell_errors.clone());
             let (member_errors, results) = join(
-                sender.add_reverse_records(chunk, &mut cell_errors),
+                sender.add_reverse_records(chunk, self.shared, &mut cell_errors),
                 sender.write_departures(&departures, &mut self.cell_errors),
             )
             .await;
@@ -143,7 +143,9 @@ impl HierarchySteps {
             }
             (Outcome::Rejected(_), _) => {}
             (Outcome::Changed, WriteBody::Group { .. }) if let Some(sizes) = &self.known_sizes => {
-                self.is_prune_due |= sizes.queue_removal(sender.context.state, pending);
+                if sizes.queue_removal(sender.context.state, pending) {
+                    _ = self.shared.prune_shard.set(self.shard);
+                }
             }
             // An earlier call may have applied the write, and another move may rely on a renewed record.
             _ if !pending.needs_base()
@@ -153,10 +155,8 @@ impl HierarchySteps {
     }
 
     /// Returns whether the last attempt needs [`Self::finish_attempt`].
-    pub(super) fn needs_finish(&self, is_last: bool) -> bool {
-        !self.obsolete_departures.is_empty()
-            || !self.blocked_writes.is_empty()
-            || (is_last && self.is_prune_due)
+    pub(super) fn needs_finish(&self) -> bool {
+        !self.obsolete_departures.is_empty() || !self.blocked_writes.is_empty()
     }
 
     /// Prunes the records that the last attempt has made obsolete, and those that have rejected one of
@@ -185,9 +185,6 @@ impl HierarchySteps {
             let error = errors.remove(&pending.index());
             error.map(|error| results.push((pending.index(), Err(error)))).is_none()
         });
-        if queue.is_empty() && std::mem::take(&mut self.is_prune_due) {
-            sender.prune_removed_edges(self.shard).await;
-        }
         results
     }
 

@@ -5,17 +5,23 @@
 //! chosen its base before, so its addition either precedes that leaf or is rejected (R7).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::OnceLock;
+use std::task::Poll;
 use std::time::Duration;
 
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{Assignment, Edge, IndexWrite, Principal, ShardId, WriteBody};
 use freshledger_verifier::PendingWrite;
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use itertools::Itertools;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::write_pipeline::WritePipeline;
-use crate::Error;
 use crate::state::ClientState;
+use crate::{Error, Unavailable};
 
 /// A client prunes the records of accounts once it has removed this many, so few removals wait for that.
 const PRUNE_BATCH_LENGTH: usize = 256;
@@ -27,6 +33,18 @@ pub(crate) struct RemovedEdges {
     manifest_version: u64,
     /// Each edge, with any size of its member's shard that was seen before its removal was sent.
     edges: Vec<(Edge, Option<u64>)>,
+}
+
+/// The edges of one shard's chunk, and the channel for the result of their records.
+type Submission = (Vec<Edge>, oneshot::Sender<Result<(), Error>>);
+
+/// What the shards' queues of one batch share, so that its records take few leaves.
+#[derive(Default)]
+pub(super) struct SharedRecords {
+    /// The submissions that the next write to each shard will hold.
+    submissions: Mutex<BTreeMap<ShardId, Vec<Submission>>>,
+    /// The shard of a removal that has made the client's removed edges due for a prune.
+    pub(super) prune_shard: OnceLock<ShardId>,
 }
 
 /// The size of the client's head of each shard at one instant.
@@ -111,6 +129,7 @@ impl WritePipeline<'_> {
     pub(super) async fn add_reverse_records(
         self,
         chunk: &[PendingWrite],
+        shared: &SharedRecords,
         cell_errors: &mut BTreeMap<usize, Error>,
     ) -> BTreeMap<usize, Error> {
         let state = self.context.state;
@@ -123,19 +142,50 @@ impl WritePipeline<'_> {
             match cell_errors.get(&state.get_cell_index(shard)) {
                 Some(error) => errors.extend(indexes.into_iter().map(|it| (it, error.clone()))),
                 None => {
-                    writes.push(IndexWrite::AddReverse { shard, edges });
+                    writes.push(self.submit_edges(shared, shard, edges));
                     dependents.push((shard, indexes));
                 }
             }
         }
-        for (result, (shard, indexes)) in
-            self.send_index_writes(writes).await.into_iter().zip(dependents)
-        {
+        for (result, (shard, indexes)) in join_all(writes).await.into_iter().zip(dependents) {
             let Err(error) = result else { continue };
             self.context.record_cell_error(cell_errors, shard, &error);
             errors.extend(indexes.into_iter().map(|index| (index, error.clone())));
         }
         errors
+    }
+
+    /// Writes the records of `edges` to `shard`. The first submission also sends those of the other
+    /// queues that are ready.
+    async fn submit_edges(
+        self,
+        shared: &SharedRecords,
+        shard: ShardId,
+        edges: Vec<Edge>,
+    ) -> Result<(), Error> {
+        let (sender, receiver) = oneshot::channel();
+        let is_first = {
+            let mut submissions = shared.submissions.lock();
+            let submissions = submissions.entry(shard).or_default();
+            submissions.push((edges, sender));
+            submissions.len() == 1
+        };
+        if is_first {
+            yield_once().await;
+            let submissions = shared.submissions.lock().remove(&shard).unwrap_or_default();
+            let (edges, senders): (Vec<_>, Vec<_>) = submissions.into_iter().unzip();
+            let edges = Vec::from_iter(edges.into_iter().flatten());
+            let writes = edges
+                .chunks(WRITE_CHANGES_MAX)
+                .map(|it| IndexWrite::AddReverse { shard, edges: it.to_vec() });
+            let result = self.send_all_index_writes(writes.collect()).await;
+            senders.into_iter().for_each(|sender| _ = sender.send(result.clone()));
+        }
+        match select(receiver, pin!(self.context.runtime.sleep_until(self.context.deadline))).await
+        {
+            Either::Left((Ok(result), _)) => result,
+            _ => Err(Unavailable::Timeout(shard).into()),
+        }
     }
 
     /// Prunes the records of the client's removed edges. A failure only leaves some of them behind.
@@ -172,4 +222,17 @@ impl WritePipeline<'_> {
         });
         join_all(confirmations).await.into_iter().flatten().flatten().collect()
     }
+}
+
+/// Lets the other ready futures of this task run.
+async fn yield_once() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }

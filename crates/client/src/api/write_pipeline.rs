@@ -20,6 +20,7 @@ use rand::{RngExt, SeedableRng};
 use super::hierarchy_steps::{HierarchySteps, Preparation};
 use super::move_guard::DeletionPolicy;
 use super::parents::find_move;
+use super::reverse_index::SharedRecords;
 use super::stray_ids::{StrayId, list_stray_ids};
 use super::subgroups::adds_subgroup;
 use super::write_base::Base;
@@ -131,8 +132,29 @@ impl<'a> WritePipeline<'a> {
         writes
             .into_iter()
             .for_each(|(shard, write)| queues.entry(shard).or_default().push_back(write));
-        let shards = queues.into_iter().map(|(shard, queue)| self.write_to_shard(shard, queue));
-        join_all(shards).await.into_iter().flatten().collect()
+        let shared = SharedRecords::default();
+        let shards =
+            queues.into_iter().map(|(shard, queue)| self.write_queue(shard, queue, &shared));
+        let results = join_all(shards).await.into_iter().flatten().collect();
+        self.prune_if_due(&shared).await;
+        results
+    }
+
+    pub(super) async fn write_to_shard(
+        self,
+        shard: ShardId,
+        queue: VecDeque<PendingWrite>,
+    ) -> Vec<IndexedResult> {
+        let shared = SharedRecords::default();
+        let results = self.write_queue(shard, queue, &shared).await;
+        self.prune_if_due(&shared).await;
+        results
+    }
+
+    async fn prune_if_due(self, shared: &SharedRecords) {
+        if let Some(&shard) = shared.prune_shard.get() {
+            Box::pin(self.prune_removed_edges(shard)).await;
+        }
     }
 
     pub(super) fn find_stray_ids(self, request: &WriteRequest) -> Option<Vec<StrayId>> {
@@ -151,10 +173,11 @@ impl<'a> WritePipeline<'a> {
     }
 
     /// Sends `queue` one chunk at a time, so that each chunk gets a recent base.
-    pub(super) async fn write_to_shard(
+    async fn write_queue(
         mut self,
         shard: ShardId,
         mut queue: VecDeque<PendingWrite>,
+        shared: &SharedRecords,
     ) -> Vec<IndexedResult> {
         let count_max = (self.context.state.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
         order_chunks(&mut queue, count_max);
@@ -165,7 +188,7 @@ impl<'a> WritePipeline<'a> {
         let mut base_age_max = self.context.compute_first_base_age_max(shard, queue.len());
         let ledger_deadline_ms = self.find_ledger_deadline(shard);
         let [first_reading, mut received_at] = [self.read_clocks(); 2];
-        let mut steps = HierarchySteps::new(shard, self.client.get_deletion_policy());
+        let mut steps = HierarchySteps::new(shard, self.client.get_deletion_policy(), shared);
         while !queue.is_empty() {
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
@@ -204,7 +227,7 @@ impl<'a> WritePipeline<'a> {
                 }
             }
             let is_rejected = results.len() == result_count;
-            if steps.needs_finish(queue.is_empty()) {
+            if steps.needs_finish() {
                 results.extend(Box::pin(steps.finish_attempt(sender, &mut queue)).await);
             }
             rejection_count =
@@ -237,7 +260,7 @@ impl<'a> WritePipeline<'a> {
         shard: ShardId,
         chunk: &mut Vec<PendingWrite>,
         queue: &mut VecDeque<PendingWrite>,
-        steps: &mut HierarchySteps,
+        steps: &mut HierarchySteps<'_>,
         base_age_max: Duration,
     ) -> (Option<Base>, Vec<(usize, Error)>) {
         let ConditionResults { mut errors, fresh_size } =

@@ -120,9 +120,13 @@ fn is_index_complete(harness: &mut Harness) -> bool {
 #[test]
 fn batch_of_additions_takes_one_more_leaf_for_each_shard_of_its_members() {
     let mut harness = Harness::new(0);
+    write_all(
+        &mut harness,
+        (0..3).map(|it| build_addition(find_group_index(it), build_user(1_000))),
+    );
     write_all(&mut harness, [build_addition(0, build_user(0))]);
     let leaf_count = count_leaves(&harness);
-    write_all(&mut harness, (1..400).map(|user| build_addition(0, build_user(user))));
+    write_all(&mut harness, (1..400).map(|user| build_addition(user % 20, build_user(user))));
     assert_eq!(count_leaves(&harness) - leaf_count, 399 + 3);
     assert_eq!(list_records(&mut harness, (0..400).map(build_user)).len(), 400);
 }

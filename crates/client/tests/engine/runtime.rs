@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_client::engine::{Runtime, Step};
@@ -107,7 +108,20 @@ impl Executor {
     }
 
     pub(crate) fn poll_calls(&mut self) {
-        let mut context = Context::from_waker(Waker::noop());
-        while self.0.poll_next_unpin(&mut context) == Poll::Ready(Some(())) {}
+        // The set yields with a wake-up if a call has woken itself.
+        let is_woken = Arc::new(WakeFlag(AtomicBool::new(true)));
+        let waker = Waker::from(Arc::clone(&is_woken));
+        let mut context = Context::from_waker(&waker);
+        while is_woken.0.swap(false, Ordering::Relaxed) {
+            while self.0.poll_next_unpin(&mut context) == Poll::Ready(Some(())) {}
+        }
+    }
+}
+
+struct WakeFlag(AtomicBool);
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Ordering::Relaxed);
     }
 }
