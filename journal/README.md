@@ -7,7 +7,6 @@ An entry whose decision was replaced says so below its title.
 ## Designs that are not built yet
 
 - [design-gateways](design-gateways.md): one connection and one request; merged nonces and reads, and anchors for R4.
-- [design-hierarchies](design-hierarchies.md): nested groups, blocks, moves that cannot revive a document, and no account filter.
 - [design-recovery](design-recovery.md): every loss starts a new generation of its cell.
 - [design-listings](design-listings.md): proven listings, stable pages without a snapshot, and writes that require a role.
 - [design-reviews](design-reviews.md): two independent models' findings in those five designs, and their exhaustive models.
@@ -27,6 +26,8 @@ An entry whose decision was replaced says so below its title.
 - [group-checks](group-checks.md): an allow that rests on two shards.
 - [common-instant](common-instant.md): each proven record has an interval, and an allow needs the intervals to intersect.
 - [one-evaluator](one-evaluator.md): one pure function for all checks, an untrusted planner, and equal reads of a call made once.
+- [design-hierarchies](design-hierarchies.md): nested groups, blocks, moves that cannot revive a document, and no account filter.
+- [hierarchy-records](hierarchy-records.md): reverse and departure records as built, their models, and what they cost a write.
 - [hierarchy-checks](hierarchy-checks.md): checks through nested groups, blocks and restrictions; decisions; the end of the account filter.
 - [grant-indexes](grant-indexes.md): grants and untrashes record their index, which saves checks a step.
 - [account-filter](account-filter.md): an account's status beside the document: layouts, bytes and the activation.
@@ -34,7 +35,7 @@ An entry whose decision was replaced says so below its title.
 - [folder-costs](folder-costs.md): the roofline of checks in folders; hints for their groups, and compact follow-ups.
 - [suspension-notices](suspension-notices.md): a released client allowed a suspended account, and how its nodes prevent that.
 - [ancestor-hints](ancestor-hints.md): an ordinary check reads a whole chain in one step; the least work with folders.
-- [final-deletions](final-deletions.md): no move revives a document whose folder is deleted, and the design for the race that remains.
+- [final-deletions](final-deletions.md): no move revives a document whose folder is deleted: the client's guard, and a first design for its race.
 - [corrected-clocks](corrected-clocks.md): signers state their own clocks, and a writer takes the median for a duration from a leaf.
 - [signers-time](signers-time.md): expiries without a second signature, and without a cost for ledgers that have none.
 - [duplicate-window](duplicate-window.md): remembering request ids and written keys in bounded memory.

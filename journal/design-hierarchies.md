@@ -1,6 +1,6 @@
 # Design: nested groups, blocks and final deletion
 
-Not built yet. It includes the corrections of [two reviews](design-reviews.md). Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
+Built, with the differences that [hierarchy-records](hierarchy-records.md) and [hierarchy-checks](hierarchy-checks.md) list. It includes the corrections of [two reviews](design-reviews.md). Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
 **R4** now covers each edge between groups, and the absence of a block. **R8** is new: once an ancestor's deletion is acknowledged, or any call has reported a document as deleted, no move revives it, except by an admin's explicit override.
 
 ## Problem

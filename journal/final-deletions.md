@@ -1,5 +1,7 @@
 # A move revived a document whose folder was deleted
 
+[Departure records](hierarchy-records.md) have since closed the race that remains below.
+
 Found by an independent model, on real processes without a fault.
 
 ## How it showed
