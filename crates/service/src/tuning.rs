@@ -85,8 +85,11 @@ pub(crate) const IMBALANCE_COUNT_MIN: u32 = 8;
 /// One in this many of the excess calls moves in a heartbeat, because the waits are 300 ms old.
 pub(crate) const REDIRECT_DIVISOR: usize = 10;
 
-/// The least window of a gateway's calls, about 1,000 checks. With fewer, each costs the cells more.
-pub(crate) const CALL_WINDOW_MIN: usize = 2 << 20;
+/// The least window of a gateway's calls, about 4,000 checks. With fewer, each costs the cells more.
+pub(crate) const CALL_WINDOW_MIN: usize = 8 << 20;
+/// Calls may be delayed by this many times [`QUEUE_DELAY_MAX`]. Each takes several trips to the cells,
+/// which a smaller window does not shorten; see `journal/gateways-and-healing-at-full-size.md`.
+pub(crate) const CALL_DELAY_FACTOR: u32 = 6;
 /// The memory of one item that waits in a gateway.
 pub(crate) const CALL_ITEM_BYTES: usize = 512;
 

@@ -14,7 +14,7 @@ use freshledger_replica::RequestHandle;
 use super::{Backend, LiveRequest, Session};
 use crate::admission::Admission;
 use crate::request::{Query, Work};
-use crate::tuning::CALL_TIMEOUT_MAX;
+use crate::tuning::{CALL_DELAY_FACTOR, CALL_TIMEOUT_MAX};
 
 impl<Address: Clone> Session<Address> {
     /// Validates `call`, and completes its `known_sizes`. Those of a refused call count too.
@@ -94,7 +94,7 @@ impl<Address: Clone> Session<Address> {
         let Work::Call { item_count, .. } = &mut request.work else { return };
         let previous_count = std::mem::replace(item_count, open_item_count);
         if !part.decided.is_empty() && !std::mem::replace(&mut request.has_answer, true) {
-            self.service.call_window.record_latency(now - admitted_at);
+            self.service.call_window.record_latency((now - admitted_at) / CALL_DELAY_FACTOR);
         }
         let memory =
             self.service.admission.response_bytes.reserve(class, unsent_bytes.get_byte_count());
