@@ -345,6 +345,7 @@ impl CellClient {
         let mut error = Error::from_refusal(request.node, &refusal);
         let is_repeated = request.jobs.iter().any(|job| job.failure_count >= SAME_NODE_RETRIES_MAX);
         let mut delay_min = Duration::ZERO;
+        let backoff = self.compute_gateway_backoff(context, &request, &refusal);
         let must_leave = match (refusal, request.find_manifest_version()) {
             // The request that it follows, or the one that replaces it, shows a faulty node.
             _ if matches!(request.jobs[0].work, Work::FollowUp(..)) => false,
@@ -377,7 +378,7 @@ impl CellClient {
             }
             _ => true,
         };
-        self.retry_jobs(context, request.jobs, error, delay_min);
+        self.retry_jobs(context, request.jobs, error, delay_min.max(backoff));
         must_leave
     }
 
@@ -464,7 +465,15 @@ impl CellClient {
             .map(|count| RETRY_BACKOFF.compute_delay(count, &mut context.rng));
         match backoff.unwrap_or_default().max(delay_min) {
             Duration::ZERO => jobs.into_iter().for_each(|job| self.queue_job(context, job)),
-            delay => self.delayed.push((context.now + delay, jobs)),
+            delay => {
+                // The parts of a call fail one by one, and must not each become a call.
+                let times = context.now + delay / 2..context.now + 2 * delay;
+                let mut others = self.delayed.iter_mut().filter(|_| self.pool.is_gateway);
+                match others.find(|(retry_at, _)| times.contains(retry_at)) {
+                    Some((_, others)) => others.append(&mut jobs),
+                    None => self.delayed.push((context.now + delay, jobs)),
+                }
+            }
         }
     }
 }

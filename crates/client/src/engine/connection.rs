@@ -13,7 +13,7 @@ use super::gateway_calls::StatedSizes;
 use super::timers::Timer;
 use super::tuning::{
     CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_COUNT_MAX, CONNECTION_LIFETIME,
-    HEDGE_DELAY_MIN, LATE_ANSWER_COUNT_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
+    HEDGE_DELAY_MIN, LATE_ANSWER_COUNT_MAX, PING_TIMEOUT_FACTOR, SILENCE_BACKOFF, SUSPICION_DELAY,
 };
 
 /// The frame that a node owes its client.
@@ -71,6 +71,8 @@ pub(super) struct Connection {
     pub(super) expires_at: Instant,
     pub(super) suspicion_delay: Duration,
     silence_timeout: Duration,
+    /// What congestion has added to the wait for a gateway's pong.
+    extra_ping_delay: Duration,
     pub(super) acknowledgement_delay: Duration,
     pub(super) silence: Option<Silence>,
     /// From when the node acknowledges the next request at once.
@@ -114,6 +116,7 @@ impl Connection {
             expires_at: context.now + lifetime,
             suspicion_delay: SUSPICION_DELAY + extra_delay,
             silence_timeout: SILENCE_BACKOFF.compute_delay(0, &mut context.rng) + extra_delay,
+            extra_ping_delay: Duration::ZERO,
             acknowledgement_delay: HEDGE_DELAY_MIN + connect_time,
             silence: None,
             idle_at: if has_shares { context.now } else { context.now + IDLE_DELAY },
@@ -152,6 +155,11 @@ impl Connection {
         is_notice: bool,
         has_unanswered_request: bool,
     ) {
+        if self.is_unresponsive() {
+            let timeout = PING_TIMEOUT_FACTOR * (self.suspicion_delay + self.extra_ping_delay);
+            self.extra_ping_delay =
+                timeout.min(self.silence_timeout).saturating_sub(self.suspicion_delay);
+        }
         let due_frame = if is_notice { DueFrame::Progress } else { DueFrame::Response };
         // A node that reports a queue is compared with its peers by them.
         self.late_answer_count *= u32::from(!is_notice);
@@ -181,6 +189,9 @@ impl Connection {
         self.answered_id = self.answered_id.max(id);
         self.answered_sent_at = self.answered_sent_at.max(sent_at);
         let is_late = now > sent_at + 2 * self.suspicion_delay;
+        if !is_late {
+            self.extra_ping_delay /= 2;
+        }
         self.late_answer_count = if is_late { self.late_answer_count.saturating_add(1) } else { 0 };
     }
 
@@ -262,7 +273,7 @@ impl Connection {
         match self.silence.filter(|it| !it.is_unresponsive).map(|silence| silence.ping) {
             Some(Ping::Due(time)) => context.has_reached(Timer::Silence, time),
             Some(_) if context.has_reached(Timer::Silence, suspicion_time) => {
-                let time = context.now + self.suspicion_delay;
+                let time = context.now + self.suspicion_delay + self.extra_ping_delay;
                 self.watch = None;
                 self.watch_member(context, self.node);
                 self.set_ping(Ping::Due(time));

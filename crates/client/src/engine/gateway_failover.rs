@@ -15,8 +15,8 @@ use super::context::Context;
 use super::requests::SentRequest;
 use super::timers::Timer;
 use super::tuning::{
-    AVOIDANCE_DURATION, GATEWAY_REFUSAL_COUNT_MAX, GATEWAY_SWITCH_BACKOFF, HEDGE_COST,
-    SILENCE_BACKOFF,
+    AVOIDANCE_DURATION, GATEWAY_OVERLOAD_BACKOFF, GATEWAY_REFUSAL_COUNT_MAX, GATEWAY_RETRY_BACKOFF,
+    GATEWAY_SWITCH_BACKOFF, HEDGE_COST, SILENCE_BACKOFF,
 };
 use crate::Unavailable;
 
@@ -71,14 +71,36 @@ impl CellClient {
     pub(super) fn handle_item_refusal(
         &mut self,
         context: &mut Context,
-        request: SentRequest,
+        mut request: SentRequest,
         refusal: Refusal,
     ) {
+        // The gateway has admitted their restore.
+        request.jobs.iter_mut().for_each(|job| job.announced_cost = None);
         let is_lasting = context.now >= request.sent_at + SILENCE_BACKOFF.initial / 2
             || request.jobs.iter().any(|job| job.failure_count >= GATEWAY_REFUSAL_COUNT_MAX);
         let node = request.node;
         if self.retry_refused_jobs(context, request, refusal) && is_lasting {
             self.switch_gateway(context, node);
+        }
+    }
+
+    /// Returns the least delay of the jobs of `request` after `refusal`, if that is a call.
+    pub(super) fn compute_gateway_backoff(
+        &self,
+        context: &mut Context,
+        request: &SentRequest,
+        refusal: &Refusal,
+    ) -> Duration {
+        let failure_count = request.jobs.iter().map(|job| job.failure_count).min().unwrap_or(0);
+        match refusal {
+            _ if request.call.is_none() => Duration::ZERO,
+            Refusal::Overloaded { .. } => {
+                GATEWAY_OVERLOAD_BACKOFF.compute_delay(failure_count, &mut context.rng)
+            }
+            Refusal::NoQuorum => {
+                GATEWAY_RETRY_BACKOFF.compute_delay(failure_count, &mut context.rng)
+            }
+            _ => Duration::ZERO,
         }
     }
 

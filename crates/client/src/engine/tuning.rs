@@ -109,6 +109,12 @@ pub(super) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const GATEWAY_SWITCH_BACKOFF: Backoff = Backoff::from_millis(500, 8_000);
 /// The failures of a job after which each refusal suggests another gateway, and no delay does.
 pub(super) const GATEWAY_REFUSAL_COUNT_MAX: u32 = 2;
+/// The delay of items that a gateway has refused. It has already repeated what a further round may cure.
+pub(super) const GATEWAY_RETRY_BACKOFF: Backoff = Backoff::from_millis(25, 400);
+/// The same in an overload, which a retry prolongs.
+pub(super) const GATEWAY_OVERLOAD_BACKOFF: Backoff = Backoff::from_millis(200, 3_200);
+/// A pong that arrives after its timeout multiplies that timeout by this, up to the silence timeout.
+pub(super) const PING_TIMEOUT_FACTOR: u32 = 4;
 /// Items that a later call has overtaken stop using credit after this time, because their cell has stalled.
 pub(super) const STALLED_ITEM_DELAY: Duration = Duration::from_millis(100);
 /// A client of a gateway closes its connections to a cell that has had no job for this long.

@@ -285,6 +285,21 @@ fn refused_items_are_retried_alone_and_then_on_the_spare() {
 }
 
 #[test]
+fn overloaded_items_return_together_at_growing_intervals() {
+    let (mut harness, _) = create_warm_harness(1);
+    let _results = start_checks(&mut harness, DOCUMENT_COUNT);
+    for delay_ms in [200, 400, 800, 1_600] {
+        let request = harness.take_request();
+        assert_eq!(get_call(&request).kind.count_items(), DOCUMENT_COUNT);
+        for index in 0..DOCUMENT_COUNT as u32 {
+            let refused = vec![(vec![index], Refusal::Overloaded { retry_after_ms: 0 })];
+            send_part(&mut harness, &request, CallPart { refused, ..CallPart::default() });
+        }
+        assert!((delay_ms..=delay_ms * 3 / 2).contains(&harness.wait_for_request()));
+    }
+}
+
+#[test]
 fn items_of_a_stalled_cell_do_not_keep_the_credit() {
     let (mut harness, _) = create_warm_harness(1);
     let stalled = start_checks(&mut harness, 100);
