@@ -54,6 +54,7 @@ An entry whose decision was replaced says so below its title.
 - [fencing](fencing.md): how a client's evidence stops a rolled-back shard, and where the fence is stored.
 - [membership](membership.md): replacing a member while retired nodes keep their keys.
 - [design-membership](design-membership.md): a signed chain of configurations, and spares that replace members without the root key.
+- [membership-commands](membership-commands.md): how commands and clients follow the chain, and the cost of an old manifest.
 - [membership-checks](membership-checks.md): how chains are stored, their models, and what the simulator found.
 
 ## Trees and storage

@@ -1,6 +1,6 @@
 # Design: membership in the log, and spares
 
-Built, with the changes in [membership-checks](membership-checks.md) and [spares](spares.md). It includes the corrections of [two reviews](design-reviews.md). Figures marked *counted* are computed, not measured. The promises, R1 to R7 and the fault model are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
+Built, with the changes in [membership-checks](membership-checks.md) and [membership-commands](membership-commands.md) and [spares](spares.md). It includes the corrections of [two reviews](design-reviews.md). Figures marked *counted* are computed, not measured. The promises, R1 to R7 and the fault model are in [the protocol](../docs/internals/protocol.md), and R9 is in [gateways](design-gateways.md).
 
 ## Problem
 
@@ -42,11 +42,11 @@ Commands enroll gateways and empty spares, and remove hosts, in every cell, and 
 4. Each shard commits `LinkEpoch`, and then its activation with three old members' statements. Requests wait for about two commits and a round trip, instead of being refused.
 5. The spare adopts the link and becomes a voter with a damaged disk. It checkpoints its shards, and runs log recovery and ReadIndex catch-up. It keeps its process, shard stores and page cache.
 
-Every step resumes after a crash. A decision is final. If fewer than three recovered members remain within steps 2 to 5, the cell waits. `cluster replace` becomes `add-spare`, a `Remove` of the old host, and an admin's request for step 1, so that host's unused identities cannot return.
+Every step resumes after a crash. A decision is final. If fewer than three recovered members remain within steps 2 to 5, the cell waits. `cluster replace` is an `Enroll` of the new host, a `Remove` of the old host, and an admin's request for step 1, so that host's unused identities cannot return.
 
 `Chain` folds into today's `Manifest` structure. **Each cell folds alone**: `Manifest::validate` and `validate_replacements` require unique ids, keys and addresses only within a cell, and `find_node_cell` gives way to lookups by cell and id. A frame's stamp carries the manifest's version and the cell's epoch, and a client states its epochs once for each connection. A node sends the missing links, in `Response::ChainLinks`, *before* its answer instead of refusing. Clients store them in the head file, and saved proofs and backups embed them. Links are compared and hashed by their `Transition`, since nodes collect different signatures. Two different transitions for one epoch are evidence of a fork, and the holder fails closed. A cell may have three members in a zone only once it has had a replacement.
 
-**Root-signed changes.** `add-cell` reads the chains from the cluster, and before it publishes a version, commits a `Hold` with that unsigned manifest in each cell, in descending order. It succeeds only at the manifest's epoch, with no pending transition, and for a version above every held or released one; repeating the current hold changes nothing. **Cell 0's `Hold` is the commit point.** It also requires that `previous` is the digest of the last manifest that this cell held or adopted, so manifests form one chain. Only then is the manifest signed, and any directory can read it there and publish it. It includes the folded history, and starts empty chains. The command refuses while one id is a current member of two cells.
+**Root-signed changes.** `add-cell` reads the chains from the cluster, and before it publishes a version, commits a `Hold` with that unsigned manifest in each cell, in descending order. It succeeds only at the manifest's epoch, with no pending transition, and for a version above every held or released one; repeating the current hold changes nothing. **Cell 0's `Hold` is the commit point.** It also requires that `previous` is the digest of the last manifest that this cell held or adopted, so manifests form one chain. Only then is the manifest signed. Any directory can read it there, and publishes it if it could have built it. It includes the folded history, and starts empty chains. The command refuses while one id is a current member of two cells.
 `Release(version)` ends a hold up to that version. It goes to cell 0 first, which adds no leaf while its last manifest is a phase of a move, and to the others only after that receipt. So a committed copy must first be canceled, and a committed handover completed. No member is replaced during a hold, as today during a move, and an alert says so.
 
 ## A host's states
@@ -94,7 +94,7 @@ Of the known wrong designs, this touches one: *counting silence as death, and gi
 
 Before the activation of format 5, nodes adopt root-signed manifests as before, and the new commands are refused. `cluster upgrade` refuses during a replacement or a move. Afterward it publishes a manifest in the new domain, which no manifest in the old domain succeeds, whatever its version. The command enrolls the voters and learners. Old manifests are chains without links, so heads, cursors and proofs stay valid. Upgraded voters have no further identity until `renew-certificates`.
 
-Delete `cluster/src/{abandonment,copied_manifest}.rs`, most of `quorum.rs` and `replace.rs`, `manifest.next` for replacements, `InstallLearners`, and `LearnerList` apart from its decoder. The tracker's abandonment stays for manifests in the old domain, which stored head files may hold.
+The commands no longer abandon a replacement, detect a copied directory or add to the `LearnerList`. Root-signed replacements and removals from that list remain before the activation. The tracker's abandonment stays for manifests in the old domain, which stored head files may hold.
 
 ## Model check and simulator
 

@@ -52,7 +52,7 @@ half of 5 Gbit/s, counted. SHA-256 is 22% of the samples, page faults 9% and the
 The spare itself took the same cores here, which explains most of the remaining p99. While clients wait, a voter sends spares a quarter of `transfer_mib_per_second`, against 8 MiB/s for learners. That limit is not measured by itself.
 
 **An old chain costs its signatures.** 100 links added 28 to 41 ms at the median. They hold 400 signatures, for which the design counted 8.6 ms by the rate of precomputed tables. A restore builds none.
-Each such restore also sent a second request, because the greeting's sizes were signed for an epoch that the client did not have yet. The bound therefore holds only where a restore takes 60 ms or more. Links that skip epochs, or a batch verification, would cut that.
+Each such restore also sent a second request, because the greeting's sizes were signed for an epoch that the client did not have yet; [that is fixed](membership-commands.md). The bound therefore holds only where a restore takes 60 ms or more. Links that skip epochs, or a batch verification, would cut that.
 
 ## Wrong guesses
 
