@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::{
-    Cell, LearnerList, Manifest, NodeId, SignedCredential, SignedManifest, Transition,
+    Cell, Epoch, LearnerList, Manifest, NodeId, SignedCredential, SignedManifest, Transition,
     TransitionReason,
 };
 use freshledger_verifier::TrustedManifest;
@@ -25,6 +25,8 @@ pub(crate) struct Environment {
     pub(crate) learners: LearnerList,
     /// The hosts that were installed as spares.
     pub(crate) spares: Vec<NodeId>,
+    /// The cell and the epoch of each replacement that an admin has requested. It may be in a log.
+    pub(crate) requested_epochs: Vec<(usize, Epoch)>,
     pub(crate) credential: SignedCredential,
     /// The instant at which every clock reads zero. Only differences from it affect a run.
     pub(crate) origin: Instant,
@@ -53,6 +55,7 @@ impl Environment {
             learners: LearnerList::new(manifest.cluster_id),
             manifest,
             spares: Vec::new(),
+            requested_epochs: Vec::new(),
             credential: build_credential(),
             origin: Instant::now(),
             now: Duration::ZERO,

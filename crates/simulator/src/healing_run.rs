@@ -123,7 +123,10 @@ impl HealingRun {
         });
         for spare in spares.into_iter().take(2) {
             let change = world.build_replacement(random.choose_from(&members), spare);
-            _ = world.submit_change(random.choose_from(&members), &change);
+            if world.submit_change(random.choose_from(&members), &change).is_ok() {
+                let epoch = world.get_manifest().cells[cell_index].epoch.next();
+                world.environment.requested_epochs.push((cell_index, epoch));
+            }
         }
     }
 

@@ -217,7 +217,9 @@ impl World {
                 .members
                 .iter()
                 .filter_map(|it| self.get_status(it.id.0)?.details.healing.as_ref());
-            let is_replacing = is_decided.is_some() || statuses.any(|it| !it.suspects.is_empty());
+            let is_replacing = is_decided.is_some()
+                || self.environment.requested_epochs.contains(&(index, cell.epoch.next()))
+                || statuses.any(|it| !it.suspects.is_empty());
             bad_count + usize::from(is_replacing) < BAD_DISK_COUNT_MAX
         })
     }
