@@ -35,12 +35,27 @@ A run ends with five active members in each cell, then loses two for good, and m
 | Finding | Seen in | Change |
 | --- | --- | --- |
 | Each roster command followed a copy of the manifest, which filled a queue of 1 KiB. | most of 22 failures in the first 300 seeds | `Members` is sent only if the roster lacks that manifest. |
-| A rolled-back host ran a retired identity, and waited for confirmations that needed its later identity's vote. | those seeds | It deletes the key at once if its host has a later seat. |
+| A rolled-back host ran a retired identity, and waited for confirmations that needed its later identity's vote. | those seeds | It deletes the key at once if the cell has admitted a later identity of its host. One further seed needed that for a retired identity too. |
 | A decision was applied after two other disks had failed. Its link made the successor a third bad disk, and only a voucher could end that. | 1 of 300 seeds | Members sign only while three remaining members are active. The old epoch serves meanwhile. |
 | A retired node waited for its dead successor, and the cell had no other spare with which to replace that. | the script of a doubly claimed spare | Three confirmations suffice. Deleting a key earlier cannot harm safety. |
 | A promoted empty spare lost its claim, and stayed empty while the cell waited for its answer. | 7 of about 800 seeds | Every voter claims absent former members again. |
 
 Wrong guesses in the checks: the observer compared a spare's greeting with the first cell's shards, and the last two losses of a run raced a replacement for the spread. That race is real: see below.
+In one seed, two disks were lost 27 ms before the link of an admin's request. That makes three bad disks, so the faults now count such a request.
+
+## On real machines at full load
+
+A zone's loss healed in 10 s in two cells. In the third, whose survivor had lost five of eight cores and answered in 400 ms, the first link came after 26 s.
+
+| Delay | Cause | Change |
+| --- | --- | --- |
+| 8 s more until the suspicion | Silence was counted in heartbeats, which that member missed. The others also stopped counting whenever it seemed silent for 100 ms. | Elapsed time counts, up to 600 ms for each heartbeat. A member belongs to the majority for 600 ms after any answer. |
+| 10 s from the suspicion to the link | A member counted as active only if it answered within 250 ms. | A late answer counts. |
+
+`slow` had also replaced two voters by spares that were as slow. A spare now reports its round trip and its sync, and must be faster.
+Keeping a zone's worth of spares in every case was rejected: with three spares for a cell, it would never replace a slow member. The retired host
+becomes a spare again, and one such host did take a seat in that run. So only a host without a further identity needs that reserve.
+The changes have scripts in the simulator, and were not measured on those machines.
 
 ## Limits
 

@@ -137,6 +137,11 @@ impl SlowMembers {
         self.assessments.get(&member).is_some_and(|assessment| assessment.is_slow)
     }
 
+    /// Returns the present value of the delay by which `member` was last an outlier.
+    pub(super) fn get_delay(&self, member: NodeId) -> Duration {
+        Duration::from_micros(self.assessments.get(&member).map_or(0, |it| it.delay_micros).into())
+    }
+
     /// Returns whether the shards of `member` would commit sooner under another leader. If no
     /// majority can do without its slow syncs, they would delay the election and every commit alike.
     pub(super) fn should_hand_over(&self, member: NodeId) -> bool {

@@ -92,6 +92,36 @@ fn a_cell_heals_after_a_lost_zone_a_reboot_the_zones_return_and_another_lost_zon
 }
 
 #[test]
+fn a_zones_loss_heals_in_time_although_a_survivor_runs_only_a_tenth_of_the_time() -> ScriptResult {
+    let mut world = start_with_spares(2)?;
+    crash_nodes(&mut world, &[2, 3])?;
+    for _ in 0..30 {
+        world.inject_fault(Fault::Pause(4))?;
+        world.run_for(SECOND * 36 / 100)?;
+        world.inject_fault(Fault::Resume(4))?;
+        world.run_for(SECOND * 4 / 100)?;
+    }
+    assert_eq!(list_retirements(&world), [(2, Silent), (3, Silent)]);
+    Ok(())
+}
+
+#[test]
+fn a_slow_member_keeps_its_seat_if_the_spare_is_as_slow() -> ScriptResult {
+    let mut world = start_with_spares(1)?;
+    [1, 6]
+        .into_iter()
+        .try_for_each(|node| world.inject_fault(Fault::DelaySyncs(node, SECOND / 2)))?;
+    for _ in 0..350 {
+        world.start_call(WRITER, &[2], build_unrelated_write(), CALL_TIMEOUT);
+        world.run_for(SECOND / 5)?;
+    }
+    let status = world.get_status(2).unwrap().details.healing.clone().unwrap();
+    assert_eq!((status.suspects, status.ready_spare_count), (vec![(NodeId(1), Slow)], 1));
+    assert_eq!(list_retirements(&world), []);
+    Ok(())
+}
+
+#[test]
 fn a_member_with_a_hung_disk_or_lasting_slowness_is_replaced() -> ScriptResult {
     for (sync_delay, reason, duration_min) in
         [(3_600 * SECOND, HungDisk, 8), (SECOND / 2, Slow, 60)]

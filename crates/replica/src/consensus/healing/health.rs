@@ -6,6 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{Epoch, NodeId, TransitionReason};
 
 use super::policy::Timeouts;
+use crate::consensus::tuning::ELECTION_TICKS;
+
+/// A member's answer and its report count for this long after their arrival.
+pub(super) const REPORT_TIMEOUT_TICKS: u64 = 2 * ELECTION_TICKS;
 
 /// Sent to each peer with each heartbeat, if the manifest is chained.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -19,11 +23,13 @@ pub(in crate::consensus) struct HealthReport {
     pub(super) suspicions: Vec<(NodeId, TransitionReason)>,
 }
 
-/// Its durations count heartbeats, so they exclude the observer's own stalls.
+/// Its durations advance only while the observer runs and reaches a majority.
 #[derive(Debug, Default)]
 pub(super) struct MemberHealth {
     /// The member's last report, and the tick of its arrival.
     pub(super) report: Option<(u64, HealthReport)>,
+    /// The last heartbeat at which the member was not silent.
+    pub(super) answer_tick: u64,
     pub(super) has_been_active: bool,
     pub(super) silent_for: Duration,
     pub(super) slow_for: Duration,
@@ -31,6 +37,11 @@ pub(super) struct MemberHealth {
 }
 
 impl MemberHealth {
+    /// A slow member is silent at many heartbeats, and a quorum still works with it.
+    pub(super) fn has_answered(&self, tick: u64) -> bool {
+        tick < self.answer_tick + REPORT_TIMEOUT_TICKS
+    }
+
     pub(super) fn has_reported(&self, condition: impl Fn(&HealthReport) -> bool) -> bool {
         self.report.as_ref().is_some_and(|(_, report)| condition(report))
     }

@@ -17,18 +17,15 @@ use freshledger_protocol::{
 };
 
 pub(super) use self::health::HealthReport;
-use self::health::MemberHealth;
+use self::health::{MemberHealth, REPORT_TIMEOUT_TICKS};
 use self::policy::{CellView, MemberView, SpareView, Timeouts};
 use super::frame::PeerMessage;
-use super::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use super::{Consensus, ReadySpare};
-
-/// A member's activity and suspicions count for this long after its report has arrived.
-const REPORT_TIMEOUT_TICKS: u64 = 2 * ELECTION_TICKS;
 
 #[derive(Debug, Default)]
 pub(super) struct Healing {
     members: BTreeMap<NodeId, MemberHealth>,
+    observed_at: Option<Duration>,
     /// As of the last heartbeat. It is `None` unless the node is a member under a chained manifest.
     pub(super) status: Option<HealingStatus>,
 }
@@ -78,16 +75,23 @@ impl Consensus {
 
     fn observe_members(&mut self) {
         let (context, members) = (&self.context, &mut self.healing.members);
-        let interval = context.tuning.tick_interval() * HEARTBEAT_TICKS as u32;
+        let timeout = context.tuning.tick_interval() * REPORT_TIMEOUT_TICKS as u32;
+        let previous_time = self.healing.observed_at.replace(context.now.monotonic);
+        // A starved observer misses heartbeats, but its own long stall says nothing about its peers.
+        let interval =
+            previous_time.map_or(Duration::ZERO, |it| (context.now.monotonic - it).min(timeout));
         let is_silent = |id| id != context.node && context.detector.is_silent(id, context.tick);
-        // Otherwise the members would suspect each other at the end of a partition.
-        let has_majority =
-            context.cell.members.iter().filter(|it| !is_silent(it.id)).count() >= QUORUM;
-        let interval = if has_majority { interval } else { Duration::ZERO };
-        let successor = context.cell.replacements.last().map(|it| it.successor);
         members.retain(|id, _| context.cell.find_member(*id).is_some());
         for id in context.cell.members.iter().map(|member| member.id) {
             let health = members.entry(id).or_default();
+            health.answer_tick = if is_silent(id) { health.answer_tick } else { context.tick };
+        }
+        // Otherwise the members would suspect each other at the end of a partition.
+        let has_majority =
+            members.values().filter(|it| it.has_answered(context.tick)).count() >= QUORUM;
+        let interval = if has_majority { interval } else { Duration::ZERO };
+        let successor = context.cell.replacements.last().map(|it| it.successor);
+        for (&id, health) in members {
             let extend = |duration: Duration, holds: bool| holds.then(|| duration + interval);
             let is_unrecovered = health.has_reported(|report| report.is_damaged)
                 || successor == Some(id) && !health.has_been_active;
@@ -135,10 +139,11 @@ impl Consensus {
         (self.context.tick < tick + REPORT_TIMEOUT_TICKS).then_some(report)
     }
 
-    /// Returns whether `member` answers, and reports that it signs for every shard in the node's epoch.
+    /// Returns whether `member` answers, however late, and reports that it signs for every shard in the
+    /// node's epoch.
     pub(super) fn is_reported_active(&self, member: NodeId) -> bool {
         let context = &self.context;
-        (member == context.node || context.detector.is_up(member, context.tick))
+        self.healing.members.get(&member).is_some_and(|it| it.has_answered(context.tick))
             && (self.find_recent_report(member))
                 .is_some_and(|it| it.active_epoch == Some(context.cell.epoch) && !it.is_disk_hung)
     }
@@ -160,10 +165,16 @@ impl Consensus {
             is_active: self.is_reported_active(member.id),
             unrecovered_for: self.healing.members[&member.id].unrecovered_for,
             suspicion: self.find_shared_suspicion(member.id),
+            delay: context.slow_members.get_delay(member.id),
+            has_further_identity: context
+                .roster
+                .find_host(member.id)
+                .is_some_and(|host| member.id < host.last_id),
         });
         let spares = spares.iter().map(|spare| SpareView {
             member: &spare.identity.get_unverified().member,
             ready_for: spare.ready_for,
+            delay: spare.delay,
         });
         CellView {
             members: members.collect(),

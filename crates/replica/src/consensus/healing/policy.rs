@@ -12,6 +12,8 @@ use crate::consensus::Tuning;
 const TOKEN_COUNT_MAX: u64 = 8;
 /// Only the replacement of a failed member may take these.
 const RESERVED_TOKEN_COUNT: u64 = 4;
+/// A spare with at most this delay is faster than any slow member.
+const HEALTHY_DELAY_MAX: Duration = Duration::from_millis(10);
 
 /// The policy's durations, which are proportional to [`Tuning::replacement_timeout`].
 #[derive(Debug, Clone, Copy)]
@@ -55,11 +57,17 @@ pub(super) struct MemberView<'a> {
     pub(super) unrecovered_for: Option<Duration>,
     /// The reason that three members report.
     pub(super) suspicion: Option<TransitionReason>,
+    /// The delay that makes it slow.
+    pub(super) delay: Duration,
+    /// Whether its host becomes a spare once it is retired.
+    pub(super) has_further_identity: bool,
 }
 
 pub(super) struct SpareView<'a> {
     pub(super) member: &'a Member,
     pub(super) ready_for: Duration,
+    /// The longer of its round trip to the members and its disk's sync.
+    pub(super) delay: Duration,
 }
 
 pub(super) struct CellView<'a> {
@@ -84,7 +92,7 @@ impl CellView<'_> {
     pub(super) fn choose_replacement(&self) -> Result<Option<Choice>, HealingBlocker> {
         let suspects = self.members.iter().filter_map(|it| Some((it.suspicion?, it)));
         match suspects.min_by_key(|(reason, _)| *reason) {
-            Some((TransitionReason::Slow, slow)) => self.replace_slow_member(slow.member).map(Some),
+            Some((TransitionReason::Slow, slow)) => self.replace_slow_member(slow).map(Some),
             Some((_, failed)) => self.replace_failed_member(failed).map(Some),
             None => Ok(self.restore_spread()),
         }
@@ -106,12 +114,21 @@ impl CellView<'_> {
         self.choose_successor(retired.member, reason, |_| true).ok_or(HealingBlocker::NoSpare)
     }
 
-    fn replace_slow_member(&self, slow: &Member) -> Result<Choice, HealingBlocker> {
+    fn replace_slow_member(&self, slow: &MemberView) -> Result<Choice, HealingBlocker> {
         self.check_reserves()?;
-        let keeps_spread = |spare: &SpareView| {
-            spare.member.zone == slow.zone || self.count_zone_members(spare.member) < QUORUM - 1
+        // The cell must not end up with fewer spares than the loss of a zone takes.
+        if !slow.has_further_identity && self.spares.len() < QUORUM {
+            return Err(HealingBlocker::NoSpare);
+        }
+        let is_suitable = |spare: &SpareView| {
+            let keeps_spread = spare.member.zone == slow.member.zone
+                || self.count_zone_members(spare.member) < QUORUM - 1;
+            // A spare that has lagged under the same load would be slow too.
+            keeps_spread
+                && spare.ready_for >= self.timeouts.failure
+                && spare.delay <= HEALTHY_DELAY_MAX.max(slow.delay / 2)
         };
-        self.choose_successor(slow, TransitionReason::Slow, keeps_spread)
+        self.choose_successor(slow.member, TransitionReason::Slow, is_suitable)
             .ok_or(HealingBlocker::NoSpare)
     }
 
@@ -149,11 +166,12 @@ impl CellView<'_> {
         is_suitable: impl Fn(&SpareView) -> bool,
     ) -> Option<Choice> {
         let suitable = self.spares.iter().enumerate().filter(|(_, spare)| is_suitable(spare));
-        let (spare_index, _) = suitable.min_by_key(|(_, SpareView { member, ready_for })| {
-            let member_count =
-                self.count_zone_members(member) - usize::from(member.zone == retired.zone);
-            (member_count, self.count_retirements(member), Reverse(*ready_for))
-        })?;
+        let (spare_index, _) =
+            suitable.min_by_key(|(_, SpareView { member, ready_for, .. })| {
+                let member_count =
+                    self.count_zone_members(member) - usize::from(member.zone == retired.zone);
+                (member_count, self.count_retirements(member), Reverse(*ready_for))
+            })?;
         Some(Choice { retired: retired.id, spare_index, reason })
     }
 

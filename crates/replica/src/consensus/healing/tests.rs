@@ -37,6 +37,9 @@ struct Case {
     member_zones: &'static str,
     spare_zones: &'static str,
     ready_seconds: u64,
+    /// That of a slow member is 100 ms.
+    spare_delay_ms: u64,
+    has_further_identity: bool,
     suspects: Vec<(u32, TransitionReason)>,
     inactive_ids: Vec<u32>,
     /// A member, and for how many seconds.
@@ -51,6 +54,8 @@ impl Case {
             member_zones: "aabbc",
             spare_zones: "abc",
             ready_seconds: 60,
+            spare_delay_ms: 50,
+            has_further_identity: true,
             suspects: suspects.to_vec(),
             inactive_ids: failed.map(|(id, _)| *id).collect(),
             unrecovered: None,
@@ -64,15 +69,21 @@ impl Case {
         let nodes = Vec::from_iter((1..).zip(zones).map(|(id, zone)| build_member(id, zone)));
         let members = nodes[..5].iter().map(|member| MemberView {
             member,
+            delay: Duration::from_millis(100),
+            has_further_identity: self.has_further_identity,
             is_active: !self.inactive_ids.contains(&member.id.0),
             unrecovered_for: (self.unrecovered.filter(|it| it.0 == member.id.0))
                 .map(|it| Duration::from_secs(it.1)),
             suspicion: self.suspects.iter().find(|it| it.0 == member.id.0).map(|it| it.1),
         });
         let ready_for = Duration::from_secs(self.ready_seconds);
+        let delay = Duration::from_millis(self.spare_delay_ms);
         let view = CellView {
             members: members.collect(),
-            spares: nodes[5..].iter().map(|member| SpareView { member, ready_for }).collect(),
+            spares: nodes[5..]
+                .iter()
+                .map(|member| SpareView { member, ready_for, delay })
+                .collect(),
             decisions: &self.decisions,
             now_ms: NOW_MS,
             timeouts: Timeouts::new(&Tuning::default()),
@@ -118,6 +129,22 @@ fn a_slow_member_is_replaced_only_in_a_healthy_cell_that_keeps_its_spread() {
     assert_eq!(Case { spare_zones: "b", ..build_case() }.choose_replacement(), Err(NoSpare));
     let degraded = Case { inactive_ids: vec![3], ..build_case() };
     assert_eq!(degraded.choose_replacement(), Err(TooFewActiveMembers));
+}
+
+#[test]
+fn a_slow_member_is_replaced_only_by_a_faster_spare_that_the_cell_can_afford() {
+    let build_case = || Case::new(&[(1, Slow)]);
+    let last_identity = || Case { has_further_identity: false, ..build_case() };
+    for case in [
+        Case { spare_delay_ms: 51, ..build_case() },
+        Case { ready_seconds: 7, ..build_case() },
+        Case { spare_zones: "ab", ..last_identity() },
+    ] {
+        assert_eq!(case.choose_replacement(), Err(NoSpare));
+    }
+    for case in [last_identity(), Case { spare_zones: "a", ..build_case() }] {
+        assert_eq!(case.choose_replacement(), Ok(Some((1, 6, Slow))));
+    }
 }
 
 #[test]

@@ -78,9 +78,11 @@ pub(in crate::consensus) enum LearnerMessage {
     /// From a follower that has seen a report of a later epoch. The answer is [`Self::Manifest`].
     ManifestRequest,
     /// From a spare to each voter, before each ping. `ready_ms` is for how long it has been ready.
+    /// `delay_micros` is the longer of its recent round trip and its disk's sync.
     Spare {
         identity: Box<Signed<Identity>>,
         ready_ms: Option<u64>,
+        delay_micros: u64,
     },
     /// From a member of the cell with this index to an empty spare.
     Claim(u32, Box<SignedManifest>),

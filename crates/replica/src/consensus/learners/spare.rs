@@ -27,6 +27,10 @@ pub(super) struct Spare {
     /// The template for the voter. It holds no checkpoint.
     startup: Startup,
     ready_since: Option<Duration>,
+    /// The moving averages of the round trip to the fastest voter, and of a probe's sync.
+    round_trip: Duration,
+    sync_delay: Duration,
+    probed_at: Duration,
     /// The sequence number of the unsynced probe, and its tick.
     disk_probe: Option<(u64, u64)>,
     /// The sequence number of a synced probe, which makes all earlier records obsolete.
@@ -56,6 +60,9 @@ impl Follower {
             identity,
             startup,
             ready_since: None,
+            round_trip: Duration::ZERO,
+            sync_delay: Duration::ZERO,
+            probed_at: Duration::ZERO,
             disk_probe: None,
             truncation_sequence: None,
             checkpoint_tick: 0,
@@ -78,11 +85,13 @@ impl Follower {
 
     /// Returns the report for the voters, unless the spare cannot become ready. They then claim another.
     pub(super) fn update_readiness(&mut self) -> Option<LearnerMessage> {
-        let has_leases = self.has_all_leases();
+        let (has_leases, round_trip) = (self.has_all_leases(), self.get_peer_round_trip());
         let spare = self.spare.as_mut()?;
+        spare.round_trip = (spare.round_trip * 127 + round_trip) / 128;
         if spare.disk_probe.is_none() && self.tick.is_multiple_of(DISK_PROBE_TICKS) {
             (spare.disk_probe, self.is_record_due) =
                 (Some((self.next_wal_sequence, self.tick)), true);
+            spare.probed_at = self.now;
         }
         let is_usable = !self.is_stopping
             && spare.disk_probe.is_none_or(|(_, tick)| self.tick < tick + DISK_TIMEOUT_TICKS)
@@ -90,8 +99,12 @@ impl Follower {
         spare.ready_since =
             (is_usable && has_leases).then(|| spare.ready_since.unwrap_or(self.now));
         let ready_ms = spare.ready_since.map(|since| (self.now - since).as_millis() as u64);
-        is_usable
-            .then(|| LearnerMessage::Spare { identity: spare.identity.clone().into(), ready_ms })
+        let delay_micros = spare.round_trip.max(spare.sync_delay).as_micros() as u64;
+        is_usable.then(|| LearnerMessage::Spare {
+            identity: spare.identity.clone().into(),
+            ready_ms,
+            delay_micros,
+        })
     }
 
     pub(crate) fn handle_wal_synced(&mut self, sequence: u64) {
@@ -99,6 +112,7 @@ impl Follower {
             && let Some((synced, _)) = spare.disk_probe.take_if(|(probe, _)| *probe <= sequence)
         {
             spare.truncation_sequence = Some(synced);
+            spare.sync_delay = (spare.sync_delay * 7 + (self.now - spare.probed_at)) / 8;
         }
     }
 

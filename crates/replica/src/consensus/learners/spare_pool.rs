@@ -22,12 +22,15 @@ pub struct ReadySpare {
     pub identity: Signed<Identity>,
     /// For how long it has been ready.
     pub ready_for: Duration,
+    /// The longer of its recent round trip to the members and its disk's sync.
+    pub delay: Duration,
 }
 
 struct SpareReport {
     identity: Signed<Identity>,
     /// `None` while it copies or lags.
     ready_for: Option<Duration>,
+    delay: Duration,
     tick: u64,
 }
 
@@ -73,9 +76,11 @@ impl Consensus {
             self.context.tick < report.tick + REPORT_TICKS && self.may_follow(**node)
         });
         let spares = reports.filter_map(|(_, report)| {
-            report
-                .ready_for
-                .map(|ready_for| ReadySpare { identity: report.identity.clone(), ready_for })
+            report.ready_for.map(|ready_for| ReadySpare {
+                identity: report.identity.clone(),
+                ready_for,
+                delay: report.delay,
+            })
         });
         spares.collect()
     }
@@ -85,6 +90,7 @@ impl Consensus {
         from: NodeId,
         identity: Signed<Identity>,
         ready_ms: Option<u64>,
+        delay_micros: u64,
     ) -> Result<(), FrameError> {
         let (context, learners) = (&self.context, &self.context.learners);
         let is_known = learners.spares.reports.get(&from).is_some_and(|it| it.identity == identity);
@@ -97,7 +103,12 @@ impl Consensus {
             return Err(FrameError::UnexpectedMessage(from));
         }
         let ready_for = ready_ms.map(Duration::from_millis);
-        let report = SpareReport { identity, ready_for, tick: context.tick };
+        let report = SpareReport {
+            identity,
+            ready_for,
+            delay: Duration::from_micros(delay_micros),
+            tick: context.tick,
+        };
         self.context.learners.spares.reports.insert(from, report);
         self.context.learners.spares.finish_claim(from);
         Ok(())

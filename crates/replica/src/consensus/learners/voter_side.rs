@@ -230,8 +230,8 @@ impl Consensus {
             LearnerMessage::ManifestRequest => {
                 self.context.learners.send_manifest(from, &self.context.manifest);
             }
-            LearnerMessage::Spare { identity, ready_ms } => {
-                self.handle_spare_report(from, *identity, ready_ms)?;
+            LearnerMessage::Spare { identity, ready_ms, delay_micros } => {
+                self.handle_spare_report(from, *identity, ready_ms, delay_micros)?;
             }
             LearnerMessage::Ping(ping) => self.answer_ping(from, ping),
             LearnerMessage::Subscription(subscription) => {
