@@ -1,12 +1,13 @@
 //! A call to a gateway, and the verification of its parts.
 //!
-//! The gateway chooses the reads of a check, so they may be any reads at all. Each is still proven at a
+//! The gateway chooses the reads of a check, so they may be any reads but listings. Each is proven at a
 //! fresh head of its own shard, and a [`CheckDriver`](crate::CheckDriver) decides nothing without those
 //! that it needs.
 
 use std::sync::Arc;
 
 use freshledger_protocol::call::{CallPart, ShardProof};
+use freshledger_protocol::limits::PART_READS_MAX;
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardRequest};
 use freshledger_protocol::{Head, ShardId};
 
@@ -102,6 +103,7 @@ impl PendingCall {
                 None => Ok(VerifiedPart { answers: Vec::new(), remaining_proofs: None }),
             };
         };
+        limit_chosen_reads(&mut proofs)?;
         let round = VerifiedRound::new(round, &self.start, &self.manifest, caches)?;
         let mut answers = Vec::new();
         for mut response in heads {
@@ -152,6 +154,21 @@ impl PendingCall {
             start: Arc::clone(&round.start),
         })
     }
+}
+
+/// Bounds the records that `proofs` decode to, since any number of reads can share those of one proof.
+/// A check that lacks a dropped proof takes its own steps.
+fn limit_chosen_reads(proofs: &mut Vec<ShardProof>) -> Result<(), InvalidProof> {
+    let has_listing = |it: &&ShardProof| it.reads.iter().any(|it| it.count_listed_entries() > 0);
+    if let Some(proof) = proofs.iter().find(has_listing) {
+        return Err(InvalidProof::UnrequestedData(proof.shard));
+    }
+    let mut read_count = 0;
+    proofs.retain(|proof| {
+        read_count += proof.reads.len();
+        read_count <= PART_READS_MAX
+    });
+    Ok(())
 }
 
 impl RemainingProofs {

@@ -3,8 +3,9 @@
 use freshledger_merkle::log::{self, MemoryTree};
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::call::{Anchor, CallPart, Round, ShardProof, hash_anchor_leaf};
+use freshledger_protocol::limits::PART_READS_MAX;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{Nonce, Read, ShardId};
+use freshledger_protocol::{EntryPosition, Nonce, Read, ShardId};
 use freshledger_verifier::{
     CertifiedAnswer, ForkKind, HeadTracker, InvalidProof, PendingCall, SignatureCache, VerifyError,
 };
@@ -184,6 +185,31 @@ fn absence_on_another_shard_is_no_result() {
     (part.proofs[0].reads, part.proofs[0].state_proof) = (vec![account_read], answer.state_proof);
     let expected = Err(InvalidProof::UnexpectedShard(ShardId(1)).into());
     assert_eq!(fixture.is_decided(part), expected);
+}
+
+#[test]
+fn listing_that_a_gateway_has_chosen_is_refused() {
+    let mut fixture = Fixture::new();
+    let object = *fixture.check.reads()[0].object();
+    let listing = Read::List { object, start: EntryPosition::FIRST, limit: u32::MAX };
+    let part = build_part(&mut fixture.ledger, fixture.nonce, Vec::new(), &[listing]);
+    assert_eq!(fixture.is_decided(part), Err(InvalidProof::UnrequestedData(ShardId(1)).into()));
+}
+
+#[test]
+fn proof_beyond_the_reads_of_one_part_is_dropped() {
+    // The account's read follows the copies of the document's.
+    for (copy_count, expected_count) in [
+        (PART_READS_MAX - 1, PART_READS_MAX),
+        (PART_READS_MAX, PART_READS_MAX),
+        (PART_READS_MAX + 1, 0),
+    ] {
+        let mut fixture = Fixture::new();
+        let mut part = fixture.build_part(Vec::new());
+        part.proofs[0].reads = vec![part.proofs[0].reads[0]; copy_count];
+        let answers = fixture.accept_part(part).unwrap().into_iter();
+        assert_eq!(answers.flat_map(|it| it.into_results().reads).count(), expected_count);
+    }
 }
 
 #[test]
