@@ -1,22 +1,94 @@
-//! The marks that precede a deletion, and the activation's copy of them.
+//! The marks that precede a deletion in a cluster that still serves clients of release 0.3.0.
 
 use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
-use freshledger_protocol::{FormatVersion, ObjectKey, ShardId};
+use freshledger_protocol::{FormatVersion, ObjectKey, ShardId, WriteBody};
 use freshledger_replica::state_machine::Bucket;
 
 use crate::ancestor_hints::find_user;
-use crate::harness::Harness;
+use crate::harness::{Harness, Received, TIMEOUT_MS};
 
 const SHARD_COUNT: u8 = 3;
 
 fn start_harness(stage: FilterStage) -> Harness {
     let mut harness = Harness::with_admin_credential(0);
     harness.ledger = harness.ledger.to_empty(FormatVersion::V3);
+    raise_stages(&mut harness, stage);
+    harness
+}
+
+fn raise_stages(harness: &mut Harness, stage: FilterStage) {
     for shard in (0..SHARD_COUNT).map(ShardId) {
         let changes = [FilterChange::Raise(stage)];
         harness.ledger.write(FilterChange::build_write(shard, SHARD_COUNT, &changes));
     }
-    harness
+}
+
+/// Returns the number of shards whose filter marks `account`, which must be the only marked one.
+fn count_marks(harness: &Harness, account: &ObjectKey) -> usize {
+    let mut bucket = Bucket::default();
+    bucket.take_marks(&mut &[Fingerprint::for_account(account)][..]);
+    let (key, value) = bucket.into_records().remove(0);
+    let states = harness.ledger.shards.iter().map(|shard| &shard.machine.version().state);
+    states.filter(|state| state.get(&key).unwrap().as_deref() == Some(&value[..])).count()
+}
+
+fn has_header(harness: &Harness, account: &ObjectKey) -> bool {
+    let shard = &harness.ledger.shards[account.compute_shard(SHARD_COUNT).index()];
+    shard.machine.version().state.get(&account.to_header_key()).unwrap().is_some()
+}
+
+fn has_writes(request: &Received) -> bool {
+    request.list_shard_requests().iter().any(|it| !it.writes.is_empty())
+}
+
+#[test]
+fn deletion_whose_mark_cannot_reach_one_shard_has_no_effect_and_can_be_repeated() {
+    let account = ObjectKey::for_account(&find_user());
+    for shard in (0..SHARD_COUNT).map(ShardId) {
+        let mut harness = start_harness(FilterStage::Complete);
+        let result = harness.start_call(async |client| client.delete_account(&find_user()).await);
+        for _ in 0..=TIMEOUT_MS / 10 {
+            while let Some(request) = harness.requests.pop_front() {
+                let has_shard = request.list_shard_requests().iter().any(|it| it.shard == shard);
+                if !(has_shard && has_writes(&request)) {
+                    harness.send_answer(&request);
+                }
+            }
+            harness.advance_ms(10);
+        }
+        result.take().unwrap().unwrap_err();
+        assert!(!has_header(&harness, &account), "shard {shard}");
+
+        let result = harness.start_call(async |client| client.delete_account(&find_user()).await);
+        for _ in 0..TIMEOUT_MS / 10 {
+            harness.answer_requests();
+            harness.advance_ms(10);
+        }
+        assert!(result.take().unwrap().unwrap().is_changed, "shard {shard}");
+        assert_eq!(count_marks(&harness, &account), usize::from(SHARD_COUNT), "shard {shard}");
+    }
+}
+
+#[test]
+fn write_that_an_activation_overtakes_marks_every_shard_before_it_applies() {
+    let account = ObjectKey::for_account(&find_user());
+    for build_body in [WriteBody::DeleteAccount, WriteBody::SuspendAccount] {
+        let mut harness = start_harness(FilterStage::Marking);
+        let body = build_body(find_user());
+        let result = harness.start_call(async move |client| client.write(body).await);
+        while !has_writes(&harness.requests[0]) {
+            let request = harness.take_request();
+            harness.send_answer(&request);
+        }
+        raise_stages(&mut harness, FilterStage::Complete);
+        while let Some(request) = harness.requests.pop_front() {
+            harness.send_answer(&request);
+            let is_marked = count_marks(&harness, &account) == usize::from(SHARD_COUNT);
+            assert!(is_marked || !has_header(&harness, &account));
+        }
+        assert!(result.take().unwrap().unwrap().is_changed);
+        assert!(has_header(&harness, &account));
+    }
 }
 
 #[test]
@@ -26,9 +98,9 @@ fn no_other_shard_gets_a_mark_before_the_own_shard_has_acknowledged_it() {
     let result = harness.start_call(async |client| client.delete_account(&find_user()).await);
     let mut withheld = Vec::new();
     while let Some(request) = harness.requests.pop_front() {
-        match request.list_shard_requests().iter().all(|it| it.writes.is_empty()) {
-            true => harness.send_answer(&request),
-            false => withheld.push(request),
+        match has_writes(&request) {
+            true => withheld.push(request),
+            false => harness.send_answer(&request),
         }
     }
     let shard_requests = withheld.iter().flat_map(|it| it.list_shard_requests());

@@ -176,4 +176,32 @@ mod tests {
             assert_eq!(state.build_permit(&deletion, ShardId(0), 1).is_some(), expected);
         }
     }
+
+    #[test]
+    fn every_shard_gets_the_mark_of_a_deletion_only_while_release_0_3_0_is_served() {
+        let account: Principal = "user:bob".parse().unwrap();
+        let mark = Fingerprint::for_account(&ObjectKey::for_account(&account));
+        let raise = FilterChange::Raise(FilterStage::Complete);
+        for (format_version, expected) in [
+            (FormatVersion::V3, vec![raise.clone(), FilterChange::Mark(vec![mark])]),
+            (FormatVersion::V4, vec![raise.clone()]),
+        ] {
+            let mut state = CrossShardState::default();
+            let activation = FilterChange::build_write(ShardId(0), 2, std::slice::from_ref(&raise));
+            for body in [activation, WriteBody::DeleteAccount(account.clone())] {
+                let request_id = RequestId([0; 16]);
+                let content = LeafContent::Write {
+                    credential: CredentialId(1),
+                    write: Write { request_id, base_size: 0, if_version: None, actor: None, body },
+                    outcome: Outcome::Changed,
+                    previous_leaf_index: None,
+                };
+                state.record_leaf(&Leaf { format_version, timestamp_ms: 0, content });
+            }
+            for shard in [ShardId(0), ShardId(1)] {
+                let write = FilterChange::build_write(shard, 2, &expected);
+                assert_eq!(state.list_writes(shard, 2), [write], "{format_version:?}");
+            }
+        }
+    }
 }
