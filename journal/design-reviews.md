@@ -184,3 +184,34 @@ Its two certified steps give the designs what they need from honest nodes. These
 | Holds: two cells, three commands, four versions, and replacements | 197,646 | M10, M11 |
 
 They were throwaway searches over abstractions of the rules, and check no liveness. A mover makes one attempt, and its reads are separate steps. C7 to C10, M12 to M15 and `Contended` were only reasoned. G7, H7, L5 and M9 remain open.
+
+## Review of the code
+
+A third independent model read gateways, chains with spares, and hierarchies as built, from `af5ec261` to `2b9ff6bb`. **It found no wrong answer, lost write, fork or leak within the fault model.**
+All of this comes from reading, and only B1 has a test.
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| B1 | medium | A lying gateway repeats one `List` read. The copies share one proof, and each is decoded: 28,000 copies of 10,000 members are 2 MB, and 280 million entries in the client, counted. | A client refuses a listing among a gateway's reads, and takes 32,768 reads from a part. Each still decodes up to 258 records, as in a direct request. |
+| B2 | limit | A cell heals after the last backup and the last command, and is then lost. `cluster restore` cannot know the link, so its manifest contradicts it. Clients and spares that hold the link refuse that manifest until their files are replaced. | It fails closed. Reported to its author. |
+| B3 | limit | `IndexState` has no `generations`, so a recovery invalidates only the recovered shards. If it loses a removal whose record another cell has pruned, a check through a subgroup denies a listed member. | It errs toward the lost removal, and ends with the runbook's `cluster upgrade`. |
+| B4 | limit | An old chain of 17 to 100 ancestors starts to allow at the first leaf of any of its first 17 documents, even a revocation or a rejected write. That conversion has no start in the interval rule. | The design allows it from the activation on, so only a call that spans the activation could notice. |
+| B5 | limit | A move that omits `no_inherit` ends a restriction, also that of a program which predates it. | As designed, and in the guide. |
+| B6 | medium | `add-cell` resumes by signing, with the root key, the held manifest that three members of cell 0 report. A roster has no proof, so three stolen keys of that cell can obtain a manifest with any members in every cell. | Reported to its author: the roster should keep the signed hold. |
+
+Withdrawn: a host's later identity could sign the sizes of its own greeting. `aa13f154`, which first made that possible, already compares hosts.
+
+| Deviation | Why it holds |
+| --- | --- |
+| A promotion compares no heads | A spare takes entries and snapshots only from voters, and serves none. It is ready only with a verified history, and a diverged one is never promoted. `cluster replace --learner` still compares. |
+| A key is deleted without the successor | Three members sign for every shard, so each has applied the activation. An earlier deletion only removes a signer. |
+| Ids of `host + 1,000,000 k` | `Decide` refuses a used id and a seated host. A client tests the certificate's id, not the dialed one, before it sends a credential. |
+| Lazy `Members` | It needs a root-signed manifest with the shard's epoch, so any that takes effect names the same keys. A learner can forward only writes. |
+| No `Join` or `Move` | A writer omits records only on a base at which it proved that there is no index. `Begin` makes that base stale, and precedes every listing. |
+| Pruning without `ConfirmAbsent` | A record below the size was written before the removal was sent, so its adder's base precedes the removal. A caller's own request id and a new manifest fall back to the confirmation. |
+| Saved checks of version 4 | Listed reads pass the same evaluator and interval rule, and a header of format 5 forces that version. |
+| Forwarded credentials | Each write has its own verified credential and role. `RefusedCredentials` precedes the answer, and ends those calls at once. |
+| No filter beside 0.3.0 | Marks and permits remain until a shard's version 5, which follows version 4 on all, and that leaves no filter complete. |
+| Restores | A block in the cut is repeated, and a restriction denies like a move. The index stays complete only with a whole cut, whose additions of records are repeated. |
+
+Not read: the healing policy, `import`, `audit`, the Python verifier, the benchmark and the simulators.

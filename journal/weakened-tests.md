@@ -262,3 +262,27 @@ These were **weaker** at `9b6cf2bd`. All but the last have been restored since:
 | `requests.len() <= 4` in `window.rs` | As strict. It bounds the queue, which is never shorter than the old table. The wrap of sequence numbers moved to a test against a model. |
 | The verifier's tests use `PlannedCheck` | As strict: the same expected values and step limits. The random graphs against a reference model are new. |
 | The agent's batch isolation | Stricter than 0.3.0. The reason for not restoring the 10 s holds. |
+
+## A review of `af5ec261` to `2b9ff6bb`
+
+An independent model read every commit that removes or changes an assertion. One was **weaker**: `da641ba4` removed the filter's tests, but marks still protect clients of release 0.3.0 until `cluster upgrade`.
+
+| Lost with it | Verdict |
+| --- | --- |
+| A deletion whose mark cannot reach one shard has no effect, and can be repeated | Restored in `account_marks.rs`, for each shard. |
+| A deletion or a suspension that an activation overtakes is marked first | Restored there. Release 0.3.0's command can still activate. |
+| A restore gives every shard the marks | Restored in `cross_shard.rs`. The command's test now runs in format 5, which has none. |
+| Marks under random faults and across recoveries | **Not restored**: the observer needed a client that trusts the filter. The state machine's tests of permits and resets run in format 3. |
+
+| Other change | Verdict |
+| --- | --- |
+| The rest of `da641ba4`, `ff499a9e`, `011e3dfc`, `8ae8dce0`: the cache, hints, buckets, the activation, `audit`'s finding, the throttle | Gone with their mechanisms. So is a check during an outage of its account's cell, which the changelog states. |
+| `87a3619d`: the calibration runs 157,000 checks a second, not 250,000 | As strict for the simulator: the same bounds at the traced rate of requests. The product now misses that bound at 250,000, with [5.2](hierarchy-checks.md#the-account-filter). |
+| `135c5842`: stamps, abandonment, new lists of learners | Gone. Before format 5, a change needs three members of every cell instead. Only release 0.3.0's command can abandon a replacement. |
+| `c3d79dc5`, `8e0258a2`: an outdated directory catches up | As strict: they assert what the refusals protected, such as distinct ids and a removal that survives a power loss. |
+| `775f8938`: 100 ancestors | As strict, at the new limit. The verifier's test keeps 16 in format 4. |
+| `583fba92`, `61e4ac2f` | Stricter: three goals, the path's existence, and a block's instant. Version 3 of a saved check is tested on an old ledger. |
+| `9474764c`: the checker prunes at or below an index | It follows the rule. The superset's invariant is unchanged. |
+| `a9fc2d2c`, `8040e2ac`, `68fa3dc2`, `0288d0ae`, `cd5dc09c`, `ecee63a8`, `f64e6f5f`, `662673e7`, `9a0cf7e9` | As strict: other exact counts, ids, versions and refusals. `Call.epochs` is gone. |
+| `d359e9ee`: the schema no longer requires `version` | As strict: the harness requires it unless the request omits it. |
+| `d070a091`, `6a17047b`: expected failures became tests | Stricter. |
