@@ -192,6 +192,17 @@ impl Observer {
         Ok(())
     }
 
+    /// Returns whether `edge` has existed since before its shard's index, and no backfill has ended.
+    fn awaits_backfill(&self, edge: &Edge) -> bool {
+        let key = ObjectKey::for_group(&edge.group);
+        let history = self.get_history(&key);
+        let begin_size = history.find_base_size_min().unwrap_or(history.size());
+        let mut writes = self.shards.iter().flat_map(ShardHistory::iter_index_writes);
+        (begin_size..=history.size())
+            .all(|size| history.find_object(&key, size).get_entry(&edge.member).is_some())
+            && !writes.any(|(_, write)| matches!(write, IndexWrite::Complete { .. }))
+    }
+
     /// Checks the records after the newest leaf of `shard`, unless a recovery has lost any leaves.
     pub(super) fn check_hierarchy(&mut self, shard: ShardId) -> Result<(), Violation> {
         let history = &self.shards[shard.index()];
@@ -221,7 +232,10 @@ impl Observer {
             }
             WriteBody::Index(write) => match &**write {
                 IndexWrite::PruneReverse { edges, .. } => {
-                    edges.iter().try_for_each(|(edge, _)| self.check_edge(edge))
+                    let edges = edges.iter().map(|(edge, _)| edge);
+                    edges
+                        .filter(|it| !self.awaits_backfill(it))
+                        .try_for_each(|it| self.check_edge(it))
                 }
                 IndexWrite::Complete { .. } => {
                     self.list_edges().iter().try_for_each(|it| self.check_edge(it))
