@@ -5,7 +5,7 @@ use freshledger_fleet_simulator::{
     CallSummary, Config, Scenario, Summary, TraceSummary, run_simulation,
 };
 
-const REFERENCE_ARGUMENTS: &str = "simulator --calibrated --trace --scale 16 --cells 3 \
+const REFERENCE_ARGUMENTS: &str = "simulator --calibrated --trace --scale 8 --cells 3 \
     --working-set 256 --records 50000000 --warmup 4s --herd-duration 1s --cooldown 0s";
 
 fn trace_herd(check_rate: u32, write_rate: u32) -> (CallSummary, TraceSummary) {
