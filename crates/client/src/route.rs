@@ -19,14 +19,14 @@ const FLAT_ANSWER_COUNT_MAX: u32 = 1_000;
 pub struct RouteHints {
     /// The dedicated gateways, which may be none.
     pub gateways: Vec<Endpoint>,
-    /// Whether recent checks have read folders or nested groups, which a gateway follows in one trip.
+    /// Whether recent checks have met nested groups or unhinted ancestors, which a gateway follows in one trip.
     pub has_hierarchies: bool,
 }
 
-/// Returns whether `result` leads a check to further reads that may lead to more.
+/// Returns whether `result` belongs to a search of nested groups. A parent alone does not count: nodes hint
+/// at its ancestors, so a direct check takes two trips, at half of the servers' CPU on one cell.
 pub(crate) fn is_in_hierarchy(result: &ProvenRead) -> bool {
-    result.parent().is_some()
-        || matches!(result.read(), Read::Reverse { .. } | Read::Subgroups { .. })
+    matches!(result.read(), Read::Reverse { .. } | Read::Subgroups { .. })
 }
 
 /// The argument of [`Client::set_route`](crate::Client::set_route).

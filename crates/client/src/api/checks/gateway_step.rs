@@ -6,9 +6,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use freshledger_protocol::{ObjectKind, Read};
 use freshledger_verifier::{CheckDriver, CheckStep, ResultSet};
 
 use super::CheckCall;
+use super::running_check::RunningCheck;
 use crate::Unavailable;
 use crate::api::check_budget::{ReadCharge, estimate_record_bytes};
 use crate::call::Call;
@@ -108,21 +110,36 @@ impl CheckCall<'_> {
         }
     }
 
-    /// Restarts the open checks of a direct call for a gateway, if they are in a hierarchy. It does so
-    /// between two steps, and at most once.
+    /// Restarts the open checks of a direct call for a gateway, if they are deep in a hierarchy. It does
+    /// so between two steps, and at most once.
     pub(super) fn turn_to_gateway(&mut self) {
         let context = self.reads.call.context;
         if !context.is_direct
-            || context.state.routes.is_direct()
             || self.share.avoided_cells.is_some()
             || self.reads.call.has_pending_job()
-            || !(self.waiting_indexes.iter()).any(|&index| {
-                self.checks[index].unwrap_running().step_index >= DIRECT_STEP_COUNT_MAX
-            })
         {
             return;
         }
-        std::mem::take(&mut self.waiting_indexes).into_iter().for_each(|it| self.restart_check(it));
-        (self.reads.call.context.is_direct, self.needs_gateway_step) = (false, true);
+        let mut has_long_check = false;
+        for &index in &self.waiting_indexes {
+            let RunningCheck { check, step_index, .. } = self.checks[index].unwrap_running();
+            let is_unread_document = |read: &Read| {
+                read.object().kind == ObjectKind::Document
+                    && !matches!(read, Read::Time { .. })
+                    && check.list_results().all(|result| result.read().object() != read.object())
+            };
+            if *step_index >= DIRECT_STEP_COUNT_MAX {
+                has_long_check = true;
+                if check.reads().iter().any(is_unread_document) {
+                    context.state.routes.record_answer(true);
+                }
+            }
+        }
+        if has_long_check && !context.state.routes.is_direct() {
+            std::mem::take(&mut self.waiting_indexes)
+                .into_iter()
+                .for_each(|it| self.restart_check(it));
+            (self.reads.call.context.is_direct, self.needs_gateway_step) = (false, true);
+        }
     }
 }
