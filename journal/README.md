@@ -137,6 +137,7 @@ The earlier designs:
 - [check-rounds](check-rounds.md): bounding the memory of a batch of checks.
 - [client-cpu](client-cpu.md): affine tables for signatures, and why a restore's client did not get much cheaper.
 - [guided-optimization](guided-optimization.md): a profile-guided build saves 3 to 13%, and stays an experiment.
+- [gateway-routes](gateway-routes.md): direct against merged calls on 1 to 64 cells, and how a client chooses.
 - [gateways-and-healing-at-full-size](gateways-and-healing-at-full-size.md): on separate machines, gateways collapsed until their window tolerated a call's trips, and 16 cells still do.
 - [check-cost](check-cost.md): prefetching, and overlapping the stages of a batch of checks.
 - [long-listings](long-listings.md): correcting a listing's pages by history, and the head file's lock.

@@ -57,6 +57,7 @@ These are single runs of real processes on a busy host: five nodes on two cores,
 - Restores of 0.3.0 clients have no header, but counted as work in progress, and so starved upgraded clients. Only admitted connections count now.
 - An agent's single checks in its first 10 s each queued as a new restore, and 27 of 40 failed in a herd, as on 0.3.0. Small requests now skip that queue.
 - To save packets, the next notice was first due after up to 9 s. An independent model paused a node, and 11 to 19 of 100 restores timed out beside four idle ones. It is now due after half of the time that the call may still wait.
+- Those notices cost 10 packets of a call that is never admitted, and the simulated cell kept only 79.5% at 5 times its capacity. A call that an overload has postponed now gets no further one.
 - Two further attempts on those 15 nodes gained nothing in single runs: admitting a call again after its announcement has ended, and suspending the race in all cells after one notice.
 - Moving clients away from a delayed member while a zone is down was tried again, and again failed: the others' p99 rose from 1 to 3 s in the default model.
 

@@ -83,11 +83,11 @@ A node accepts `Forwarded` only with the TLS client certificate of a listed node
 
 ## Choosing a gateway
 
-The *serving set* is all gateways and spares, filled up to 18 with voters, six from each zone by rendezvous hash. A client orders it by its zone, then by a rendezvous hash with a random seed, and appends the other voters. Its head file stores the last list of gateways and spares. It sends its first call to the node that this list and its manifest select, and follows a newer list only afterward. It leaves a node that refuses, fails verification or is silent for 100 ms after a ping. A restore opens a second connection only then. The existing hedges cover a slow one.
+The *serving set* is all dedicated gateways, filled up to 18 with voters so that the zones are equally large. A client shuffles it, races one node of each zone, and tries the other voters if that takes half a second. A file beside its head file stores the last list. It leaves a node that refuses, fails verification, decides nothing for 1 s, or is silent for 100 ms after a ping. A restore opens a second connection only then.
 
 Run `gateways = peak response bytes per second / (0.5 * link rate)` in the zones that survive. Only twelve serving voters survive a zone's loss, so a cluster of more than 18 voters needs dedicated gateways to gain load.
 
-**The direct path** is the same gateway inside the client, with one caller, which verifies every certificate. It sends plain requests under its own credential. Each greeting carries the node's newest certificate as its first anchor. A restore's items that its first requests leave open go to a connected node as one `Call`, so it takes two trips at any depth. Through a voter, 1.67 times the bytes leave the nodes with three cells, so restores go direct with up to three cells and no dedicated gateway. Step 6 measures that rule. Saved proofs stay direct and keep their format: without anchors, a single nonce is its own round nonce.
+**The direct path** was to be the same gateway inside the client. It is still separate, and [the default on up to three flat cells](gateway-routes.md). Saved proofs always use it, and keep their format.
 
 ## Bounds
 
@@ -106,13 +106,13 @@ Of the known wrong designs, a gateway touches four. It serves no *cached certifi
 
 ## Upgrade and deletions
 
-Nothing stored changes, except the gateway's entry in the [list of nodes](design-membership.md). Clients use gateways once a greeting has listed them, which begins with the activation of format 5. Until then they go direct, and clients of 0.3.0 get empty hints and no sizes, so they take a second nonce.
+Nothing stored changes, except the gateway's entry in the [list of nodes](design-membership.md). Clients use gateways once a greeting has listed them, which begins with the activation of format 5. Until then they go direct.
 
-Delete `attested_sizes.rs`, both `quorum_sizes.rs`, `SizeStatement`, `greeting_model.rs`, `GroupHints` with the lease for hints, the client's `follow_ups.rs`, `hinted_reads.rs` and `engine/restore.rs`, and its spare connection for each cell. Only the gateway then uses the `planner` crate. Learners stay as warm spares: they add provers, and serving keeps their caches warm.
+Not done, because the direct path needs them: delete `attested_sizes.rs`, both `quorum_sizes.rs`, `SizeStatement`, `greeting_model.rs`, `GroupHints` with the lease for hints, the client's `follow_ups.rs`, `hinted_reads.rs` and `engine/restore.rs`, and its spare connection for each cell. Only the gateway then uses the `planner` crate. Learners stay as warm spares: they add provers, and serving keeps their caches warm.
 
 ## Model check and simulator
 
-`anchor_model.rs` replaces the greeting model: two shards, a grant, a deletion, and a gateway that builds any tree from any existing certificates. The simulator's gateway lies, lags, replays, mixes rounds, omits reads and delays writes. Invariants: the observer's P1 to R7; no leaf under a credential that the gateway never saw; every byte bound; calls on healthy cells keep their rate while one stalls or is slow; a client with a fast clock gets its decision.
+`anchor_model.rs` has two shards, a grant, a deletion, and a gateway that builds any tree from any existing certificates. The simulator's gateway lies, lags, replays, mixes rounds, omits reads and delays writes. Invariants: the observer's P1 to R7; no leaf under a credential that the gateway never saw; every byte bound; calls on healthy cells keep their rate while one stalls or is slow; a client with a fast clock gets its decision.
 
 Each broken variant must fail: `UnboundRoundNonce`, `UncommittedAnchor`, `AnchorWithoutSignatures`, `AnchorOfOtherRound`, `AnchorOfOldEpoch`, `AnchorAsAnswer`, `TrustedDecidedList`, `UnverifiedForwardedCredential`. `UnorderedHeads` must fail the progress check of a pipelining client.
 
