@@ -1,6 +1,6 @@
 # Design: gateways
 
-Not built yet. It includes the corrections of [a review](design-reviews.md). Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md).
+Built, except the gateway inside the client and the deletions. [It misses its CPU targets](gateway-cost.md). It includes the corrections of [a review](design-reviews.md). Figures marked *counted* are computed, not measured. P1 to P5 and R1 to R7 are in [the protocol](../docs/internals/protocol.md).
 **R9** is new: a gateway, learner or spare that lies, lags or replays cannot forge a read or an acknowledgement. It is trusted with data, and can write with a credential that it sees, but with no other.
 
 ## Problem
@@ -41,45 +41,31 @@ etcd's [gRPC proxy](https://etcd.io/docs/current/op-guide/grpc_proxy) also coale
 
 To a cell, a gateway is a client that restores continuously. It reuses the client's engine and the existing `Certified`, `FollowUp` and `AncestorHints`. The cell's certification does not change.
 
-1. **Close** the batch. Build an RFC 6962 tree of the calls' nonces, and of one *anchor leaf* for each cell: `H(00 || "freshledger/v4/anchor" || Certificate)` of its newest certificate for reads, signatures included. The root is the **round nonce**, an ordinary nonce upstream. Later calls wait for the next round.
-2. **Open** each cell when a read first needs it: one timed `Certified` request for *all* its shards, with the union of the reads. A round with at least as many reads as cells opens them all at once.
+1. **Close** the batch. Build an RFC 6962 tree of the round's id, of the calls' nonces, and of one *anchor leaf* for each cell: `H(00 || "freshledger/v4/anchor" || Certificate)` of its newest certificate for reads, signatures included. The root is the **round nonce**, an ordinary nonce upstream. Later calls wait for the next round. Without the id, the simulator found two rounds of one call with the same nonce.
+2. **Open** each cell when a read first needs it: one timed `Certified` request for *all* its shards, with the union of the reads. A round with twice as many reads as cells opens them all at once.
 3. **Follow.** Parse each proof into the shard's `PartialTree`, and run `evaluate_check` over its `ReadResult<()>`s for the waiting items, at the later of the call's `client_time` and the signers' time. Send the union of the missing and hinted reads as one `FollowUp` for each cell, at the retained heads. Repeat.
-4. **Validate.** Apply the client's `list_early_reads`, made generic over the proof type. An item with an early read, or a `NotRetained`, joins the next round with its call's nonce. After eight rounds it is refused.
+4. **Validate.** Apply the client's `list_early_reads`, made generic over the proof type. An item with an early read, or a `NotRetained`, joins the next round with its call's nonce. After a second early read it goes to its client, which repeats only the other reads, because a record that changes in every round is early in each. After eight rounds an item is refused.
 5. **Answer.** Prove only the reads that each final evaluation looked up, from the partial trees, in one proof for each shard and round.
 
-An item is `Queued`, `Reading`, `Decided` or `Refused`. A call's decided items leave together, or 50 ms after the first.
+A call's decided items leave after each step. A request is *late* after six times the mean latency and 5 ms, and then delays only the items that need it. Rounds skip a shard that two late requests wait for. A cell that is silent for 1 s fails its items.
 
-At most two rounds await the certificate of **each cell**. A further round skips that cell, and the items that need it wait for one that opens it. A round starts at least 0.25 ms for each opened cell after the previous one. A round holds 512 reads of a shard, and a larger call spans rounds. Writes have their own rounds, which open only their shards; listings and log reads too. The gateway never reissues or alters a write.
+Two rounds of a class may be in their first three steps. A round starts at least 0.25 ms for each opened cell after the previous one, and later if the cells have queues. It holds 1,024 checks, and a larger call spans rounds. Writes, listings and log reads have their own rounds, of one request to one cell. The gateway never reissues or alters a write. A node runs several gateways, which share no round.
 
 The gateway checks state proofs against heads, but verifies only one certificate in 64, since all would take 4 ms a round with 64 cells. A failure drops that upstream node.
 
-**Links.** `LogNodes` keeps each shard's log hashes by level and index, from the extensions that consecutive heads carry, up to 1 MiB. It proves consistency from any size that this gateway has served. Other sizes, such as a restored client's, go upstream as `links`, and enter the same cache. A cell's new generation empties it. It also splits proofs of leaves and of heads.
+**Links.** `LogNodes` keeps each shard's log hashes by level and index, from the extensions that consecutive heads carry, up to 1 MiB. It proves consistency from any size that this gateway has served. Other sizes, such as a restored client's, go upstream as `links`, in a follow-up, and last for that round. A head that contradicts the cache empties it. It also splits proofs of leaves and of heads.
 
 **Order.** P3 forbids a lower head after a higher one, and calls finish out of order. So before a connection gets a head, it gets each lower head of that shard which one of its open calls has retained, without reads. The client keeps their `CertifiedState`, as for follow-ups today. An item whose head is below one already sent joins the next round.
 
 ## Messages
 
-They extend wire version 4.
+[The wire protocol](../docs/reference/wire-protocol.md) has `Call`, `CallPart`, `Round`, `Anchor`, `Forwarded`, `Links` and `RefusedCredentials`. A part belongs to one round.
 
-```
-Request  += Call { nonce, kind, client_time, known_sizes: Vec<(shard, u64)>, epochs: Vec<(cell, u64)> }
-          | Forwarded { credentials: Vec<Signed<Credential> | Known(u32)>, write_credentials: Vec<u16>,
-                        links: Vec<(shard, from: u64)>, request: Certified | FollowUp }
-kind      = Checks(Vec<{ object, principal, goal }>) | Shards(Vec<ShardRequest>)
-Response += CallPart { rounds: Vec<Round>, heads: Vec<(round: u8, CertifiedResponse)>,
-                       proofs: Vec<{ round: u8, shard, reads: Vec<Read>, state_proof }>,
-                       decided: Vec<u32>, refused: Vec<(Vec<u32>, Refusal)> }
-          | Links(Vec<(shard, from: u64, Vec<Hash>)>) | RefusedCredentials(Vec<u16>)
-Round     = { leaf_count: u32, nonce_index: u32, anchors: Vec<Anchor>, proof: Vec<Hash> }
-Anchor    = { leaf_index: u32, certificate: Certificate, heads: Vec<Head>, heads_proof: Vec<Hash> }
-Greeting  = { gateways: Vec<Endpoint>, shares, anchor: Option<Anchor> }
-```
-
-`known_sizes` and `epochs` hold only changes since the connection's last call. `proof` is the multi-leaf proof of the nonce and the anchors. In `reads`, the compact encoding names the call's objects and principals by index, so only a dependent read costs its 35 bytes, about 5% of a path.
+`known_sizes` holds only changes since the connection's last call. A round's `proof` is the multi-leaf proof of the nonce and the anchors. In `reads`, the compact encoding names the call's objects and principals by index, so only a dependent read costs its 35 bytes, about 5% of a path.
 
 The client computes the round nonce from its own nonce, verifies each `CertifiedResponse` for it as today, and gives the proven reads to each item's `CheckDriver`. It verifies an anchor when the interval rule first needs it. `decided` is only a hint. If the reads do not suffice, as when an entry has expired meanwhile, the client asks for the missing ones as `Shards` under a new nonce. It leaves a gateway that then omits one.
 
-A node accepts `Forwarded` only with the TLS client certificate of a listed node. It verifies each credential's signature once for a connection, after which `Known` names it. In every round it looks up each revocation, in the certified state of the first answered shard. It serves the reads if one valid credential has the role, and records each write under its own credential. The gateway holds no credential, validates each call and its role before merging it, and answers it only after a cell has accepted its credential in that round. A learner likewise forwards the signed credential with each write, instead of its id.
+A node accepts `Forwarded` only with the TLS client certificate of a listed node. Each request carries its credentials whole, and the node caches their verified signatures. In every round it looks up each revocation, in the certified state of the first answered shard. It serves the reads if one valid credential has the role, and records each write under its own credential. The gateway holds no credential, validates each call and its role before merging it, and answers it only after a cell has accepted its credential in that round. A learner likewise forwards the signed credential with each write, instead of its id.
 
 ## Choosing a gateway
 
@@ -91,7 +77,7 @@ Run `gateways = peak response bytes per second / (0.5 * link rate)` in the zones
 
 ## Bounds
 
-A restore's `CallHeader` goes to the gateway alone, which admits it whole with the service's `call_admission.rs`. A cell admits a round as one call, and queues its follow-ups no further. A client has at most 4 MiB of unsent responses; beyond that, its items leave their round and wait. All clients together have 256 MiB, and an excess closes the connection whose response is oldest. Reads in progress reserve 1 KiB each, out of 64 MiB for a cell and 1 GiB in all, and an excess is refused as `Overloaded`. A proof is charged at its real size on arrival, and a cell over its limit is not read from until it is below. Items that wait 250 ms for a cell leave their round, which frees its partial trees, and keep only their input. While a cell refuses or is silent, one round at a time opens it.
+A restore's `CallHeader` goes to the gateway alone, which admits it whole with the service's `call_admission.rs`. Calls have a window of their own: in a shared one, nodes could fill it with calls that wait for each other's requests. A client has at most 4 MiB of unsent responses; after 250 ms beyond that, its items leave their round and wait. Reads in progress reserve 1 KiB each, out of 64 MiB for a cell and 1 GiB for each of a node's gateways, and an excess is refused as `Overloaded`. A proof is charged at its real size on arrival.
 
 ## Safety
 
@@ -114,20 +100,4 @@ Not done, because the direct path needs them: delete `attested_sizes.rs`, both `
 
 `anchor_model.rs` has two shards, a grant, a deletion, and a gateway that builds any tree from any existing certificates. The simulator's gateway lies, lags, replays, mixes rounds, omits reads and delays writes. Invariants: the observer's P1 to R7; no leaf under a credential that the gateway never saw; every byte bound; calls on healthy cells keep their rate while one stalls or is slow; a client with a fast clock gets its decision.
 
-Each broken variant must fail: `UnboundRoundNonce`, `UncommittedAnchor`, `AnchorWithoutSignatures`, `AnchorOfOtherRound`, `AnchorOfOldEpoch`, `AnchorAsAnswer`, `TrustedDecidedList`, `UnverifiedForwardedCredential`. `UnorderedHeads` must fail the progress check of a pipelining client.
-
-## Build order
-
-Steps 1 to 4 run in parallel, after one commit with the messages in `protocol/src/call.rs`. Paths are below `crates/`.
-
-| Step | Files | Lands as |
-| --- | --- | --- |
-| 1. `PartialTree`, `LogNodes` | new `merkle/src/state/partial.rs`, `merkle/src/log_nodes.rs` | unreachable; a property test requires the real prover's bytes for every subset |
-| 2. Round nonces and anchors, with the model | new `verifier/src/anchor.rs`; `request_start.rs`, `tracker.rs`, `interval.rs`; `simulator/src/anchor_model.rs` | unreachable |
-| 3. `Forwarded`, links, learners' credentials | `service/src/request.rs`, `session/`; `server/src/clients/{backend,credentials}.rs`; `replica/src/consensus/learners/`; `transport/src/tls.rs` | whole for learners |
-| 4. Rounds, items and bounds, without I/O | new `gateway/`, which the client depends on; the engine's cell pools move there | unreachable |
-| 5. The direct path, then the deletions | the checks and `restore.rs` in `client/src/api/` | whole, with the existing tests |
-| 6. Serving and choosing | new `server/src/gateway.rs`; `client/src/engine/{roster,node_choice}.rs`; `simulator/src/host/` | whole; compare both paths on 1, 3, 12 and 64 cells |
-| 7. `cluster add-gateway` and `remove-gateway`, `--gateways`, metrics, unit, guide, fault scenarios | `cluster/src/learners.rs`, `cli/`, `bench/`, `fault-test/` | whole; parallel to 6, after membership's `Enroll` |
-
-The likely next bottleneck is upstream requests with 64 cells: 18 gateways, 62 rounds a second and 2.2 requests for each cell take 42 cores, counted.
+The broken variants `UnboundRoundNonce`, `UncommittedAnchor` and `TrustedDecidedList` fail in the simulator, and the model has those of anchors. `UnverifiedForwardedCredential` and `UnorderedHeads` were not built; the simulator checks the order of heads. It has one cell, so only the gateway's own tests stall one cell among several.

@@ -130,3 +130,22 @@ fn fixed_seeds_with_gateways_keep_every_property() {
     }
     assert_eq!(run_seed(GATEWAY_SEED_BIT, false), run_seed(GATEWAY_SEED_BIT, false));
 }
+
+#[test]
+fn gateways_keep_every_property_while_members_change_and_shards_move() {
+    use freshledger_simulator::records::{HIERARCHY_SEED_BIT, RECORD_SEED_BIT};
+    use freshledger_simulator::{FIRST_LEARNER_SEED, FIRST_MEMBERSHIP_SEED, FIRST_MOVE_SEED};
+    let first_seeds = [
+        RECORD_SEED_BIT,
+        HIERARCHY_SEED_BIT,
+        FIRST_MEMBERSHIP_SEED,
+        FIRST_LEARNER_SEED,
+        FIRST_MOVE_SEED,
+    ];
+    let seeds = first_seeds.iter().flat_map(|first| (0..12).map(move |index| first + index));
+    let failures: Vec<_> = (Vec::from_iter(seeds.map(|seed| seed | GATEWAY_SEED_BIT))
+        .into_par_iter())
+    .filter_map(|seed| run_seed(seed, false).err().map(|it| format!("seed {seed}: {it}")))
+    .collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
