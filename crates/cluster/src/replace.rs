@@ -292,8 +292,17 @@ impl ClusterDirectory {
                 |host: &crate::Host| host.cell == Some(cell_index) && host.id != retired.to_host();
             let survey = self.survey_hosts(is_peer)?;
             require_accepted_credential(&survey.reports)?;
-            let count =
-                survey.list_voters(cell_index).filter(|it| it.state == NodeState::Active).count();
+            let active = survey.list_voters(cell_index).filter(|it| it.state == NodeState::Active);
+            // A fenced member signs no link.
+            let (fenced, others): (Vec<_>, Vec<_>) =
+                active.partition(|it| manifest.is_chained && !it.details.fenced_shards.is_empty());
+            let count = others.len();
+            if count < QUORUM && !fenced.is_empty() {
+                let reason = format!(
+                    "cell {cell_index} is fenced, so it replaces no member; recover it first"
+                );
+                return Err(ClusterError::Unavailable { reason });
+            }
             Ok((count < QUORUM).then(|| {
                 format!(
                     "{count} of the cell's other nodes are active; a replacement needs {QUORUM}"
