@@ -53,7 +53,8 @@ fn list_chunks(cluster: &TestCluster) -> Vec<PathBuf> {
 fn older_client_continues_after_a_restore_and_newer_client_fails_without_fencing() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_script("grant plan user:alice editor; cluster add-learner --dir . --cell 0");
-    assert_eq!(cluster.run_successfully(BACKUP)["added_leaf_count"], 1);
+    // The grant, the record of the members, and six enrollments.
+    assert_eq!(cluster.run_successfully(BACKUP)["added_leaf_count"], 1 + 1 + 6);
     cluster.run_script("grant plan user:bob viewer; revoke plan user:alice");
     assert_eq!(cluster.check_access("plan user:bob --config reader.toml"), "viewer");
     for expected_count in [2, 0] {
@@ -61,7 +62,7 @@ fn older_client_continues_after_a_restore_and_newer_client_fails_without_fencing
     }
     cluster.run_successfully("revoke plan user:bob");
     // The admin's head is beyond the restored log. The writer's is inside it, with another root.
-    for index in 0..12 {
+    for index in 0..23 {
         cluster.run_successfully(&format!("delete other-{index} --config admin.toml"));
     }
     cluster.run_command(RESTORE).expect_error(2, "is running");
@@ -69,7 +70,7 @@ fn older_client_continues_after_a_restore_and_newer_client_fails_without_fencing
     cluster.run_command(RESTORE).expect_error(2, "is not empty");
     lose_all_disks(&cluster);
     let preview = cluster.run_command("cluster restore --dir . --from backup --json");
-    assert_eq!(preview.expect_error(2, "--yes").expect_json(2)["heads"][0]["size"], 3);
+    assert_eq!(preview.expect_error(2, "--yes").expect_json(2)["heads"][0]["size"], 8 + 2);
     let old_key_path = cluster.node_directory(NodeId(1)).join("signing.key");
     assert!(old_key_path.exists());
 
@@ -95,7 +96,8 @@ fn older_client_continues_after_a_restore_and_newer_client_fails_without_fencing
     cluster.start_stopped_nodes().unwrap();
     assert_eq!(cluster.check_access("plan user:bob --config reader.toml --node 7"), "denied");
 
-    assert_eq!(cluster.run_successfully(BACKUP)["added_leaf_count"], 11);
+    // Five epochs, the members, five removals and enrollments, and the revocation.
+    assert_eq!(cluster.run_successfully(BACKUP)["added_leaf_count"], 2 * 5 + 1 + 2 * 5 + 1);
     lose_all_disks(&cluster);
     restore_and_start(&cluster);
     assert_eq!(cluster.check_access("plan user:bob"), "denied");

@@ -44,8 +44,7 @@ fn up_initializes_and_down_keeps_the_data() {
     assert_eq!(list_field(&status["cells"], "tolerated_failure_count"), [2, 2]);
     assert_eq!(
         list_field(&status["shards"], "size").iter().filter_map(|size| size.as_u64()).sum::<u64>(),
-        // Each shard has a leaf for each stage of the account filter.
-        3 * 4 + 1
+        1
     );
     let node = &status["nodes"][9];
     assert_eq!(json!([node["id"], node["cell"], node["zone"]]), json!([10, 1, "a"]));

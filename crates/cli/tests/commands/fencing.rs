@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use freshledger_client::{Client, Error, Unavailable};
+use freshledger_cluster::InitOptions;
 use freshledger_protocol::{Identifier, NodeId, Principal, ShardId};
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -45,28 +46,44 @@ fn wait_until_fenced(cluster: &TestCluster) {
 
 #[test]
 fn a_command_fences_a_restored_cell_across_a_reboot_and_a_replacement() {
+    let cluster = TestCluster::create(InitOptions { shard_count: 4, ..InitOptions::default() });
+    crate::upgrade::revert_to_old_release(&cluster);
+    cluster.start_stopped_nodes().unwrap();
+    fence_and_reboot_cell(&cluster);
+    cluster.run_successfully("cluster replace --dir . --node 1");
+    wait_until_fenced(&cluster);
+    let check = format!("{READER_CHECK} --node 6 --timeout 2m");
+    cluster.run_command(&check).expect_error(3, FENCED_ERROR);
+}
+
+#[test]
+fn fenced_cell_with_a_chain_replaces_no_member() {
     let cluster = TestCluster::start();
-    let shard = lose_revocation(&cluster);
+    fence_and_reboot_cell(&cluster);
+    wait_until_fenced(&cluster);
+    cluster.run_json("cluster replace --dir . --node 1").expect_error(3, "cell 0 is fenced");
+    assert!(!cluster.node_directory(NodeId(6)).exists());
+    cluster.run_command(&format!("{READER_CHECK} --timeout 2m")).expect_error(3, FENCED_ERROR);
+}
+
+fn fence_and_reboot_cell(cluster: &TestCluster) {
+    let shard = lose_revocation(cluster);
     cluster.run_json("check plan user:alice --no-fork-report").expect_code(4);
     cluster.run_successfully(READER_CHECK);
 
     cluster.run_json("check plan user:alice").expect_error(4, &format!("and fenced shard {shard}"));
     cluster.run_command(&format!("{READER_CHECK} --timeout 2m")).expect_error(3, FENCED_ERROR);
-    wait_until_fenced(&cluster);
+    wait_until_fenced(cluster);
     let status = cluster.run_command("cluster status --dir .").expect_code(3).stdout;
     assert!(status.contains(&format!("shard {shard}: FENCED on nodes ")), "{status}");
-    assert_eq!(fetch_endpoint(&cluster, NodeId(1), "/ready").unwrap().0, 503);
-    let (_, metrics) = fetch_endpoint(&cluster, NodeId(1), "/metrics").unwrap();
+    assert_eq!(fetch_endpoint(cluster, NodeId(1), "/ready").unwrap().0, 503);
+    let (_, metrics) = fetch_endpoint(cluster, NodeId(1), "/metrics").unwrap();
     assert!(metrics.contains(&format!("freshledger_replica_fenced{{shard=\"{shard}\"}} 1")));
     let other = find_document(ShardId(shard as u8 ^ 1));
     let read_other = format!("acl {other} --config reader.toml --timeout 2m");
     cluster.run_command(&read_other).expect_error(3, FENCED_ERROR);
 
-    reboot_cell(&cluster, |_, _| {});
-    cluster.run_successfully("cluster replace --dir . --node 1");
-    wait_until_fenced(&cluster);
-    let check = format!("{READER_CHECK} --node 6 --timeout 2m");
-    cluster.run_command(&check).expect_error(3, FENCED_ERROR);
+    reboot_cell(cluster, |_, _| {});
 }
 
 #[tokio::test(flavor = "multi_thread")]

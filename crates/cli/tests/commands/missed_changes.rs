@@ -5,7 +5,8 @@ use std::io::Write;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{Manifest, NodeId, SignedManifest};
+use freshledger_transport::{PrivateKey, TextFile};
 use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
 
 use crate::backup_cut::start_two_cells;
@@ -24,8 +25,13 @@ fn start_nodes(cluster: &TestCluster, ids: RangeInclusive<u32>) {
 #[test]
 fn status_names_the_nodes_with_an_older_manifest_and_the_command_that_repairs_them() {
     let cluster = start_two_cells();
-    kill_nodes(&cluster, 1..=5);
-    cluster.run_successfully("cluster replace --dir . --node 6");
+    kill_nodes(&cluster, 6..=10);
+    let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
+    let next = Manifest { version: 2, ..Manifest::clone(&cluster.load_manifest().unwrap()) };
+    let next = SignedManifest::new(next, &key);
+    for directory in (6..=10).map(|node| format!("nodes/{node}")).chain([".".into()]) {
+        next.save(&cluster.path().join(directory).join("manifest")).unwrap();
+    }
     cluster.start_stopped_nodes().unwrap();
     let count_older_nodes = || {
         let status = cluster.read_status();
@@ -43,25 +49,22 @@ fn status_names_the_nodes_with_an_older_manifest_and_the_command_that_repairs_th
 #[test]
 fn learner_gets_no_id_that_only_a_stopped_cell_knows() {
     let cluster = start_two_cells();
-    let old_manifest = cluster.read_file("manifest");
+    let old_files = ["manifest", "hosts"].map(|name| (name, cluster.read_file(name)));
     kill_nodes(&cluster, 1..=5);
-    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 6")["id"], 11);
-    kill_nodes(&cluster, 7..=11);
+    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 6")["id"], 12);
+    kill_nodes(&cluster, 7..=12);
     start_nodes(&cluster, 1..=5);
     wait_until(|| cluster.read_status()["cells"][0]["active_replica_count"] == 5);
-    cluster.write_file("manifest", old_manifest);
-    fs::remove_dir_all(cluster.node_directory(NodeId(11))).unwrap();
+    old_files.iter().for_each(|(name, contents)| cluster.write_file(name, contents));
+    fs::remove_dir_all(cluster.node_directory(NodeId(12))).unwrap();
 
-    // A saturated host may also delay the first cell.
-    wait_until(|| {
-        let output =
-            cluster.run_command("cluster add-learner --dir . --cell 0 --timeout 5s").expect_code(3);
-        output.stderr.contains("0 members of a cell have confirmed")
-            && output.stderr.contains("node 7: unavailable")
-    });
-    assert!(!cluster.node_directory(NodeId(11)).exists());
-    start_nodes(&cluster, 7..=10);
-    cluster.run_json("cluster add-learner --dir . --cell 0").expect_error(2, "newer manifest");
+    for expected in [11, 13] {
+        assert_eq!(
+            cluster.run_successfully("cluster add-learner --dir . --cell 0")["id"],
+            expected
+        );
+    }
+    assert!(!cluster.node_directory(NodeId(12)).exists());
 }
 
 #[test]
