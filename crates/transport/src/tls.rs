@@ -35,7 +35,10 @@ use crate::{ConnectStep, FrameReader, Socket, TlsIdentity, append_frame, resolve
 /// A node encrypts this much before it writes. rustls's 64 KiB would split a restore's response.
 const CLIENT_WRITE_BYTES_MAX: usize = 256 << 10;
 /// The ALPN protocol with which a client asks for a [`Greeting`].
-const GREETING_PROTOCOL: &[u8] = b"freshledger/3";
+const GREETING_PROTOCOL: &[u8] = b"freshledger/4";
+/// That of release 0.3.0, whose client fails on [`Greeting::gateways`] before it can be told to upgrade.
+const OLD_GREETING_PROTOCOL: &[u8] = b"freshledger/3";
+const GREETING_PROTOCOLS: [&[u8]; 2] = [GREETING_PROTOCOL, OLD_GREETING_PROTOCOL];
 /// Like [`GREETING_PROTOCOL`], for a gateway, which authenticates with its node's certificate.
 const GATEWAY_PROTOCOL: &[u8] = b"freshledger-gateway/4";
 /// Enough for the most learners, with the longest addresses.
@@ -74,7 +77,7 @@ impl ClientTls {
     /// each of its handshakes.
     #[must_use]
     pub fn with_greeting(mut self) -> Self {
-        Arc::make_mut(&mut self.0).alpn_protocols = vec![GREETING_PROTOCOL.into()];
+        Arc::make_mut(&mut self.0).alpn_protocols = GREETING_PROTOCOLS.map(Vec::from).into();
         self
     }
 
@@ -221,16 +224,17 @@ impl NodeTls {
         let client_acceptor =
             build_server_config(WebPkiClientVerifier::no_client_auth(), &resolver);
         let peer_acceptor = build_server_config(peer_verifier, &resolver);
-        let add_greeting = |acceptor: &ServerConfig, protocol: &[u8]| {
+        let add_greeting = |acceptor: &ServerConfig, protocols: &[&[u8]]| {
             let mut acceptor = acceptor.clone();
-            (acceptor.alpn_protocols, acceptor.send_half_rtt_data) = (vec![protocol.into()], true);
+            acceptor.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
+            acceptor.send_half_rtt_data = true;
             Arc::new(acceptor)
         };
         Ok(Self {
             root_key: *root_key,
             node: identity.node(),
-            greeting_acceptor: add_greeting(&client_acceptor, GREETING_PROTOCOL),
-            gateway_acceptor: add_greeting(&peer_acceptor, GATEWAY_PROTOCOL),
+            greeting_acceptor: add_greeting(&client_acceptor, &GREETING_PROTOCOLS),
+            gateway_acceptor: add_greeting(&peer_acceptor, &[GATEWAY_PROTOCOL]),
             client_acceptor,
             peer_acceptor,
             peer_connector: ClientTls::from_config(peer_config),
@@ -289,15 +293,20 @@ impl NodeTls {
         ClientHandshake(start): ClientHandshake,
         get_greeting: impl FnOnce() -> Greeting,
     ) -> io::Result<TlsStream> {
-        let acceptor =
-            start.client_hello().alpn().into_iter().flatten().find_map(|name| match name {
-                GREETING_PROTOCOL => Some(self.greeting_acceptor.clone()),
-                GATEWAY_PROTOCOL => Some(self.gateway_acceptor.clone()),
-                _ => None,
-            });
-        let handshake = if let Some(acceptor) = acceptor {
+        let is_offered =
+            |protocol| start.client_hello().alpn().into_iter().flatten().any(|it| it == protocol);
+        let greeting = if is_offered(GATEWAY_PROTOCOL) {
+            Some((self.gateway_acceptor.clone(), get_greeting()))
+        } else if is_offered(GREETING_PROTOCOL) {
+            Some((self.greeting_acceptor.clone(), get_greeting()))
+        } else if is_offered(OLD_GREETING_PROTOCOL) {
+            Some((self.greeting_acceptor.clone(), Greeting { gateways: None, ..get_greeting() }))
+        } else {
+            None
+        };
+        let handshake = if let Some((acceptor, greeting)) = greeting {
             let mut frame = Vec::new();
-            append_frame(&mut frame, &get_greeting());
+            append_frame(&mut frame, &greeting);
             start.into_stream_with(acceptor, |connection| {
                 connection.writer().write_all(&frame).expect("a greeting fits in the TLS buffer");
             })
@@ -385,4 +394,44 @@ fn build_server_config(
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     Arc::new(config)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::{CERTIFICATE_VALIDITY_DEFAULT, PrivateKey};
+
+    #[tokio::test]
+    async fn client_of_release_0_3_0_gets_a_greeting_without_gateways() {
+        let root_key = PrivateKey::generate();
+        let identity = TlsIdentity::issue(&root_key, NodeId(1), CERTIFICATE_VALIDITY_DEFAULT);
+        let server = NodeTls::new(&root_key.to_public_key(), &identity).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let build_greeting = |gateways| Greeting {
+            shares: Some(Default::default()),
+            has_complete_filter: Some(false),
+            learners: Some(Arc::default()),
+            gateways,
+            ..Greeting::default()
+        };
+        let client = ClientTls::new(&root_key.to_public_key()).with_greeting();
+        let mut old_client = client.clone();
+        Arc::make_mut(&mut old_client.0).alpn_protocols = vec![OLD_GREETING_PROTOCOL.into()];
+        for (client, expected) in [(client, Some(Arc::default())), (old_client, None)] {
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let accept = server
+                .accept_client_with_greeting(listener.accept().await.unwrap().0, || {
+                    build_greeting(Some(Arc::default()))
+                });
+            let connect = async {
+                let mut stream = client.connect(socket, None).await.unwrap();
+                stream.flush().await.unwrap();
+                (read_greeting(&mut stream).await.unwrap(), stream)
+            };
+            let (_accepted, (greeting, _stream)) = tokio::join!(accept, connect);
+            assert_eq!(greeting, Some(build_greeting(expected)));
+        }
+    }
 }

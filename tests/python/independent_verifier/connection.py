@@ -23,7 +23,7 @@ from .primitives import require, verify_signature
 from .records import Member
 
 WIRE_VERSION = 4
-GREETING_PROTOCOL = "freshledger/3"
+GREETING_PROTOCOL = "freshledger/4"
 FRAME_BYTES_MAX = 64 << 20
 TIMEOUT_SECONDS = 60
 

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::limits::{ANCESTORS_MAX, OLD_ANCESTORS_MAX};
 use freshledger_protocol::{
-    Assignment, EntryPosition, Identifier, InputError, NewParent, ObjectKey, Read, WriteBody,
+    Assignment, EntryPosition, FormatVersion, Identifier, InputError, NewParent, ObjectKey, Read,
+    WriteBody,
 };
 use freshledger_verifier::{ProvenRead, WriteRequest};
 use futures_util::StreamExt;
@@ -65,16 +66,19 @@ pub(super) fn list_possible_ancestors<'a>(
 impl WritePipeline<'_> {
     /// Validates the moves and the new subgroups among `requests`, and gives each move its hints.
     pub(super) async fn validate_hierarchy(self, requests: &mut [WriteRequest]) -> MoveValidation {
-        let subgroup_requests = match requests.iter().any(|it| adds_subgroup(it.body())) {
-            true => requests.to_vec(),
-            false => Vec::new(),
-        };
+        let format_errors = self.validate_format(requests).await;
+        // A node of release 0.3.0 cannot decode the reads of subgroups.
+        let subgroup_requests =
+            match format_errors.is_empty() && requests.iter().any(|it| adds_subgroup(it.body())) {
+                true => requests.to_vec(),
+                false => Vec::new(),
+            };
         let (mut validation, subgroup_errors) = join(
             self.context.validate_moves(requests),
             self.validate_subgroups(&subgroup_requests),
         )
         .await;
-        validation.errors.extend(subgroup_errors);
+        validation.errors.extend(format_errors.into_iter().chain(subgroup_errors));
         let Some(&first_index) = validation.deep_indexes.first() else { return validation };
         let shard = requests[first_index].body().compute_shard(self.context.state.shard_count);
         if self.prove_index(shard).await.is_ok_and(|proof| !proof.has_index) {
@@ -86,6 +90,29 @@ impl WritePipeline<'_> {
         }
         validation
     }
+
+    /// Refuses subgroups, restrictions and blocks before `cluster upgrade`. A node's refusal would
+    /// prove nothing, so their outcome would be unknown.
+    async fn validate_format(self, requests: &[WriteRequest]) -> Vec<(usize, Error)> {
+        let indexes = Vec::from_iter(
+            (0..requests.len()).filter(|it| needs_hierarchies(requests[*it].body())),
+        );
+        let Some(&first_index) = indexes.first() else { return Vec::new() };
+        let shard = requests[first_index].body().compute_shard(self.context.state.shard_count);
+        let proof = self.prove_index(shard).await;
+        if proof.is_ok_and(|proof| !proof.has_index) {
+            let reason = "nothing was written: subgroups, restrictions and blocks need format version 5; run `cluster upgrade`";
+            let error = Error::from(InputError::new("format_version", reason));
+            return indexes.into_iter().map(|index| (index, error.clone())).collect();
+        }
+        Vec::new()
+    }
+}
+
+/// Returns whether `body` changes a subgroup, a restriction or a block.
+pub(super) fn needs_hierarchies(body: &WriteBody) -> bool {
+    matches!(body, WriteBody::Document { .. } | WriteBody::Group { .. })
+        && body.required_version() >= FormatVersion::V5
 }
 
 impl CallContext<'_> {

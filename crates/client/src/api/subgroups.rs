@@ -81,13 +81,8 @@ impl WritePipeline<'_> {
     pub(super) async fn validate_subgroups(self, requests: &[WriteRequest]) -> Vec<(usize, Error)> {
         let bodies = || requests.iter().map(WriteRequest::body).enumerate();
         let additions = || bodies().filter(|(_, body)| adds_subgroup(body));
-        let Some((_, first)) = additions().next() else { return Vec::new() };
-        // A node of release 0.3.0 cannot decode the reads.
-        let proof = self.prove_index(first.compute_shard(self.context.state.shard_count)).await;
-        if proof.is_ok_and(|proof| !proof.has_index) {
-            let reason = "nothing was written: a group as a member needs format version 5; run `cluster upgrade`";
-            let error = Error::from(InputError::new("principal", reason));
-            return additions().map(|(index, _)| (index, error.clone())).collect();
+        if additions().next().is_none() {
+            return Vec::new();
         }
         let (parents, subgroups) =
             additions().flat_map(|(_, it)| list_group_edges(it, true)).unzip();

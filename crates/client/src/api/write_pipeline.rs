@@ -20,9 +20,9 @@ use rand::{RngExt, SeedableRng};
 use super::hierarchy_steps::{HierarchySteps, Preparation};
 use super::move_guard::DeletionPolicy;
 use super::parents::find_move;
+use super::parents::needs_hierarchies;
 use super::reverse_index::SharedRecords;
 use super::stray_ids::{StrayId, list_stray_ids};
-use super::subgroups::adds_subgroup;
 use super::write_base::Base;
 use super::write_conditions::ConditionResults;
 use super::write_times::TimeSource;
@@ -102,7 +102,7 @@ impl<'a> WritePipeline<'a> {
             // Boxed, so that this rare path does not enlarge the future of every write.
             Box::pin(self.context.check_stray_ids(stray_ids)).await?;
         }
-        if (find_move(request.body()).is_some() || adds_subgroup(request.body()))
+        if (find_move(request.body()).is_some() || needs_hierarchies(request.body()))
             && let Some((_, error)) =
                 Box::pin(self.validate_hierarchy(std::slice::from_mut(&mut request)))
                     .await
