@@ -217,7 +217,7 @@ fn invalid_input_names_the_field_without_a_running_cluster() {
         ("delete plan --config reader.toml", "credential"),
         ("delete-account group:staff", "invalid principal"),
         ("group add staff user:alice", "invalid group"),
-        ("group add group:a group:b", "invalid principal"),
+        ("group add group:a anyone", "invalid principal"),
         ("heads --timeout 0s", "above zero"),
         ("heads --node 9", "node"),
         ("heads --config missing.toml", "missing.toml"),
