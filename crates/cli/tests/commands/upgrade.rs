@@ -121,9 +121,11 @@ async fn upgrade_needs_every_node_and_then_closes_the_connections_of_older_clien
     let text = cluster.run_command("cluster status --dir .").expect_code(0).stdout;
     assert!(text.contains("run `cluster upgrade`"), "{text}");
 
-    for command in
-        ["block plan user:ann", "set-parent plan team --no-inherit", "group add group:staff group:hr"]
-    {
+    for command in [
+        "block plan user:ann",
+        "set-parent plan team --no-inherit",
+        "group add group:staff group:hr",
+    ] {
         cluster.run_json(command).expect_error(2, "run `cluster upgrade`");
     }
 
