@@ -57,9 +57,9 @@ def test_deleted_account_stays_denied_after_another_cell_loses_writes():
         operator.cluster.run_client("delete-account", account)
         operator.recover_from_lost_disks([6, 7], [8, 9, 10])
         assert_deleted_and_denied(operator, document, account)
-        operator.run_command("cluster", "add-learner", "--cell", 1)
+        learner_id = operator.run_command("cluster", "add-learner", "--cell", 1)["id"]
         client = operator.create_client()
-        client.run_client("check", document, account, "--node", 11, exit_codes=(1,))
+        client.run_client("check", document, account, "--node", learner_id, exit_codes=(1,))
         operator.create_client().run_client("audit")
 
 
