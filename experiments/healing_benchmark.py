@@ -11,6 +11,7 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -134,7 +135,32 @@ def measure_zone_loss(cluster: Cluster) -> dict[str, Any]:
     return result | {"third_fault": summarize_load(checks)}
 
 
+def limit_transfers(nodes: list[dict[str, Any]], link_mbit: int) -> None:
+    """Sends the large packets from the nodes' peer ports, which only transfers have, over one link."""
+    if len(socket.if_nameindex()) > 1:
+        raise SystemExit("--link-mbit changes the loopback device; run under `unshare --net`")
+    match = "filter add dev lo parent 1: protocol ip prio 1 u32 match"
+    commands = [
+        "qdisc add dev lo root handle 1: htb",
+        f"class add dev lo parent 1: classid 1:1 htb rate {link_mbit}mbit quantum 65536",
+        f"{match} u16 0 0xfc00 at 2 flowid 1:0",
+    ]
+    for node in nodes:
+        config = Path(node["config"]).read_text()
+        port = re.findall(r'peer_listen_address = ".*:(\d+)"', config)[0]
+        commands.append(f"{match} ip sport {port} 0xffff flowid 1:1")
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def count_link_bytes() -> int:
+    statistics = subprocess.check_output(["tc", "-s", "class", "show", "dev", "lo"], text=True)
+    return sum(map(int, re.findall(r"Sent (\d+) bytes", statistics)))
+
+
 def measure_copy(cluster: Cluster) -> dict[str, Any]:
+    link_mbit = cluster.options.link_mbit
+    if link_mbit:
+        limit_transfers(cluster.list_nodes("voter"), link_mbit)
     cluster.run_command("add-spare")
     voter, spare = cluster.list_nodes("voter")[0], cluster.list_nodes("spare")[0]
     os.kill(voter["pid"], signal.SIGKILL)
@@ -145,11 +171,15 @@ def measure_copy(cluster: Cluster) -> dict[str, Any]:
     os.kill(spare["pid"], signal.SIGSTOP)
     control = summarize_load(cluster.start_checks(cluster.options.seconds))
     checks = cluster.start_checks(cluster.options.seconds)
+    earlier_link_bytes = link_mbit and count_link_bytes()
     os.kill(spare["pid"], signal.SIGCONT)
     started_at = time.time()
     copy_seconds = wait_for_state([spare], ["ready", "voter"], 1) - started_at
+    link_bytes = link_mbit and count_link_bytes() - earlier_link_bytes
     page = fetch_page(spare, "metrics")
     return {
+        "link_share": link_mbit and link_bytes * 8 / copy_seconds / (link_mbit * 1e6),
+        "link_mib": link_bytes / 2**20,
         "copy_seconds": copy_seconds,
         "received_mib": read_metric(page, "freshledger_transfer_received_bytes_total") / 2**20,
         "cpu_seconds": read_metric(page, "process_cpu_seconds_total"),
@@ -194,6 +224,7 @@ def main() -> None:
         ("check-rate", 20_000),
         ("seconds", 15),
         ("changes", 100),
+        ("link-mbit", 0),
     ]:
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()

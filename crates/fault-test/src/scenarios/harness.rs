@@ -25,6 +25,8 @@ use crate::workload::{ClientPool, FIRST_RESERVED_TENANT, QuietShard, Recorder, l
 /// Bounds every wait for progress. Only a defect or a badly overloaded machine reaches it.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) const HISTORY_FILE: &str = "history.bin";
+/// The spares that the healing scenarios add, which need ports too.
+const SPARE_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The parts of one node that outlive its process.
@@ -66,7 +68,7 @@ impl Harness {
             settings: toml::toml! { storage = storage },
             ..InitOptions::default()
         };
-        let cluster = TemporaryCluster::create(program, init)?;
+        let cluster = TemporaryCluster::create_for_hosts(program, init, SPARE_COUNT)?;
         let parts = load_client_parts(&cluster.client_config_path())?;
         fs::create_dir_all(&options.output_directory)?;
         let history_path = options.output_directory.join(HISTORY_FILE);

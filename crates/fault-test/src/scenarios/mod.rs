@@ -48,7 +48,7 @@ use crate::workload::{Rates, Workload};
 /// Healthy load before each fault and after the last, so that no gap spans two faults.
 const HEALTHY_INTERVAL: Duration = Duration::from_millis(500);
 /// A temporary cluster reserves ports for a limited number of successors.
-const REPLACEMENT_COUNT_MAX: u64 = 20;
+const REPLACEMENT_COUNT_MAX: usize = 20;
 
 /// The parameters of a run.
 #[derive(Debug, Clone, clap::Args)]
@@ -168,7 +168,7 @@ fn inject_faults(harness: &mut Harness) -> Result<()> {
 
 fn run_scenario(harness: &mut Harness, scenario: Scenario) -> Result<()> {
     let name = scenario.get_name();
-    let replacement_count = harness.parts.heads.manifest().version - 1;
+    let replacement_count = harness.parts.heads.manifest().cells[0].replacements.len();
     if name.starts_with("replace") && replacement_count == REPLACEMENT_COUNT_MAX {
         return harness.log_action(&format!("skip {name} after {replacement_count} replacements"));
     }
