@@ -224,6 +224,8 @@ async fn revoked_credential_is_refused_before_any_certified_request() {
 async fn restarted_node_without_peers_reads_a_revocation_from_its_checkpoint() {
     // This cache is too small for a warm-up.
     let cluster = crate::storage::start_cluster("cache_mib = 1");
+    // A start looks up the shard's own records, which must not share a page with the revocation.
+    crate::storage::import_documents(&cluster, 300);
     cluster.run_successfully("credential revoke reader --dir .");
     let mut admin = RawConnection::open(&cluster, NodeId(2), "admin").await;
     let head = admin.fetch_answer(ShardRequest::new(ShardId(0), 0)).await.head;
@@ -231,12 +233,14 @@ async fn restarted_node_without_peers_reads_a_revocation_from_its_checkpoint() {
     cluster.stop_node(NODE).unwrap();
     cluster.kill_nodes(&[2, 3, 4, 5].map(NodeId)).unwrap();
     cluster.start_node(NODE).unwrap();
-    wait_until(|| fetch_metric(&cluster, "cache_resident_bytes") == Some(0));
+    let fetch_resident_bytes = || fetch_metric(&cluster, "cache_resident_bytes");
+    wait_until(|| fetch_resident_bytes().is_some());
+    let start_bytes = fetch_resident_bytes();
     evict_file(&cluster.path().join("nodes/1/data/shards/00/state/pages"));
 
     let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
     expect_refusal(connection.run_request(Request::GetStatus).await, "credential 3 is revoked");
-    assert!(fetch_metric(&cluster, "cache_resident_bytes") > Some(0), "the page was not read");
+    assert!(fetch_resident_bytes() > start_bytes, "the page was not read");
 }
 
 async fn fetch_reader_hints(cluster: &TestCluster) -> Vec<Read> {
