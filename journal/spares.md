@@ -35,14 +35,15 @@ No answer was wrong, and no call failed in any run.
 | A zone of 15 voters and 9 warm spares is stopped, until five voters are active in each cell | 30 s | 10.0, 10.0 and 10.4 s, of which 8 s are the timeout |
 | The same with 9 empty spares, for which three cells compete | | 12.6 s, in one run |
 | The slowest check when a third voter of each cell is then killed | a gap of 1 s | 0.25, 0.93 and 0.41 s; **1.22 s** after the empty spares, at a load average of 170 |
-| The copy of an empty spare | half of the link or the disk | **32 to 40 MiB/s**, against a disk of 1.3 GB/s |
+| The copy of an empty spare, over a link of 200 Mbit/s | half of it | 76%, 70% and **44%**; in the last run the cores were saturated before the copy |
+| The same without a limit | half of the disk | **32 to 40 MiB/s**, against 1.3 GB/s |
 | The p99 of a restore whose backup is 100 links old, against a current one | 1.5 times | **3.4, 7.0 and 3.8 times**: 130, 207 and 136 ms against 39, 30 and 36 |
 
 The zone's runs had 300,000 records, 300 restores in 30 s, 500 checks/s and 500 writes/s. At that rate a shard's own gaps between checks reach 1.2 s, so the table has latencies.
 In the fault test, with 4 shards and a debug build, the longest gaps were 0.28 s for reads and 0.45 s for writes at the zone's loss, and 0.19 and 0.52 s at the third node's reboot.
 
 **The copy is bound by the CPU.** 1.5 million grants are 237 MiB, and cost the spare 6.2 to 7.2 CPU seconds, or 36 MiB for each. Its eight threads can thus take at most 290 MiB/s, which is
-half of 5 Gbit/s, counted. SHA-256 is 22% of the samples, page faults 9% and the search in pages 7%; nothing else exceeds 6%. This kernel has no queueing discipline to limit a link, so no run had one.
+half of 5 Gbit/s, counted. SHA-256 is 22% of the samples, page faults 9% and the search in pages 7%; nothing else exceeds 6%. The link is a class of `tc` on the loopback device, and its share is that class's own count. A fifth of the bytes escaped the filter, for an unknown reason.
 
 | Beside 3,000 checks/s and 500 writes/s | Copy, s | The checks' p99, ms | Without a copy |
 | --- | --- | --- | --- |
