@@ -136,7 +136,7 @@ def measure_zone_loss(cluster: Cluster) -> dict[str, Any]:
 
 
 def limit_transfers(nodes: list[dict[str, Any]], link_mbit: int) -> None:
-    """Sends the large packets from the nodes' peer ports, which only transfers have, over one link."""
+    """Sends the large packets from the nodes' peer ports, which are transfers, over one link."""
     if len(socket.if_nameindex()) > 1:
         raise SystemExit("--link-mbit changes the loopback device; run under `unshare --net`")
     match = "filter add dev lo parent 1: protocol ip prio 1 u32 match"
