@@ -18,10 +18,18 @@ How the write side of [the design](design-hierarchies.md) was built, where it di
 
 **An empty shard proves nothing**: its first leaf may or may not create an index. So a client that has seen no index first adds an empty leaf to it.
 Trying the record first and falling back on a refusal was rejected, because a node with an empty disk also refuses it.
-The proof is a header at a key of kind 4, since a node of 0.3.0 cannot decode the new reads.
+The proof is a header at a key of kind 4, which a node of 0.3.0 can decode. That was a wrong guess: this client refuses such nodes anyway.
 
 **A retry of a caller's `Write` may get the outcome of a move that preceded its own departure records.** Pruning those could remove a record that another mover
 has since relied on. The client therefore fetches a head after its records, and prunes only if the move's leaf follows that head.
+
+## Additions on a contended key
+
+The record lies between an addition's base and its leaf, which doubles the interval in which another write to the key rejects it. At a load average of 390, one fault scenario had 128 unexpected errors;
+the printed ones were writes that timed out, nearly all additions. On one core at a load average of 100, a scenario of 25 s had none with or without the fix, so that cause is inferred.
+
+After two stale attempts, an addition now makes its record permanent, and chooses its base afterward. A test that removes the member during each write of its record ends after the third.
+Never pruning the records of accounts would do the same for every attempt, but would let each past membership slow a denial for good. A contended move has no such remedy.
 
 ## Recoveries without generations
 
@@ -39,8 +47,11 @@ has since relied on. The client therefore fetches a head after its records, and 
 
 ## Checks
 
-`hierarchy-model` visits 23,875 states of two adders, a remover, a pruner and a backfill, which all repeat without a bound. Its moves of four documents, with a pruner and a deletion, have 381,540 states for two movers.
+`hierarchy-model` visits 49,022 states of two adders, a remover, a pruner and a backfill, which all repeat without a bound. Its moves of four documents, with a pruner and a deletion, have 381,540 states for two movers. The search for three had not ended after 420 s on three busy cores.
 Each of its twelve broken variants fails.
+
+Of 2,000 simulator seeds with bit 29, four of the first 300 with gateways failed. Three were timeouts of a healed cell, which a later commit's run of those seeds no longer showed. In the fourth, the observer required the record
+of an edge that still awaited its backfill.
 
 ## Cost
 

@@ -24,7 +24,7 @@ use crate::{Entry, Identifier, ObjectKey, ObjectKind, Principal, ShardId, WriteB
 pub struct ReverseRecord {
     /// The id of the group, or of the moving document.
     pub target: Identifier,
-    /// Index of the newest leaf that wrote the record.
+    /// Index of the newest leaf that wrote the record, or `u64::MAX` for a permanent one.
     pub written_index: u64,
 }
 
@@ -94,6 +94,9 @@ pub enum IndexWrite {
         shard: ShardId,
         /// One or more edges.
         edges: Vec<Edge>,
+        /// Whether no prune may ever remove these records. An addition may then choose its base after
+        /// them, which keeps its attempts short on a key that others keep writing.
+        is_permanent: bool,
     },
     /// Is rejected if the edge exists, and otherwise counts as a write to its key.
     ConfirmAbsent(Edge),

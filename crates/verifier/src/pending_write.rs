@@ -331,7 +331,10 @@ impl PendingWrite {
     }
 
     fn may_use_earlier_sample(&self) -> bool {
-        self.needs_base() && !self.body().is_only_narrowing()
+        // No narrowing rejects an index write, and a time would make it wait for the members' clocks.
+        self.needs_base()
+            && !self.body().is_only_narrowing()
+            && !matches!(self.body(), WriteBody::Index(_))
     }
 
     /// Returns the next attempt's expiry, and when it has passed on every node.

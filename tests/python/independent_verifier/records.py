@@ -450,6 +450,7 @@ class Edge:
 class AddReverse:
     shard: U8
     edges: list[Edge]
+    is_permanent: bool
 
 
 @dataclass

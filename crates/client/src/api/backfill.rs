@@ -216,7 +216,11 @@ impl Backfill {
                 unread.extend(page.find_next_start().map(|start| (group, start, limit)));
             }
             let lists = divide_by_shard(edges, |edge| edge, shard_count).into_iter();
-            let writes = lists.map(|(shard, edges)| IndexWrite::AddReverse { shard, edges });
+            let writes = lists.map(|(shard, edges)| IndexWrite::AddReverse {
+                shard,
+                edges,
+                is_permanent: false,
+            });
             self.begin_writes().send_all_index_writes(writes.collect()).await?;
         }
         Ok(())

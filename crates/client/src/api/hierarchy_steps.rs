@@ -1,6 +1,7 @@
 //! The steps before and after each attempt of a shard's moves, deletions and changes of members.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshledger_protocol::{Identifier, Outcome, Rejection, ShardId, WriteBody};
@@ -18,6 +19,10 @@ use crate::backoff::Backoff;
 /// The delay of a move that another move or a deletion is in the way of.
 const CONFLICT_BACKOFF: Backoff = Backoff::from_millis(5, 200);
 
+/// An addition that was stale this often makes its records permanent. Writing them between its base
+/// and its leaf doubles the interval in which another write to its key rejects it.
+const STALE_COUNT_MAX: u32 = 2;
+
 /// What the steps remember about one shard's queue.
 pub(super) struct HierarchySteps<'s> {
     shard: ShardId,
@@ -26,6 +31,10 @@ pub(super) struct HierarchySteps<'s> {
     /// The error of each cell, by index, that a step has waited for in vain. No later step does.
     cell_errors: BTreeMap<usize, Error>,
     conflict_count: u32,
+    /// The stale attempts of each addition without permanent records, by its index.
+    stale_counts: BTreeMap<usize, u32>,
+    /// The indexes of the additions whose records are permanent.
+    permanent_indexes: BTreeSet<usize>,
     /// The records of each move of the present attempt, by its index.
     departures: BTreeMap<usize, Vec<WrittenDeparture>>,
     /// A size of the shard from after those records, if a move's identity is its caller's.
@@ -56,6 +65,8 @@ impl<'s> HierarchySteps<'s> {
             move_guard: MoveGuard::new(policy),
             cell_errors: BTreeMap::new(),
             conflict_count: 0,
+            stale_counts: BTreeMap::new(),
+            permanent_indexes: BTreeSet::new(),
             departures: BTreeMap::new(),
             departed_size: None,
             obsolete_departures: Vec::new(),
@@ -75,9 +86,12 @@ impl<'s> HierarchySteps<'s> {
         &mut self,
         build_sender: impl Fn() -> WritePipeline<'a>,
         chunk: &mut Vec<PendingWrite>,
-        fresh_size: Option<u64>,
-        base_age_max: Duration,
+        mut fresh_size: Option<u64>,
+        mut base_age_max: Duration,
     ) -> Preparation {
+        if self.make_records_permanent(build_sender(), chunk).await {
+            (fresh_size, base_age_max) = (None, Duration::ZERO);
+        }
         let guard = self.move_guard.is_needed(chunk).then(|| {
             self.move_guard.guard_moves(|| build_sender().context, chunk, &mut self.cell_errors)
         });
@@ -95,8 +109,9 @@ impl<'s> HierarchySteps<'s> {
         let mut outdated_indexes = Default::default();
         if base.is_ok() && index.is_ok_and(|index| index.has_index) {
             let (sender, mut cell_errors) = (build_sender(), self.cell_errors.clone());
+            let additions = chunk.iter().filter(|it| !self.permanent_indexes.contains(&it.index()));
             let (member_errors, results) = join(
-                sender.add_reverse_records(chunk, self.shared, &mut cell_errors),
+                sender.add_reverse_records(additions.collect(), self.shared, &mut cell_errors),
                 sender.write_departures(&departures, &mut self.cell_errors),
             )
             .await;
@@ -116,6 +131,26 @@ impl<'s> HierarchySteps<'s> {
             self.wait_after_conflict(sender).await;
         }
         Preparation { base, refusals: errors, deferred_writes }
+    }
+
+    /// Returns whether any addition of `chunk` was due. After a failure, it gets ordinary records.
+    async fn make_records_permanent(
+        &mut self,
+        sender: WritePipeline<'_>,
+        chunk: &[PendingWrite],
+    ) -> bool {
+        let is_due =
+            |it: &&PendingWrite| self.stale_counts.get(&it.index()) >= Some(&STALE_COUNT_MAX);
+        let due_writes = Vec::from_iter(chunk.iter().filter(is_due));
+        if due_writes.is_empty() || !sender.context.state.has_index.load(Ordering::Relaxed) {
+            return false;
+        }
+        let results = join_all(due_writes.iter().map(|it| sender.add_permanent_records(it))).await;
+        for (pending, result) in due_writes.into_iter().zip(results) {
+            self.stale_counts.remove(&pending.index());
+            self.permanent_indexes.extend(result.ok().map(|()| pending.index()));
+        }
+        true
     }
 
     /// Must precede the attempt of `chunk`.
@@ -140,6 +175,11 @@ impl<'s> HierarchySteps<'s> {
             ) => {
                 let is_move = find_guarded_move(body).is_some();
                 self.blocked_writes.push((pending.index(), document.clone(), is_move));
+            }
+            (Outcome::Rejected(Rejection::StaleBase), WriteBody::Group { .. })
+                if !self.permanent_indexes.contains(&pending.index()) =>
+            {
+                *self.stale_counts.entry(pending.index()).or_default() += 1;
             }
             (Outcome::Rejected(_), _) => {}
             (Outcome::Changed, WriteBody::Group { .. }) if let Some(sizes) = &self.known_sizes => {

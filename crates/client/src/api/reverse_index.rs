@@ -128,7 +128,7 @@ impl WritePipeline<'_> {
     /// the index and the error of each write that lacks one. A cell of `cell_errors` gets no write.
     pub(super) async fn add_reverse_records(
         self,
-        chunk: &[PendingWrite],
+        chunk: Vec<&PendingWrite>,
         shared: &SharedRecords,
         cell_errors: &mut BTreeMap<usize, Error>,
     ) -> BTreeMap<usize, Error> {
@@ -155,6 +155,15 @@ impl WritePipeline<'_> {
         errors
     }
 
+    /// Gives the members that `pending` adds records that are never pruned.
+    pub(super) async fn add_permanent_records(self, pending: &PendingWrite) -> Result<(), Error> {
+        let edges = list_edges(pending.body(), true);
+        let lists = divide_by_shard(edges, |edge| edge, self.context.state.shard_count).into_iter();
+        let writes =
+            lists.map(|(shard, edges)| IndexWrite::AddReverse { shard, edges, is_permanent: true });
+        self.send_all_index_writes(writes.collect()).await
+    }
+
     /// Writes the records of `edges` to `shard`. The first submission also sends those of the other
     /// queues that are ready.
     async fn submit_edges(
@@ -175,9 +184,11 @@ impl WritePipeline<'_> {
             let submissions = shared.submissions.lock().remove(&shard).unwrap_or_default();
             let (edges, senders): (Vec<_>, Vec<_>) = submissions.into_iter().unzip();
             let edges = Vec::from_iter(edges.into_iter().flatten());
-            let writes = edges
-                .chunks(WRITE_CHANGES_MAX)
-                .map(|it| IndexWrite::AddReverse { shard, edges: it.to_vec() });
+            let writes = edges.chunks(WRITE_CHANGES_MAX).map(|it| IndexWrite::AddReverse {
+                shard,
+                edges: it.to_vec(),
+                is_permanent: false,
+            });
             let result = self.send_all_index_writes(writes.collect()).await;
             senders.into_iter().for_each(|sender| _ = sender.send(result.clone()));
         }

@@ -195,6 +195,30 @@ fn addition_whose_record_was_pruned_writes_it_again() {
 }
 
 #[test]
+fn addition_is_not_starved_by_a_removal_during_each_write_of_its_record() {
+    let (mut harness, addition) = (Harness::new(0), build_addition(0, build_group(1)));
+    let (results, mut removal_count) = (start_writes(&mut harness, vec![addition]), 0);
+    let results = (0..1_000).find_map(|_| {
+        while let Some(request) = harness.requests.pop_front() {
+            let mut writes = request.list_shard_requests().iter().flat_map(|it| &it.writes);
+            if writes.any(|write| matches!(write.body, WriteBody::Index(_))) {
+                harness.ledger.write(build_removal(0, build_group(1)));
+                removal_count += 1;
+            }
+            harness.send_answer(&request);
+        }
+        harness.advance_ms(10);
+        results.take()
+    });
+    assert!(results.expect("the addition ends")[0].as_ref().unwrap().is_changed);
+    assert_eq!(removal_count, 3);
+    // Neither a later addition nor a prune ends the record, on which a delayed attempt may rely.
+    write_all(&mut harness, [build_addition(0, build_group(1))]);
+    write_all(&mut harness, [build_removal(0, build_group(1))]);
+    assert_eq!(list_records(&mut harness, [build_group(1)]).len(), 1);
+}
+
+#[test]
 fn retry_of_an_applied_removal_keeps_the_record_of_a_later_addition() {
     let mut harness = Harness::new(0);
     let (group, addition) =

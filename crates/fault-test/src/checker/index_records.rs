@@ -54,8 +54,11 @@ impl IndexReplay {
             IndexWrite::ConfirmParent(id) => {
                 return Some(objects.entry(find_document(id)?).or_default().confirm_parent(leaf));
             }
-            IndexWrite::AddReverse { edges, .. } => {
-                self.reverse_records.extend(edges.iter().map(|edge| (get_key(edge), leaf.index)));
+            IndexWrite::AddReverse { edges, is_permanent, .. } => {
+                for edge in edges {
+                    let index = self.reverse_records.entry(get_key(edge)).or_default();
+                    *index = if *is_permanent { u64::MAX } else { leaf.index.max(*index) };
+                }
                 None
             }
             IndexWrite::PruneReverse { edges, .. } => {

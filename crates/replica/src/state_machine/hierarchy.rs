@@ -15,6 +15,9 @@ use super::plan::{Plan, read_record, write_record};
 const DEPARTURE_PAUSE_POSITION: EntryPosition =
     EntryPosition { section: u8::MAX, digest: [0xfe; 32] };
 
+/// The `written_index` of a record that no prune removes.
+const PERMANENT_INDEX: u64 = u64::MAX;
+
 impl Batch {
     /// Applies `write`, which is no confirmation, as the leaf at `leaf_index`, or returns its rejection.
     pub(super) fn execute_index_write(
@@ -24,9 +27,14 @@ impl Batch {
         timestamp_ms: u64,
     ) -> Result<Option<Rejection>, PageError> {
         match write {
-            IndexWrite::AddReverse { edges, .. } => {
+            IndexWrite::AddReverse { edges, is_permanent, .. } => {
+                let written_index = if *is_permanent { PERMANENT_INDEX } else { leaf_index };
                 for edge in edges {
-                    self.store_reverse(compute_reverse_key(edge), &edge.group, leaf_index)?;
+                    let key = compute_reverse_key(edge);
+                    let record: Option<ReverseRecord> = read_record(&self.editor, &key)?;
+                    if record.is_none_or(|record| record.written_index < written_index) {
+                        self.store_reverse(key, &edge.group, written_index)?;
+                    }
                 }
             }
             IndexWrite::PruneReverse { edges, .. } => {
@@ -192,7 +200,7 @@ impl Batch {
 
     fn prune_reverse(&mut self, key: &Key, index_max: u64) -> Result<(), PageError> {
         let record: Option<ReverseRecord> = read_record(&self.editor, key)?;
-        if record.is_some_and(|record| record.written_index <= index_max) {
+        if record.is_some_and(|record| record.written_index <= index_max.min(PERMANENT_INDEX - 1)) {
             self.editor.remove(key)?;
         }
         Ok(())

@@ -166,7 +166,10 @@ fn prune_keeps_a_reverse_record_that_was_renewed() {
     let position = EntryPosition::FIRST_REVERSE.with_target(&build_id("g"));
     let key = ObjectKey::for_memberships(&build_user("u")).to_entry_key(&position);
     for _ in 0..2 {
-        shard.apply_body(IndexWrite::AddReverse { shard: SHARD, edges: vec![build_edge()] }.into());
+        shard.apply_body(
+            IndexWrite::AddReverse { shard: SHARD, edges: vec![build_edge()], is_permanent: false }
+                .into(),
+        );
     }
     for (index_max, expected) in [(0, Some(1)), (1, None)] {
         let edges = vec![(build_edge(), index_max)];

@@ -15,6 +15,7 @@ pub(super) struct SupersetModel(pub(super) HierarchyModel);
 pub(super) struct State {
     has_edge: bool,
     has_record: bool,
+    is_record_permanent: bool,
     backfill: BackfillPhase,
     adders: [Adder; 2],
     /// The first removes the membership. The second only confirms its absence.
@@ -48,6 +49,8 @@ enum AdderPhase {
     #[default]
     Idle,
     Rejected,
+    /// It has made the record permanent, and chooses its base next.
+    ChoosingBase,
     WritingRecord,
     Adding,
 }
@@ -71,6 +74,8 @@ enum PrunerPhase {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Action {
     Adder(usize),
+    /// The rejected adder makes the record permanent.
+    KeepRecord(usize),
     Pruner(usize),
     Backfill,
 }
@@ -95,6 +100,7 @@ impl SupersetModel {
                     };
                 Adder { phase, is_stale: false, has_early_base: !has_index }
             }
+            AdderPhase::ChoosingBase => Adder { phase: AdderPhase::Adding, ..Adder::default() },
             AdderPhase::WritingRecord => {
                 self.write_record(state);
                 Adder { phase: AdderPhase::Adding, ..adder }
@@ -131,7 +137,10 @@ impl SupersetModel {
             PrunerPhase::Pruning => {
                 let ignores_index = self.0.has_variant(PruneAtCurrentIndex)
                     || (is_remover && self.0.has_variant(SizeAfterRemoval));
-                if state.has_record && (!pruner.is_outdated || ignores_index) {
+                if state.has_record
+                    && !state.is_record_permanent
+                    && (!pruner.is_outdated || ignores_index)
+                {
                     state.has_record = false;
                     state.has_pruned |= state.backfill == BackfillPhase::Complete;
                 }
@@ -167,7 +176,9 @@ impl Model for SupersetModel {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        actions.extend((0..2).flat_map(|index| [Action::Adder(index), Action::Pruner(index)]));
+        actions.extend((0..2).flat_map(|index| {
+            [Action::Adder(index), Action::KeepRecord(index), Action::Pruner(index)]
+        }));
         actions.push(Action::Backfill);
     }
 
@@ -175,6 +186,12 @@ impl Model for SupersetModel {
         let mut state = *state;
         match action {
             Action::Adder(index) => self.step_adder(&mut state, index),
+            Action::KeepRecord(index) => {
+                let is_due = state.adders[index].phase == AdderPhase::Rejected;
+                (is_due && state.backfill > BackfillPhase::Absent).then_some(())?;
+                (state.has_record, state.is_record_permanent) = (true, true);
+                state.adders[index].phase = AdderPhase::ChoosingBase;
+            }
             Action::Pruner(index) => self.step_pruner(&mut state, index),
             Action::Backfill => self.step_backfill(&mut state),
         }

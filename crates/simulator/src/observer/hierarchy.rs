@@ -45,7 +45,9 @@ impl ShardHistory {
     fn has_reverse_record(&self, edge: &Edge) -> bool {
         let written_index =
             self.iter_index_writes().fold(None, |record, (index, write)| match write {
-                IndexWrite::AddReverse { edges, .. } if edges.contains(edge) => Some(index),
+                IndexWrite::AddReverse { edges, is_permanent, .. } if edges.contains(edge) => {
+                    record.max(Some(if *is_permanent { u64::MAX } else { index }))
+                }
                 IndexWrite::PruneReverse { edges, .. } => record.filter(|written_index| {
                     !edges
                         .iter()

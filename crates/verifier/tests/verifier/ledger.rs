@@ -231,7 +231,11 @@ impl TestLedger {
                 ["add-reverse", group, member] => {
                     let edge = Edge { group: build_id(group), member: member.parse().unwrap() };
                     let shard = edge.compute_reverse_shard(self.manifest.shard_count);
-                    self.apply_index_write(IndexWrite::AddReverse { shard, edges: vec![edge] });
+                    self.apply_index_write(IndexWrite::AddReverse {
+                        shard,
+                        edges: vec![edge],
+                        is_permanent: false,
+                    });
                 }
                 ["begin-index"] => (self.manifest.shards().iter()).for_each(|shard| {
                     self.apply_index_write(IndexWrite::Begin { shard, id: [2; _] })
