@@ -187,8 +187,8 @@ They were throwaway searches over abstractions of the rules, and check no livene
 
 ## Review of the code
 
-A third independent model read gateways, chains with spares, and hierarchies as built, from `af5ec261` to `2b9ff6bb`. **It found no wrong answer, lost write, fork or leak within the fault model.**
-All of this comes from reading, and only B1 has a test.
+A third independent model read gateways, chains with spares, and hierarchies as built, from `af5ec261` to `2b9ff6bb`. **It found no lost write, fork, leak or unproven answer within the fault model.**
+All of this comes from reading. The fixes of B1 and B6 have tests.
 
 | | Severity | Execution | Resolution |
 | --- | --- | --- | --- |
@@ -197,7 +197,7 @@ All of this comes from reading, and only B1 has a test.
 | B3 | limit | `IndexState` has no `generations`, so a recovery invalidates only the recovered shards. If it loses a removal whose record another cell has pruned, a check through a subgroup denies a listed member. | It errs toward the lost removal, and ends with the runbook's `cluster upgrade`. |
 | B4 | limit | An old chain of 17 to 100 ancestors starts to allow at the first leaf of any of its first 17 documents, even a revocation or a rejected write. That conversion has no start in the interval rule. | The design allows it from the activation on, so only a call that spans the activation could notice. |
 | B5 | limit | A move that omits `no_inherit` ends a restriction, also that of a program which predates it. | As designed, and in the guide. |
-| B6 | medium | `add-cell` resumes by signing, with the root key, the held manifest that three members of cell 0 report. A roster has no proof, so three stolen keys of that cell can obtain a manifest with any members in every cell. | Reported to its author: the roster should keep the signed hold. |
+| B6 | medium | `add-cell` resumes by signing, with the root key, the held manifest that three members of cell 0 report. A roster has no proof, so three stolen keys of that cell can obtain a manifest with any members in every cell. | Its author had found it too. Since `8c012831`, a directory signs only a manifest that it could have built. |
 
 Withdrawn: a host's later identity could sign the sizes of its own greeting. `aa13f154`, which first made that possible, already compares hosts.
 
