@@ -40,6 +40,9 @@ A run ends with five active members in each cell, then loses two for good, and m
 | A retired node waited for its dead successor, and the cell had no other spare with which to replace that. | the script of a doubly claimed spare | Three confirmations suffice. Deleting a key earlier cannot harm safety. |
 | A promoted empty spare lost its claim, and stayed empty while the cell waited for its answer. | 7 of about 800 seeds | Every voter claims absent former members again. |
 
+After all changes on this page, 3,000 seeds from 2^37 + 2,000 passed. They had 20,622 links (17,702 `silent`, 1,490 `hung_disk`, 1,219 `operator`, 180 `spread` and 31 `slow`),
+4,189 claims, 7,012 holds and 6,864 disk faults.
+
 Wrong guesses in the checks: the observer compared a spare's greeting with the first cell's shards, and the last two losses of a run raced a replacement for the spread. That race is real: see below.
 In one seed, two disks were lost 27 ms before the link of an admin's request. That makes three bad disks, so the faults now count such a request.
 
