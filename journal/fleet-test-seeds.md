@@ -26,6 +26,8 @@ My first test used the calibrated model with half of its packet rate by mistake,
 its first attempt took 3.8 s and was rejected for a revocation in that time, and the second outlasted the timeout of 5 s. That is the stated limit of grants to
 busy documents, and only a shorter queue would avoid it.
 
+Without the account filter every seed drew anew. Of seeds 6 to 51, seed 45 misses the ratio with 3.21, and on seed 16 one grant to the busiest document times out. The slowest grants of the others take 3.1 to 4.6 s of their 5.
+
 ## Tests
 
-`crates/fleet-simulator/tests/other_seeds.rs` has both limits unchanged, as expected failures over up to 24 seeds. A failed call on any seed that they run fails them.
+`crates/fleet-simulator/tests/other_seeds.rs` has both limits unchanged, as expected failures over up to 24 seeds. A failed call on any seed that they run fails them. A third expects that failed grant.
