@@ -60,6 +60,8 @@ The zone is not configured. A client races one gateway of each zone, and the fir
 - **A call that a gateway leaves unanswered for 1 s moves to the spare.** In an overload that is every call. In the simulated collapse, 54% of the checks failed with those copies, and 30% once each cost a hedge's budget.
 - **Refused items retry like a cell's shards.** Each refused part of a restore became a call with the cost of the whole, 22 for a restore on real machines. They now wait together, twice as long each time, and a late pong
   lengthens the next ping's timeout. In one simulated overload that cut the failed checks only from 28% to 26%; real machines have not run it.
+- **Another gateway reaches the cell.** An independent model put a firewall between two cells, and three of four checks failed for as long as it lasted. A client now asks a cell directly once both gateways have failed it,
+  which takes about 3 s, until a probe through the gateway succeeds. Going direct to all cells would let one dead cell overload the others.
 
 ## Not done
 

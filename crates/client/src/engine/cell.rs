@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use super::call_headers::build_call_header;
 use super::context::{Action, Context};
+use super::gateway_bypass::{Bypass, leave_gateway};
 use super::gateway_failover::Switches;
 use super::hedge_policy::HedgePolicy;
 use super::pool::Pool;
@@ -46,8 +47,9 @@ pub(super) struct CellClient {
     pub(super) probes: Probes,
     pub(super) relays: Relays,
     pub(super) switches: Switches,
+    pub(super) bypass: Bypass,
     last_queued_at: Instant,
-    queues: PerClass<JobQueue>,
+    pub(super) queues: PerClass<JobQueue>,
     /// Failed jobs, with the time of their retry.
     delayed: Vec<(Instant, Vec<Job>)>,
     /// When the jobs are next checked for cancellation.
@@ -69,6 +71,7 @@ impl CellClient {
             probes: Probes::default(),
             relays: Relays::default(),
             switches: Switches::default(),
+            bypass: Bypass::default(),
             last_queued_at: now,
             queues: PerClass::default(),
             delayed: Vec::new(),
@@ -93,12 +96,12 @@ impl CellClient {
     }
 
     pub(super) fn queue_job(&mut self, context: &mut Context, job: Job) {
-        if !self.shards.contains(job.shard) {
-            if let Work::Check(_, reply) = &job.work {
-                // No node serves as a gateway, so the caller takes its own steps.
-                return context.wakers.extend(reply.send_result(Arc::default()));
-            }
-            return context.moved_jobs.push(job.with_route(true));
+        if self.pool.is_gateway {
+            self.probe_bypassed_cells(context);
+        }
+        // The shard has moved, no node serves as a gateway, or none reaches the cell.
+        if !self.shards.contains(job.shard) || self.bypass.includes_job(context, &job) {
+            return leave_gateway(context, job);
         }
         context.has_direct_work |= !self.pool.is_gateway;
         self.last_queued_at = context.now;

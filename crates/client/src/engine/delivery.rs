@@ -221,6 +221,7 @@ impl Deliveries {
             match output {
                 Sequenced::Delivered(recipient, answer) => {
                     cell.pool.record_answer(recipient.node, shard);
+                    cell.bypass.record_head(context, shard);
                     let head = answer.head();
                     context.state.trust.lock().growth.record_head(
                         shard,

@@ -4,6 +4,7 @@
 //! faulty gateway, but on every one. So its items only switch between the client's two connections, at
 //! growing intervals, and never make the other items wait.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
@@ -16,9 +17,9 @@ use super::requests::SentRequest;
 use super::timers::Timer;
 use super::tuning::{
     AVOIDANCE_DURATION, GATEWAY_OVERLOAD_BACKOFF, GATEWAY_REFUSAL_COUNT_MAX, GATEWAY_RETRY_BACKOFF,
-    GATEWAY_SWITCH_BACKOFF, HEDGE_COST, SILENCE_BACKOFF,
+    GATEWAY_SWITCH_BACKOFF, HEDGE_COST, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
 };
-use crate::Unavailable;
+use crate::{Error, Unavailable};
 
 /// The recent switches between a client's two gateways.
 #[derive(Default)]
@@ -54,6 +55,8 @@ impl CellClient {
         let request = self.requests.find_request_after(connection.node, connection.answered_id)?;
         let half_timeout = (request.jobs[0].deadline - request.sent_at) / 2;
         let delay = match request.class {
+            // The gateway refuses the items of a bypassed cell only after its own timeout.
+            _ if !self.bypass.shards.is_empty() => half_timeout * 7 / 4,
             // In an overload every gateway is late, and copies would add to it. So only later calls move.
             _ if self.hedges.budget < HEDGE_COST => half_timeout * 7 / 4,
             // These may wait for their admission on any node.
@@ -76,10 +79,24 @@ impl CellClient {
     ) {
         // The gateway has admitted their restore.
         request.jobs.iter_mut().for_each(|job| job.announced_cost = None);
-        let is_lasting = context.now >= request.sent_at + SILENCE_BACKOFF.initial / 2
+        let is_slow = context.now >= request.sent_at + SILENCE_BACKOFF.initial / 2;
+        let is_lasting = is_slow
             || request.jobs.iter().any(|job| job.failure_count >= GATEWAY_REFUSAL_COUNT_MAX);
+        if is_lasting && matches!(refusal, Refusal::NoQuorum | Refusal::NotActive) {
+            // A quick refusal first gets the time to pass, as in an election.
+            let is_repeated =
+                request.jobs.iter().any(|job| job.failure_count >= SAME_NODE_RETRIES_MAX);
+            if is_slow || is_repeated {
+                let error = Arc::new(Error::from_refusal(request.node, &refusal));
+                request.jobs.iter().for_each(|job| job.caller().record_failure(&error));
+                self.bypass.take_refused_jobs(context, &mut request.jobs);
+            }
+        }
         let node = request.node;
-        if self.retry_refused_jobs(context, request, refusal) && is_lasting {
+        if !request.jobs.is_empty()
+            && self.retry_refused_jobs(context, request, refusal)
+            && is_lasting
+        {
             self.switch_gateway(context, node);
         }
     }

@@ -87,8 +87,9 @@ pub(super) fn send_jobs(
         reserve_nodes(context, cells, false);
         // An unused direct connection may hold the only node that the gateways' pool can reach.
         let has_gateway = !context.state.routes.is_direct();
+        let bypassed_shards = cells[gateway_index].bypass.shards;
         for cell in &mut cells[..gateway_index] {
-            if has_gateway {
+            if has_gateway && (cell.shards & bypassed_shards).is_empty() {
                 cell.close_if_unused(context);
             }
             cell.send_jobs(context, held_class);

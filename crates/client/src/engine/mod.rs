@@ -10,6 +10,7 @@ mod connection;
 mod connector;
 mod context;
 mod delivery;
+mod gateway_bypass;
 mod gateway_calls;
 mod gateway_failover;
 mod gateway_routes;

@@ -115,6 +115,8 @@ pub(super) const GATEWAY_RETRY_BACKOFF: Backoff = Backoff::from_millis(25, 400);
 pub(super) const GATEWAY_OVERLOAD_BACKOFF: Backoff = Backoff::from_millis(200, 3_200);
 /// A pong that arrives after its timeout multiplies that timeout by this, up to the silence timeout.
 pub(super) const PING_TIMEOUT_FACTOR: u32 = 4;
+/// The interval at which a client asks its gateway whether that reaches a bypassed cell again.
+pub(super) const BYPASS_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// Items that a later call has overtaken stop using credit after this time, because their cell has stalled.
 pub(super) const STALLED_ITEM_DELAY: Duration = Duration::from_millis(100);
 /// A client of a gateway closes its connections to a cell that has had no job for this long.

@@ -284,6 +284,71 @@ fn refused_items_are_retried_alone_and_then_on_the_spare() {
     assert_allowed(&results);
 }
 
+/// Answers for `duration_ms`, as gateways that refuse whatever needs shard 2 after 900 ms. Returns the
+/// shards of the direct requests.
+fn serve_without_second_cell(harness: &mut Harness, duration_ms: u64) -> ShardMask {
+    let (mut stalled, mut direct_shards) = (Vec::<(u64, Received)>::new(), ShardMask::EMPTY);
+    for time_ms in (0..duration_ms).step_by(10) {
+        while let Some(request) = harness.requests.pop_front() {
+            if let Request::Call(call) = &request.request {
+                if list_shard_requests(call).iter().any(|it| it.shard == ShardId(2)) {
+                    stalled.push((time_ms + 900, request));
+                    continue;
+                }
+                let part = build_part(harness, &request);
+                send_part(harness, &request, part);
+            } else {
+                request.list_shard_requests().iter().for_each(|it| direct_shards.insert(it.shard));
+                harness.send_answer(&request);
+            }
+        }
+        stalled.retain(|(_, request)| harness.connections.contains_key(&request.node));
+        for (_, request) in stalled.extract_if(.., |(refuse_ms, _)| *refuse_ms <= time_ms) {
+            // A gateway answers the other shards of a call by itself.
+            let (call, mut part) = (get_call(&request), CallPart::default());
+            let mut refused = Vec::from_iter(0..call.kind.count_items() as u32);
+            if let CallKind::Shards(shards) = &call.kind
+                && shards.len() > 1
+            {
+                let mut healthy = request.clone();
+                let kind = CallKind::Shards(shards[..shards.len() - 1].into());
+                healthy.request = Request::Call(Call { kind, ..call.clone() });
+                (part, refused) =
+                    (build_part(harness, &healthy), refused.split_off(shards.len() - 1));
+            }
+            part.refused.push((refused, Refusal::NoQuorum));
+            send_part(harness, &request, part);
+        }
+        stalled.iter().for_each(|(_, it)| harness.send_response(it, Response::Pending, None));
+        harness.advance_ms(10);
+    }
+    direct_shards
+}
+
+#[test]
+fn cell_that_no_gateway_reaches_is_asked_directly_until_one_does() {
+    let (mut harness, _) = create_warm_harness(1);
+    harness.has_connection_limit = false;
+    let results = start_checks(&mut harness, DOCUMENT_COUNT);
+    assert_eq!(serve_without_second_cell(&mut harness, 4_000), ShardId(2).into());
+    assert_allowed(&results);
+    // The failed probes do not end the bypass.
+    for _ in 0..3 {
+        let _head = harness.start_head_call(0);
+        serve_without_second_cell(&mut harness, 1_000);
+        let results = start_checks(&mut harness, DOCUMENT_COUNT);
+        assert_eq!(serve_without_second_cell(&mut harness, 50), ShardId(2).into());
+        assert_allowed(&results);
+        serve_without_second_cell(&mut harness, 6_000);
+    }
+    let head = harness.start_head_call(0);
+    answer_calls(&mut harness);
+    head.take().unwrap().unwrap();
+    let head = harness.start_head_call(2);
+    answer_calls(&mut harness);
+    head.take().unwrap().unwrap();
+}
+
 #[test]
 fn overloaded_items_return_together_at_growing_intervals() {
     let (mut harness, _) = create_warm_harness(1);

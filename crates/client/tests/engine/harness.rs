@@ -134,6 +134,8 @@ pub(crate) struct Harness {
     pub(crate) shares: Option<AvoidedShares>,
     /// The dedicated gateways in each greeting. With `None`, no node serves calls.
     pub(crate) gateways: Option<Arc<[Endpoint]>>,
+    /// A client that uses a gateway and a cell at once has two connections for each.
+    pub(crate) has_connection_limit: bool,
     pub(crate) is_tcp_acknowledged: bool,
     pub(crate) connections: BTreeMap<NodeId, Connection>,
     pub(crate) requests: VecDeque<Received>,
@@ -185,6 +187,7 @@ impl Harness {
             zone_round_trip: Duration::ZERO,
             shares: None,
             gateways: None,
+            has_connection_limit: true,
             is_tcp_acknowledged: false,
             connections: BTreeMap::new(),
             requests: VecDeque::new(),
@@ -375,7 +378,10 @@ impl Harness {
             self.execute_action(action);
         }
         let first_cell_count = self.connections.range(..=NodeId(5)).count();
-        assert!(first_cell_count <= 2 && self.connections.len() - first_cell_count <= 2);
+        let count_max = if self.has_connection_limit { 2 } else { 4 };
+        assert!(
+            first_cell_count <= count_max && self.connections.len() - first_cell_count <= count_max
+        );
         true
     }
 
