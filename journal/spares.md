@@ -57,6 +57,7 @@ Each such restore also sent a second request, because the greeting's sizes were 
 
 ## Wrong guesses
 
+- A voter that led no shard exited within a millisecond of SIGTERM, before its announcement had left, and was replaced after 8 s. The fault test found it. A node now drains for at least 100 ms.
 - The first run of that comparison showed no difference. The benchmark had fetched the current chain while it prepared its clients, so they must now be prepared before the replacements.
 - A record was truncated before its sync, which the simulator's WAL rejected. A spare now truncates only below a synced probe.
 - `exec` released the node's lock for some milliseconds, so `cluster down` missed a spare that had just been claimed. The lock now outlasts it.

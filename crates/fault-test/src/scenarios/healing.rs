@@ -178,6 +178,7 @@ pub(super) fn disturb_members(harness: &mut Harness) -> Result<()> {
         sleep(SHORT_FAULT_DURATION);
         harness.resume_nodes(&voters[..2])
     })?;
+    // The first voter leads no shard after its pause, so no handover delays its exit.
     harness.run_step("disturbance/rolling-restart", |harness| {
         for &voter in &voters {
             harness.cluster.stop_node(voter)?;
