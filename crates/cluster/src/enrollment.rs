@@ -257,6 +257,13 @@ impl ClusterDirectory {
         let (survey, cell_index) = self.wait_for_quorum(survey, host.cell.or(claimed_cell))?;
         self.submit_removal(&survey.manifest, cell_index, id, timeout)?;
         let skipped_cells = self.synchronize_cells(timeout)?;
+        // Each of those cells could still promote an empty spare, or serve a gateway.
+        if host.cell.is_none() && !skipped_cells.is_empty() {
+            let reason = format!(
+                "cells {skipped_cells:?} have no quorum, and may still accept node {id}; stop that node, and repeat this command once they serve"
+            );
+            return Err(ClusterError::Unavailable { reason });
+        }
         // A cell may have promoted it before the removal.
         require_no_seat(&*self.load_manifest()?, id, role)?;
         self.decommission_node(id)?;

@@ -94,6 +94,19 @@ fn gateway_is_added_while_a_zone_and_a_whole_cell_are_down() {
 }
 
 #[test]
+fn removal_of_an_empty_spare_fails_until_every_cell_has_it() {
+    let options = InitOptions { node_count: 10, shard_count: 2, ..InitOptions::default() };
+    let cluster = TestCluster::start_with_options(options);
+    let id = cluster.run_successfully("cluster add-spare --dir .")["id"].clone();
+    // Without a quorum, the cell cannot claim the spare.
+    cluster.kill_nodes(&[1, 2, 3, 4, 5].map(NodeId)).unwrap();
+    let command = format!("cluster remove-spare --dir . --node {id}");
+    cluster.run_json(&command).expect_error(3, "cells [0] have no quorum");
+    cluster.run_script("cluster up --dir .");
+    assert_eq!(cluster.run_successfully(&command)["skipped_cells"], json!([]));
+}
+
+#[test]
 fn status_says_who_replaced_whom_and_what_the_cell_survives() {
     let cluster = heal_behind_directory();
     let status = cluster.read_status();
