@@ -100,4 +100,6 @@ Not done, because the direct path needs them: delete `attested_sizes.rs`, both `
 
 `anchor_model.rs` has two shards, a grant, a deletion, and a gateway that builds any tree from any existing certificates. The simulator's gateway lies, lags, replays, mixes rounds, omits reads and delays writes. Invariants: the observer's P1 to R7; no leaf under a credential that the gateway never saw; every byte bound; calls on healthy cells keep their rate while one stalls or is slow; a client with a fast clock gets its decision.
 
-The broken variants `UnboundRoundNonce`, `UncommittedAnchor` and `TrustedDecidedList` fail in the simulator, and the model has those of anchors. `UnverifiedForwardedCredential` and `UnorderedHeads` were not built; the simulator checks the order of heads. It has one cell, so only the gateway's own tests stall one cell among several.
+The broken variants `UnboundRoundNonce`, `UncommittedAnchor` and `TrustedDecidedList` fail in the simulator, and the model has those of anchors. `UnverifiedForwardedCredential` and `UnorderedHeads` were not built; the simulator checks the order of heads. Only the gateway's own tests stall one cell among several.
+
+Eight of 1,000 seeds that add records, replacements, learners or moves made no progress. A node with too many spare connections refused a gateway's new one, so that gateway stayed on a node without a majority. The limit no longer counts gateways.

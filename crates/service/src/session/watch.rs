@@ -31,7 +31,8 @@ impl<Address: Clone> Session<Address> {
             return self.report_member();
         }
         let mut members = self.service.members.lock();
-        if self.role.is_none() {
+        // A gateway sends no request before its watch, so a refusal would keep it on a faulty node.
+        if self.role.is_none() && !self.is_gateway() {
             if members.spare_count >= self.service.config.spare_count_max {
                 let refusal = Response::Refused(ShardMask::EMPTY, OVERLOADED);
                 return self.responses.push_back(ResponseFrame::new(id, refusal));

@@ -133,6 +133,17 @@ fn watch_past_spare_count_max_is_refused_until_another_closes() {
 }
 
 #[test]
+fn spare_count_max_does_not_limit_the_watch_of_a_gateway() {
+    let mut harness = Harness::new(2);
+    let gateway = harness.open_session(None);
+    for index in [0, 1, gateway] {
+        watch_member(&mut harness, index, 2);
+    }
+    harness.set_silent_peers(&[2]);
+    assert_eq!(harness.take_responses(gateway), [(1, DOWN)]);
+}
+
+#[test]
 fn node_with_a_congested_link_reports_a_member_only_once_the_congestion_ends() {
     let mut harness = Harness::new(1);
     watch_member(&mut harness, 0, 2);
