@@ -56,3 +56,4 @@ The profile with 12 cells is flat. Copying, SHA-256 and allocation take 3 to 4% 
 1. With 12 cells the target is about 1,320 us for a call, of which the cost with one cell already takes 1,100. So spacing cannot reach it, and a path must get cheaper. Try copying a proof's bytes unparsed where a call's paths do not meet, and reading a gateway's own cell without TLS.
 2. Each level of folders and groups costs a request to each cell. A cell could follow the reads that stay within its shards.
 3. Clients spend three times as much with 12 cells as with three, probably because a call has one certificate of three signatures from each cell.
+4. One batch of 1,000 documents under three folders with 256 groups each took 13 and 20 s on four cells, against 5 to 6 s in 0.3.0, on a loaded host, and one run failed 322 items. I have not profiled it. The gateway evaluates each check anew after every step, and its client then does so again, so items that share ancestors could share that work.
