@@ -55,6 +55,10 @@ The spare itself took the same cores here, which explains most of the remaining 
 **An old chain costs its signatures.** 100 links added 28 to 41 ms at the median. They hold 400 signatures, for which the design counted 8.6 ms by the rate of precomputed tables. A restore builds none.
 Each such restore also sent a second request, because the greeting's sizes were signed for an epoch that the client did not have yet; [that is fixed](membership-commands.md). The bound therefore holds only where a restore takes 60 ms or more. Links that skip epochs, or a batch verification, would cut that.
 
+**On saturated cores, grants to hot objects time out.** Beside a compilation, three runs of the scenarios had 3, 128 and 38 calls that reached their 5 s, also while all five voters were active. All
+printed ones were grants to the workload's hot groups and documents, and no shard's gap in those steps reached 1 s. They probably lose each retry to a newer change of their key, but no run has shown that.
+The assertion stays, and the two scenarios run alone in CI.
+
 ## Wrong guesses
 
 - A voter that led no shard exited within a millisecond of SIGTERM, before its announcement had left, and was replaced after 8 s. The fault test found it. A node now drains for at least 100 ms.
