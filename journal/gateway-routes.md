@@ -39,7 +39,7 @@ at 32 MiB. One seed; times are p50/p99 in ms, and no call failed.
 | 3 | 32/135 | 132/254 | 66/108 | 138/253 | 47%; 68% | 269; 80 |
 | 6 | 38/103 | 59/135 | 105/148 | 102/180 | 29%; 61% | 946; 74 |
 | 12 | 69/200 | 57/121 | 174/277 | 102/160 | 23%; 57% | 3,471; 74 |
-| 64, at scale 32 | not finished | 88/296 | | 189/395 | 57% | 57 |
+| 64, at scale 32 with the adaptive window | not finished | 88/296 | | 189/395 | 57% | 57 |
 
 The model has no loopback, so a gateway fetches even its own cell's proofs over its link. That overstates the cost on few cells. It also lacks the limit of a gateway's threads, and its 6 us for each read are an estimate.
 
