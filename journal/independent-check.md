@@ -102,3 +102,30 @@ These passes did not run `cluster restore --rehearse`, or the old client's check
 - Corrupt or full disks, archives and S3, `vouch`, certificate renewal, `cluster restart --command`, systemd and containers.
 - The agent, `import`, `changes --follow`, alerts, the client of format 2, a wrong clock on a client, and every figure for speed or capacity.
 - A power loss or a partition during a move, which took 5 s. A power loss here drops unsynced writes, but tears no block.
+
+## Gateways, spares and hierarchies
+
+An independent model tested release builds up to 9397553c through the CLI and the agent, on one overloaded machine, with a network namespace for each
+host in the fault runs. It found no wrong answer, no lost write and no crash. Its scripts are not in the repository.
+
+| Check | Size | Violations |
+| --- | --- | --- |
+| Checks against a sequential model with nested groups, restrictions, blocks, suspensions and `decision_only`, also from a client's oldest backup. Voters, spares and gateways were killed, paused, cut off, emptied and rolled back, also during promotions and `add-cell`. Two of six runs began with an online upgrade from 0.3.0. | 552,740 checks, 53,008 writes, 54 replacements | 0 |
+| Concurrent moves and deletions in those runs (R8) | 729 trees | 0 |
+| Seven cycles of writes whose path never exists at once (R4), live and in 16 restored backups that were made meanwhile | 15,360 and 672 checks | 0 |
+
+Single scenarios covered restores after promotions, two retired voters beside two old disks, spares that hold a lost write, revoked credentials,
+nearly full disks, a return to 0.3.0, copies of the cluster directory, and mistaken commands. A rollback of all hosts, as a control, made the checker report
+forks; no control produced a wrong decision.
+
+| Find | State at 9397553c |
+| --- | --- |
+| After `cluster upgrade`, a client of 0.3.0 reported a malformed handshake instead of its age. | Fixed. It still waits for its timeout. |
+| Before it, `block` and `--no-inherit` had an unknown outcome. | Fixed. |
+| If the cells cannot reach each other, most calls through voters' gateways fail, although the client reaches every node. 0.3.0 answers them. | The ports are documented. With four cells, 15 of 16 checks failed. |
+| A gateway that is down while all voters of its manifest are replaced stays `isolated`. A warm spare stays unready until a cell claims it. | Not repeated. |
+| A cell that missed a `remove-spare` promotes that host. The command warns once, and `cluster status` shows nothing. | Not repeated. |
+| Through a gateway, 1,000 checks under three folders of 256 groups took 13 s, or partly timed out at 20 s, against 5 to 6 s in 0.3.0. | Open. The direct route equals 0.3.0. |
+
+Not checked: nodes and gateways that lie (R9), hung or slow disks, wrong clocks, exhausted tokens, archives and S3, `seeds`, alerts,
+fault runs with more than three cells, and capacity. The checker accepts any denial that overlaps two or more writes, and verifies no proof itself.
