@@ -18,6 +18,7 @@ use freshledger_protocol::{
 use freshledger_transport::{ENROLLMENT_FILE, PrivateKey, SIGNING_KEY_FILE, TextFile};
 
 use crate::directory::NEXT_MANIFEST_FILE;
+use crate::files::is_present;
 use crate::survey::Survey;
 use crate::{ClusterDirectory, ClusterError};
 
@@ -87,6 +88,30 @@ impl ClusterDirectory {
                 .save(&self.path.join(NEXT_MANIFEST_FILE))?;
         }
         Ok(survey)
+    }
+
+    /// Like [`Self::resume_held_manifest`], after deciding the hold of a command that has timed out. It
+    /// could otherwise commit after the next attempt has replaced the keys that it names.
+    pub(crate) fn settle_interrupted_hold(
+        &self,
+        timeout: Duration,
+    ) -> Result<Survey, ClusterError> {
+        let survey = self.resume_held_manifest()?;
+        let manifest = &survey.manifest;
+        let first_directory = self.node_directory(self.compute_unused_host_id(manifest)?);
+        if !manifest.is_chained
+            || manifest.move_phase != MovePhase::Complete
+            || survey.find_committed_manifest().is_some()
+            || self.load_next_manifest()?.is_some()
+            || !is_present(&first_directory.join(SIGNING_KEY_FILE))?
+        {
+            return Ok(survey);
+        }
+        // Cell 0 refuses the release if that hold precedes it, and otherwise refuses the hold.
+        match self.release_holds(manifest, survey.get_last_version() + 1, [0], timeout) {
+            Ok(()) | Err(ClusterError::ChangeRefused { .. }) => self.resume_held_manifest(),
+            Err(error) => Err(error),
+        }
     }
 
     fn is_next_step(&self, current: &Manifest, held: &Manifest) -> bool {

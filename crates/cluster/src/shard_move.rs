@@ -39,7 +39,7 @@ impl ClusterDirectory {
         timeout: Duration,
     ) -> Result<(usize, Cell), ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
-        let survey = self.resume_held_manifest()?;
+        let survey = self.settle_interrupted_hold(timeout)?;
         let (current, next) = (survey.manifest.clone(), self.load_next_manifest()?);
         require_chained(&current)?;
         self.require_no_foreign_hold(&survey)?;
