@@ -209,6 +209,8 @@ Withdrawn: a host's later identity could sign the sizes of its own greeting. `aa
 | Lazy `Members` | It needs a root-signed manifest with the shard's epoch, so any that takes effect names the same keys. A learner can forward only writes. |
 | No `Join` or `Move` | A writer omits records only on a base at which it proved that there is no index. `Begin` makes that base stale, and precedes every listing. |
 | Pruning without `ConfirmAbsent` | A record below the size was written before the removal was sent, so its adder's base precedes the removal. A caller's own request id and a new manifest fall back to the confirmation. |
+| Permanent reverse records (`f777ef33`) | The record is acknowledged before the base is chosen, and neither a prune nor a later write lowers it. Both codecs carry the index 2^64 - 1. An account with over 4,096 of them keeps the slower search for good. |
+| A greeting that follows links (`aa13f154`) | It was still received before the nonce. Its signer must be another host, and a member in the client's newest epoch. |
 | Saved checks of version 4 | Listed reads pass the same evaluator and interval rule, and a header of format 5 forces that version. |
 | Forwarded credentials | Each write has its own verified credential and role. `RefusedCredentials` precedes the answer, and ends those calls at once. |
 | No filter beside 0.3.0 | Marks and permits remain until a shard's version 5, which follows version 4 on all, and that leaves no filter complete. |
