@@ -263,9 +263,9 @@ These were **weaker** at `9b6cf2bd`. All but the last have been restored since:
 | The verifier's tests use `PlannedCheck` | As strict: the same expected values and step limits. The random graphs against a reference model are new. |
 | The agent's batch isolation | Stricter than 0.3.0. The reason for not restoring the 10 s holds. |
 
-## A review of `af5ec261` to `8e982793`
+## A review of `af5ec261` to `d27d0a30`
 
-An independent model read every commit that removes or changes an assertion. One was **weaker**: `da641ba4` removed the filter's tests, but marks still protect clients of release 0.3.0 until `cluster upgrade`.
+An independent model read the commits that remove or change an assertion. Three are **weaker**; the second table marks two. `da641ba4` removed the filter's tests, but marks still protect clients of release 0.3.0 until `cluster upgrade`.
 
 | Lost with it | Verdict |
 | --- | --- |
@@ -293,3 +293,6 @@ An independent model read every commit that removes or changes an assertion. One
 | `48f1616b`, `4e1d4cab`, `91f565fb` | As strict: the query must still read a page, and the refusals are unchanged. |
 | `badc2ce0`: two healing scenarios run alone | The same assertions. A race between healing and a saturated host can now hide, as with the slow nodes. |
 | `6c24581a`: the search beside a delayed node begins at seed 45, not 6 | **Weaker, and left.** A grant that times out on seed 16 failed the test, and is now an expected failure. The search had ended before that seed, so it is unknown whether that is new. No promise is involved. |
+| `5153fe29`, `ed1d1ed2`: with a chained manifest, the simulator ignores a frame's `UnknownPeer`, `UnknownShard` and `UnexpectedMessage` | **Weaker, and left.** A missed link does cause them, but nothing checks that one was missed. A wrong message now shows only as a lack of progress. The promises' checks, and runs without chains, are unchanged. |
+| `57843b31`: the observer follows subgroups, blocks and restrictions | As strict on old records. A block excuses a denial only if it held during the call, and an allow needs its whole path at one instant. |
+| `fc806acf`: a client bypasses its gateways for one cell | No assertion changed. A write is retried byte for byte, and a check starts again under new nonces. |
