@@ -18,8 +18,8 @@ use crate::context::Context;
 use crate::links::RoundLinks;
 use crate::round_tree::RoundTree;
 use crate::tuning::{
-    CELL_BYTES_MAX, OVERLOAD_RETRY_MS, PACED_STEP_COUNT, READ_BYTES, REQUEST_READ_COUNT_MAX,
-    ROUND_BYTES_MAX, ROUND_INTERVAL_PER_CELL,
+    CELL_BYTES_MAX, NARROW_READ_COUNT_MAX, OVERLOAD_RETRY_MS, PACED_STEP_COUNT, READ_BYTES,
+    REQUEST_READ_COUNT_MAX, ROUND_BYTES_MAX, ROUND_INTERVAL_PER_CELL,
 };
 use crate::upstream::{LatencyEstimate, SentRequest};
 use crate::{CallId, ConnectionId, RequestId};
@@ -158,6 +158,10 @@ impl CheckRound {
             return lane.delayed.push(item);
         }
         if !self.has_memory(context, shards) {
+            // A call of many such checks would be refused on every retry. Its client budgets their reads.
+            if first_index > 0 && item.reads.len() + expected_reads.len() > NARROW_READ_COUNT_MAX {
+                return self.members[member_index].decided.push((item, Evidence::default()));
+            }
             let refusal = Refusal::Overloaded { retry_after_ms: OVERLOAD_RETRY_MS };
             return context.downstream.refuse_item(item.call, item.index, &refusal);
         }

@@ -24,6 +24,9 @@ const OPEN_CHUNK_COUNT_MAX: usize = 4;
 const OTHER_RECORD_BYTES: usize = 4 << 10;
 /// A direct call turns to a gateway once a check needs more steps than this.
 const DIRECT_STEP_COUNT_MAX: u32 = 2;
+/// A check below a document with more group grants stays direct. Many such checks exceed a gateway's
+/// memory for their cell, and then take longer than their steps here.
+const NARROW_ENTRY_COUNT_MAX: usize = 64;
 
 struct ItemTag {
     check_index: usize,
@@ -128,7 +131,9 @@ impl CheckCall<'_> {
                     && !matches!(read, Read::Time { .. })
                     && check.list_results().all(|result| result.read().object() != read.object())
             };
-            if *step_index >= DIRECT_STEP_COUNT_MAX {
+            let is_wide =
+                || check.list_results().any(|it| it.entries().len() > NARROW_ENTRY_COUNT_MAX);
+            if *step_index >= DIRECT_STEP_COUNT_MAX && !is_wide() {
                 has_long_check = true;
                 if check.reads().iter().any(is_unread_document) {
                     context.state.routes.record_answer(true);
