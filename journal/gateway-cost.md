@@ -57,3 +57,10 @@ The profile with 12 cells is flat. Copying, SHA-256 and allocation take 3 to 4% 
 2. Each level of folders and groups costs a request to each cell. A cell could follow the reads that stay within its shards.
 3. Clients spend three times as much with 12 cells as with three, probably because a call has one certificate of three signatures from each cell.
 4. One batch of 1,000 documents under three folders with 256 groups each took 13 and 20 s on four cells, against 5 to 6 s in 0.3.0, on a loaded host, and one run failed 322 items. I have not profiled it. The gateway evaluates each check anew after every step, and its client then does so again, so items that share ancestors could share that work.
+
+## Wide checks never ended
+In CI, 900 checks below 16 folders of 256 groups each hung on one cell until the test's timeout, with idle CPUs. The client had turned to a gateway because of the deep chain. There the checks of a round grew together past the cell's 64 MiB,
+so it refused 8,151 of 8,167 items, and each retry did the same after a longer delay.
+
+I first kept such checks on the direct route. The single checks then passed in 16 s, but a batch of 1,000 still reached the gateway and hung; I did not find out by which path. So a gateway at its bound now returns a check with over 64 reads undecided, and
+the client takes its own steps within its own budget. That batch then passed in 34 s. I did not time the second change alone, or on several cells.
