@@ -6,8 +6,8 @@
 mod harness;
 
 use freshledger_fuzz::{Edit, apply_edits};
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{FollowUpRequest, Request, RequestFrame, ResponseFrame};
+use freshledger_wire::schedule::{Class};
+use freshledger_wire::{FollowUpRequest, Request, RequestFrame, ResponseFrame};
 use freshledger_protocol::{DocumentChange, NodeId, Nonce, ShardId, ShardMask, decode, encode};
 use harness::{Harness, build_reads, build_request, build_schedule, build_writes};
 

@@ -8,7 +8,8 @@ mod ledger;
 use std::sync::LazyLock;
 
 use freshledger_fuzz::{Edit, apply_edits};
-use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
+use freshledger_wire::{Response, ResponseFrame};
 use freshledger_protocol::{EntryPosition, LeafRead, Read, encode};
 use freshledger_verifier::{
     Acceptance, CertifiedAnswer, HeadTracker, PendingRequest, SignatureCache,

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use freshledger_protocol::{Identifier, InputError, ParsedExpiry, Principal, Role, Version};
+use freshledger_client::ParsedExpiry;
+use freshledger_protocol::{Identifier, InputError, Principal, Role, Version};
 use serde::{Deserialize, Deserializer, de};
 
 use crate::json_types::Object;

@@ -17,7 +17,7 @@ use crate::probe::ProbeAddress;
 
 /// Measures freshledger, and etcd beside it. Every answer is verified and compared with the expected one.
 #[derive(Debug, Parser)]
-#[command(version = freshledger_protocol::describe_release())]
+#[command(version = freshledger_wire::describe_release())]
 pub(crate) enum Command {
     /// Restoring clients. By default 12,000 within 30 s on 15 nodes, with 30,000 writes/s and a zone down
     #[command(

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 const DURATION_MAX: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
-    let duration = freshledger_protocol::parse_duration(text).map_err(|error| error.to_string())?;
+    let duration = freshledger_client::parse_duration(text).map_err(|error| error.to_string())?;
     if duration > DURATION_MAX { Err("the limit is 24h".to_owned()) } else { Ok(duration) }
 }
 

@@ -21,7 +21,7 @@ use crate::commands::Command;
 
 /// A replicated ledger of permissions and deletions whose every answer is proven fresh.
 #[derive(Debug, Parser)]
-#[command(version = freshledger_protocol::describe_release(), after_help = exit::EXIT_CODES_HELP)]
+#[command(version = freshledger_wire::describe_release(), after_help = exit::EXIT_CODES_HELP)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

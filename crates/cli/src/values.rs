@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{Identifier, InputError, NodeId, ParsedExpiry};
+use freshledger_client::ParsedExpiry;
+use freshledger_protocol::{Identifier, InputError, NodeId};
 
 pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
-    match freshledger_protocol::parse_duration(text) {
+    match freshledger_client::parse_duration(text) {
         Ok(Duration::ZERO) => Err("expected a duration above zero".to_owned()),
         result => result.map_err(|error| error.to_string()),
     }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Instant;
 
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{InputError, ShardId};
+use freshledger_wire::schedule::Class;
 use parking_lot::Mutex;
 
 use crate::job::{Inbox, Job, Reply, SendCheck, ShardResults, Step, Work};

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{
-    InputError, NodeId, NodeLocation, Principal, ShardId, SignedCredential, SignedManifest,
+    InputError, NodeId, Principal, ShardId, SignedCredential, SignedManifest,
 };
 use freshledger_transport::{ClientTls, TextFile};
 use freshledger_verifier::{SavedHeads, TrustedManifest};
+use freshledger_wire::NodeLocation;
+use freshledger_wire::schedule::Class;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::call::CallContext;

@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use freshledger_protocol::{LearnerList, NodeId, NodeLocation, PublicKey, SignedLearnerList};
+use freshledger_protocol::{NodeId, PublicKey};
 use freshledger_transport::{FileError, LEARNERS_FILE, TextFile, read_text_file};
+use freshledger_wire::{LearnerList, NodeLocation, SignedLearnerList};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_copy::require_original_config;

@@ -24,7 +24,7 @@ use crate::head_merge::HeadMerge;
 use crate::runtime::Runtime;
 use crate::state::ClientState;
 use crate::{ClientConfig, Error, Unavailable, save_cursor, save_frontiers, save_route_hints};
-use freshledger_protocol::schedule::Class;
+use freshledger_wire::schedule::Class;
 
 const FLUSH_INTERVAL: Backoff = Backoff::from_millis(1_000, 1_000);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);

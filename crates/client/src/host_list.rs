@@ -3,11 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{
-    ClusterId, Endpoint, Enrollment, HostRole, LearnerList, NodeId, NodeLocation, PublicKey,
-    Removal, Roster, Signed,
-};
+use freshledger_protocol::{ClusterId, Enrollment, HostRole, NodeId, PublicKey, Removal, Signed};
 use freshledger_transport::{FileAccess, TextFile};
+use freshledger_wire::{Endpoint, LearnerList, NodeLocation, Roster};
 
 /// The name of a [`HostList`], in the directory of a manifest file.
 pub const HOSTS_FILE: &str = "hosts";

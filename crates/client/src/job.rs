@@ -6,13 +6,13 @@ use std::time::Instant;
 
 use freshledger_proof::Hash;
 use freshledger_protocol::call::CheckItem;
-use freshledger_protocol::schedule::{Class, HEAD_COST, ITEM_COST};
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
 use freshledger_protocol::{FormatVersion, Nonce, Read, ShardId, Write};
 use freshledger_verifier::{
     CertifiedHead, CertifiedState, HeadPair, PendingRequest, ProvenLeaf, ProvenRead, ResultSet,
     WriteReceipt,
 };
+use freshledger_wire::schedule::{Class, EstimateCost, HEAD_COST, ITEM_COST};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 

@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
 
-use freshledger_protocol::call::{Forwarded, ForwardedRequest};
-use freshledger_protocol::schedule::{Class, HEAD_COST, ITEM_COST};
-use freshledger_protocol::wire::{
-    CertifiedRequest, FollowUpRequest, Refusal, Request, Response, ShardRequest,
-};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_wire::schedule::{Class, EstimateCost, HEAD_COST, ITEM_COST};
+use freshledger_wire::{FollowUpRequest, Forwarded, ForwardedRequest, Request, Response};
 
 use crate::Error;
 use crate::job::Caller;

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{Endpoint, Read};
+use freshledger_protocol::Read;
 use freshledger_verifier::ProvenRead;
+use freshledger_wire::Endpoint;
 use parking_lot::Mutex;
 
 /// Up to this many cells, a client connects to each, unless there are dedicated gateways or hierarchies.

@@ -6,12 +6,12 @@ use std::sync::{Arc, OnceLock};
 use freshledger_compact::Dictionary;
 use freshledger_planner::ParentHints;
 use freshledger_protocol::{
-    ChainLink, CredentialRole, LearnerList, NodeId, NodeLocation, PublicKey, ShardId,
-    SignedCredential, SignedManifest,
+    ChainLink, CredentialRole, NodeId, PublicKey, ShardId, SignedCredential, SignedManifest,
 };
 use freshledger_verifier::{
     ForkEvidence, HeadTracker, SavedHeads, SignatureCache, SignatureCaches, TrustedManifest,
 };
+use freshledger_wire::{LearnerList, NodeLocation};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

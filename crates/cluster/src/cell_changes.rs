@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use freshledger_client::{Error as ClientError, HostList, TrustedManifest};
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{
-    Enrollment, HostRole, InputError, Manifest, MembershipChange, NodeId, Roster,
-};
+use freshledger_protocol::{Enrollment, HostRole, InputError, Manifest, NodeId};
+use freshledger_wire::{MembershipChange, Roster};
 
 use crate::survey::Survey;
 use crate::wait::wait_until_resolved;

@@ -3,10 +3,8 @@
 use std::collections::BTreeSet;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{
-    Cell, ChainLink, Epoch, HealingBlocker, HostState, NodeId, Replacement, ReplicaState,
-    TransitionReason,
-};
+use freshledger_protocol::{Cell, ChainLink, Epoch, NodeId, Replacement, TransitionReason};
+use freshledger_wire::{HealingBlocker, HostState, ReplicaState};
 use serde::Serialize;
 
 use crate::survey::Survey;

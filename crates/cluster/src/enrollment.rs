@@ -7,9 +7,9 @@ use std::time::Duration;
 use freshledger_client::{HostList, TrustedManifest};
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    CELL_LEARNER_COUNT_MAX, Enrollment, HostRole, InputError, Manifest, Member, MembershipChange,
-    NodeId, Removal, Signed,
+    Enrollment, HostRole, InputError, Manifest, Member, NodeId, Removal, Signed,
 };
+use freshledger_wire::{CELL_LEARNER_COUNT_MAX, MembershipChange};
 
 use crate::cell_changes::{require_chained, select_host_id};
 use crate::directory::NODES_DIRECTORY;

@@ -12,10 +12,11 @@ use std::time::Duration;
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_protocol::{
-    Enrollment, Hash, Hold, InputError, Manifest, Member, MembershipChange, MovePhase, Release,
-    Signed, SignedManifest,
+    Enrollment, Hash, Hold, InputError, Manifest, Member, MovePhase, Release, Signed,
+    SignedManifest,
 };
 use freshledger_transport::{ENROLLMENT_FILE, PrivateKey, SIGNING_KEY_FILE, TextFile};
+use freshledger_wire::MembershipChange;
 
 use crate::directory::NEXT_MANIFEST_FILE;
 use crate::files::is_present;

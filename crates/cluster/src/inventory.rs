@@ -9,10 +9,10 @@ use std::fs::File;
 use freshledger_client::{HOSTS_FILE, HostList, TrustedManifest};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    Endpoint, Enrollment, HostRole, IDENTITY_ID_STEP, InputError, LearnerList, Manifest, Member,
-    NodeId, NodeLocation, SignedLearnerList,
+    Enrollment, HostRole, IDENTITY_ID_STEP, InputError, Manifest, Member, NodeId,
 };
 use freshledger_transport::{LEARNERS_FILE, TextFile};
+use freshledger_wire::{Endpoint, LearnerList, NodeLocation, SignedLearnerList};
 use serde::Serialize;
 
 use crate::directory::{DirectoryLock, MANIFEST_FILE};
@@ -96,7 +96,9 @@ impl ClusterDirectory {
         if !is_present(&path)? {
             return Ok(LearnerList::new(self.root_key.to_cluster_id()));
         }
-        SignedLearnerList::load(&path)?.open(&self.root_key).cloned().with_path(&path)
+        LearnerList::open(&SignedLearnerList::load(&path)?, &self.root_key)
+            .cloned()
+            .with_path(&path)
     }
 
     /// Lists the enrolled learners, and those of [`Self::load_learners`] that are not removed.

@@ -7,8 +7,9 @@ use std::path::Path;
 use std::process::{Child, Command};
 use std::time::Duration;
 
-use freshledger_protocol::{Endpoint, InputError, NodeId};
+use freshledger_protocol::{InputError, NodeId};
 use freshledger_server::NodeConfig;
+use freshledger_wire::Endpoint;
 use rustix::process::Signal;
 
 use crate::directory::NODES_DIRECTORY;

@@ -12,9 +12,9 @@ use std::process::Command;
 use std::time::Duration;
 use std::{env, fs};
 
-use freshledger_protocol::{DiskSurvey, Voucher};
 use freshledger_server::{NodeConfig, NodeExit};
 use freshledger_transport::{FileAccess, write_file_atomically};
+use freshledger_wire::{DiskSurvey, Voucher};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::Signal;
 

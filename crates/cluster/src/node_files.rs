@@ -4,14 +4,14 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use freshledger_protocol::{
-    Enrollment, HostRole, IDENTITY_ID_STEP, InputError, Member, NodeId, NodeLocation, Signed,
-    SignedManifest,
+    Enrollment, HostRole, IDENTITY_ID_STEP, InputError, Member, NodeId, Signed, SignedManifest,
 };
 use freshledger_server::NodeConfig;
 use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, ENROLLMENT_FILE, LEARNERS_FILE, PrivateKey, SIGNING_KEY_FILE,
     TLS_IDENTITY_FILE, TextFile,
 };
+use freshledger_wire::NodeLocation;
 
 use crate::directory::MANIFEST_FILE;
 use crate::files::{

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use freshledger_client::{Error as ClientError, TrustedManifest};
-use freshledger_protocol::{InputError, NodeId, SignedLearnerList, SignedManifest};
+use freshledger_protocol::{InputError, NodeId, SignedManifest};
 use freshledger_transport::{LEARNERS_FILE, TextFile};
+use freshledger_wire::SignedLearnerList;
 
 use crate::cell_changes::require_chained;
 use crate::directory::NEXT_MANIFEST_FILE;

@@ -14,12 +14,12 @@ use std::time::Duration;
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    Cell, Enrollment, HostRole, Identity, InputError, Manifest, Member, MembershipChange,
-    MovePhase, NodeId, Signed,
+    Cell, Enrollment, HostRole, Identity, InputError, Manifest, Member, MovePhase, NodeId, Signed,
 };
 use freshledger_transport::{
     FileAccess, PrivateKey, SIGNING_KEY_FILE, TextFile, read_text_file, write_file_atomically,
 };
+use freshledger_wire::MembershipChange;
 
 use crate::cell_changes::select_host_id;
 use crate::directory::{MANIFEST_FILE, NODES_DIRECTORY, get_member};

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{Endpoint, NodeId};
+use freshledger_protocol::NodeId;
+use freshledger_wire::Endpoint;
 
 use crate::lifecycle::require_loopback;
 use crate::status::require_accepted_credential;

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use freshledger_client::{Error as ClientError, HostList, TrustedManifest};
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{
-    HostState, Manifest, MovePhase, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
-    SlowMember, StatusDetails,
+use freshledger_protocol::{Manifest, MovePhase, NodeId, ShardId};
+use freshledger_wire::{
+    HostState, NodeStatus, ReplicaState, ReplicaStatus, SlowMember, StatusDetails,
 };
 use serde::Serialize;
 

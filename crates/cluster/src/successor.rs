@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use freshledger_protocol::{InputError, Manifest, Member, NodeId, NodeLocation};
+use freshledger_protocol::{InputError, Manifest, Member, NodeId};
 use freshledger_server::NodeConfig;
+use freshledger_wire::NodeLocation;
 
 use crate::directory::get_member;
 use crate::files::{is_present, read_toml};

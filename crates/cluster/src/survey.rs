@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use freshledger_client::{HostList, TrustedManifest};
-use freshledger_protocol::{NodeId, Roster};
+use freshledger_protocol::NodeId;
+use freshledger_wire::Roster;
 
 use crate::inventory::list_hosts;
 use crate::status::require_accepted_credential;

@@ -130,7 +130,7 @@ fn require_support(reports: &[NodeReport]) -> Result<(), ClusterError> {
 
 #[cfg(test)]
 mod tests {
-    use freshledger_protocol::StatusDetails;
+    use freshledger_wire::StatusDetails;
 
     use super::*;
 

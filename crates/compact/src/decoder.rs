@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use crate::{compute_new_root, extend_frontier};
 use freshledger_proof::Hash;
-use freshledger_proof::log::{self, Frontier, compute_new_root, extend_frontier};
+use freshledger_proof::log::{self, Frontier};
 use freshledger_proof::state::compute_proof_root;
+use freshledger_wire::{Declaration, Response, ResponseFrame};
 
 use super::cache::ReceivedCache;
 use super::dictionary::compute_frontier_checksum;
@@ -18,10 +20,7 @@ use super::{
 };
 use freshledger_protocol::call::{CallPart, ShardProof};
 use freshledger_protocol::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
-use freshledger_protocol::wire::{
-    CertifiedRequest, CertifiedResponse, Declaration, Response, ResponseFrame, ShardAnswer,
-    ShardRequest,
-};
+use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardAnswer, ShardRequest};
 use freshledger_protocol::{
     Certificate, DecodeError, Epoch, Head, NodeId, NodeSignature, ShardId, decode,
 };

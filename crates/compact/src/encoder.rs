@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use crate::split_prefix_proof;
 use freshledger_proof::Hash;
-use freshledger_proof::log::{Frontier, split_prefix_proof};
+use freshledger_proof::log::Frontier;
+use freshledger_wire::{Declaration, ProofParts, Response, ResponseFrame};
 
 use super::cache::SentCache;
 use super::dictionary::compute_frontier_checksum;
@@ -16,9 +18,7 @@ use super::{
     PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
 use freshledger_protocol::call::{CallPart, ShardProof};
-use freshledger_protocol::wire::{
-    CertifiedResponse, Declaration, ProofParts, Response, ResponseFrame, ShardAnswer,
-};
+use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer};
 use freshledger_protocol::{Certificate, Head, ShardId, encode};
 
 /// A declared frontier that is further behind belongs to a restore. Its client may not read the shard
@@ -54,7 +54,7 @@ impl ResponseEncoder {
     }
 
     /// Returns the compact encoding of a certified response or a part with a credit, which only a request with
-    /// a [`Schedule`](freshledger_protocol::schedule::Schedule) gets, and of the proofs of ancestors. Any other `frame`
+    /// a [`Schedule`](freshledger_wire::schedule::Schedule) gets, and of the proofs of ancestors. Any other `frame`
     /// has its Borsh encoding.
     pub fn encode_frame(&mut self, frame: &ResponseFrame) -> Vec<u8> {
         let (id, credit) = match (frame.credit, &frame.response) {

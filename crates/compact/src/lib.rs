@@ -11,6 +11,7 @@ mod cache;
 mod decoder;
 mod dictionary;
 mod encoder;
+mod extension;
 mod leaves;
 mod primitives;
 mod reads;
@@ -26,6 +27,9 @@ use freshledger_proof::log::{Frontier, hash_children};
 pub use self::decoder::ResponseDecoder;
 pub use self::dictionary::{Dictionary, Frontiers};
 pub use self::encoder::ResponseEncoder;
+pub use self::extension::{
+    compute_new_root, extend_frontier, extract_old_frontier, split_prefix_proof,
+};
 pub use self::leaves::locate_writes;
 pub use self::primitives::{Reader, Writer};
 pub use self::state_proof::may_prove_parent;

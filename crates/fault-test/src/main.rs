@@ -46,7 +46,7 @@ struct RecordArguments {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// How long to offer load, such as 5m. SIGINT ends the recording earlier
-    #[arg(long, value_parser = freshledger_protocol::parse_duration)]
+    #[arg(long, value_parser = freshledger_client::parse_duration)]
     duration: Duration,
     /// The history file to create
     #[arg(long, value_name = "FILE")]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use clap::{Parser, value_parser};
+use freshledger_client::parse_duration;
 use freshledger_protocol::limits::{CELL_SIZE, SHARD_COUNT_MAX};
-use freshledger_protocol::parse_duration;
 
 use crate::Slowdown;
 use crate::costs::{CALIBRATED_COSTS, DEFAULT_COSTS, ModelCosts};

@@ -8,13 +8,13 @@ use freshledger_client::TrustedManifest;
 use freshledger_merkle::log::{MemoryLog, hash_leaf};
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH, WINDOW_DEFAULT};
 use freshledger_protocol::{
-    Cell, Chain, Command, Credential, CredentialId, CredentialRole, FormatVersion, Head,
-    LearnerList, Manifest, Member, NodeId, NodeLocation, RequestId, ShardId, Signed,
-    SignedCredential, SigningKey, Write, encode,
+    Cell, Chain, Command, Credential, CredentialId, CredentialRole, FormatVersion, Head, Manifest,
+    Member, NodeId, RequestId, ShardId, Signed, SignedCredential, SigningKey, Write, encode,
 };
 use freshledger_replica::VerifiedCredential;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion};
+use freshledger_wire::{LearnerList, NodeLocation};
 
 use crate::dataset::Dataset;
 use crate::{Config, Plan};

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use freshledger_protocol::call::Forwarded;
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardId};
 use freshledger_verifier::TrustedManifest;
+use freshledger_wire::Forwarded;
+use freshledger_wire::schedule::Class;
 
 use crate::downstream::Downstream;
 use crate::upstream::Upstream;

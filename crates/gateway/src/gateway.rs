@@ -3,9 +3,10 @@
 use std::time::Instant;
 
 use freshledger_protocol::call::CallKind;
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_verifier::TrustedManifest;
+use freshledger_wire::Response;
 
 use crate::checks::Checks;
 use crate::context::Context;

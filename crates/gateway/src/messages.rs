@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use freshledger_protocol::call::{Call, CallPart, Forwarded};
-use freshledger_protocol::schedule::Class;
+use freshledger_protocol::call::{Call, CallPart};
 use freshledger_protocol::{NodeId, SignedCredential};
+use freshledger_wire::Forwarded;
+use freshledger_wire::schedule::Class;
 
 /// Identifies a client's connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]

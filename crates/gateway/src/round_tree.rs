@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_proof::log::{self, MemoryTree};
+use freshledger_merkle::log;
+use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::call::Round;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Nonce, ShardMask, SignedCredential};

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
+use freshledger_compact::{compute_new_root, extend_frontier};
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::*;
 

@@ -11,7 +11,9 @@ mod next_reads;
 mod parent_hints;
 mod planned_check;
 mod proof_reads;
+mod sequencer;
 
 pub use parent_hints::{HintTable, ParentHints};
 pub use planned_check::PlannedCheck;
 pub use proof_reads::list_proof_reads;
+pub use sequencer::{AnswerSequencer, LinkId, Sequenced};

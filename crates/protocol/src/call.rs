@@ -8,20 +8,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::{Hash, log};
 
 use crate::limits::CALL_CHECKS_MAX;
-use crate::schedule::{HEAD_COST, ITEM_COST};
-use crate::wire::{
-    CertifiedRequest, CertifiedResponse, FollowUpRequest, Refusal, ShardRequest, validate_shards,
-};
+use crate::wire::{CertifiedResponse, Refusal, ShardRequest, validate_shards};
 use crate::wire_hints::EncodingHints;
 use crate::{
     Certificate, Head, InputError, Nonce, ObjectKey, ObjectKind, Principal, Read, Role, ShardId,
-    ShardMask, SignedCredential, UnixTime, encode,
+    ShardMask, UnixTime, encode,
 };
 
 const ANCHOR_DOMAIN: &[u8] = b"freshledger/v4/anchor";
 
 /// Work on any shards of the cluster, under one nonce. Each of its items ends in exactly one
-/// [`CallPart`], unless a [`Response::Refused`](crate::wire::Response::Refused) ends all that are open.
+/// [`CallPart`], unless a `Response::Refused` ends all that are open.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Call {
     /// The nonce that each round's tree must include.
@@ -54,14 +51,6 @@ impl CallKind {
         match self {
             Self::Checks(checks, head_shards) => checks.len() + head_shards.len(),
             Self::Shards(shards) => shards.len(),
-        }
-    }
-
-    /// Returns the expected cost of the answers. A check counts as its first two reads.
-    pub fn estimate_cost(&self) -> usize {
-        match self {
-            Self::Checks(checks, shards) => checks.len() * 2 * ITEM_COST + shards.len() * HEAD_COST,
-            Self::Shards(shards) => shards.iter().map(ShardRequest::estimate_cost).sum(),
         }
     }
 }
@@ -183,32 +172,7 @@ pub fn hash_anchor_leaf(certificate: &Certificate) -> Hash {
     log::hash_leaf(&[ANCHOR_DOMAIN, &encode(certificate)].concat())
 }
 
-/// A gateway's request to a cell, on behalf of its clients. It is answered like its `request`.
-///
-/// A [`Response::RefusedCredentials`](crate::wire::Response::RefusedCredentials) and a
-/// [`Response::Links`](crate::wire::Response::Links) precede the answers that they concern.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Forwarded {
-    /// The credentials of the round's calls. One valid credential with the role permits the reads.
-    pub credentials: Vec<SignedCredential>,
-    /// For each write, in the order of the request, the index of its credential.
-    pub write_credentials: Vec<u16>,
-    /// Sizes from which a client needs a consistency proof. Each shard is one of the request's.
-    pub links: Vec<(ShardId, u64)>,
-    /// The merged work.
-    pub request: ForwardedRequest,
-}
-
-/// The work in a [`Forwarded`].
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ForwardedRequest {
-    /// Opens a cell for a round.
-    Certified(CertifiedRequest),
-    /// Further reads at the heads of that round. A shard with a link may have none.
-    FollowUp(FollowUpRequest),
-}
-
-/// The consistency proof from a size in [`Forwarded::links`] to the head that the request is answered at.
+/// The consistency proof from a size in `Forwarded::links` to the head that the request is answered at.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LogLink {
     /// The shard.

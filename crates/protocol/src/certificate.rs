@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 
-use crate::schedule::serialize_trailer;
+use crate::encoding::serialize_trailer;
 use crate::{ClusterId, NodeId, ShardMask, Signable, Signature, UnixTime, encode};
 
 /// What a node signs in a round.

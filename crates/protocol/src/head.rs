@@ -1,8 +1,8 @@
-//! Tree heads, and the tree that commits to a round's heads.
+//! Tree heads.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
-use freshledger_proof::log::{self, MemoryTree};
+use freshledger_proof::log;
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, ShardId, encode};
@@ -44,17 +44,3 @@ impl Head {
 
 /// The leaf hash of a shard without a proposed head. It has no known preimage.
 pub const ABSENT_HEAD_HASH: Hash = [0; 32];
-
-/// Builds the tree whose root is a round's `heads_root`.
-///
-/// It has `shard_count` leaves. Every head's shard must be below `shard_count`.
-pub fn build_heads_tree<'a>(
-    shard_count: u8,
-    heads: impl IntoIterator<Item = &'a Head>,
-) -> MemoryTree {
-    let mut leaf_hashes = vec![ABSENT_HEAD_HASH; usize::from(shard_count)];
-    for head in heads {
-        leaf_hashes[head.shard.index()] = head.hash_leaf();
-    }
-    MemoryTree::from_leaf_hashes(leaf_hashes)
-}

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::Identifier;
-use crate::schedule::{deserialize_trailer, serialize_trailer};
+use crate::encoding::{deserialize_trailer, serialize_trailer};
 
 /// Is added to the status of a header with a [`HeaderExtension`].
 pub const EXTENSION_BIT: u8 = 4;

@@ -79,16 +79,3 @@ impl fmt::Display for Identifier {
         self.0.fmt(formatter)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{decode, encode};
-
-    #[test]
-    fn decoding_refuses_an_excessive_length_before_it_reads_the_text() {
-        let message = decode::<Identifier>(&encode(&500_000_u32)).unwrap_err().to_string();
-        assert!(message.contains("identifier") && message.contains("256"), "{message}");
-        assert!(decode::<Identifier>(&encode(&"a".repeat(IDENTIFIER_BYTES_MAX))).is_ok());
-    }
-}

@@ -11,7 +11,6 @@ mod chain;
 mod change;
 mod characters;
 mod credential;
-mod duration;
 mod encoding;
 mod error;
 mod evidence;
@@ -24,7 +23,6 @@ mod identifier;
 mod identity;
 mod ids;
 mod leaf;
-mod learners;
 pub mod limits;
 mod link;
 mod manifest;
@@ -35,14 +33,9 @@ mod read;
 mod record;
 mod recovery_reset;
 mod replacement;
-mod roster;
-pub mod schedule;
 mod shard_move;
 mod signing;
-mod slow_members;
-mod status;
 mod unix_time;
-mod voucher;
 pub mod wire;
 mod wire_hints;
 mod write;
@@ -52,14 +45,13 @@ pub use chain::{Chain, ChainLink, ChainPosition, MemberKeys, Transition, Transit
 pub use change::{Access, Assignment, DocumentChange, GroupChange, NewParent};
 pub use characters::{is_invisible, is_normalized};
 pub use credential::{Credential, CredentialRole, SignedCredential};
-pub use duration::parse_duration;
-pub use encoding::{DecodeError, decode, encode};
+pub use encoding::{DecodeError, decode, deserialize_trailer, encode, serialize_trailer};
 pub use error::InputError;
 pub use evidence::{DISCARDED_HISTORY_REASON, FENCE_WITNESS_COUNT, HeadEvidence};
 pub use expiry::compute_expiry;
 pub use format_version::FormatVersion;
 pub use freshledger_proof::Hash;
-pub use head::{ABSENT_HEAD_HASH, Head, build_heads_tree};
+pub use head::{ABSENT_HEAD_HASH, Head};
 pub use header::{
     EXTENSION_BIT, Header, HeaderExtension, ObjectStatus, PARENT_FLAG, Parent, Version,
 };
@@ -68,25 +60,15 @@ pub use identifier::Identifier;
 pub use identity::{Enrollment, Hold, HostRole, IDENTITY_ID_STEP, Identity, Release, Removal};
 pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId, ShardMask};
 pub use leaf::{Command, EpochStatement, Leaf, LeafContent, MembershipCommand, Outcome, Rejection};
-pub use learners::{
-    CELL_LEARNER_COUNT_MAX, Endpoint, LearnerList, NodeLocation, NodeRole, SignedLearnerList,
-};
 pub use link::LinkHash;
 pub use manifest::{Cell, Manifest, ManifestError, Member, SignedManifest};
 pub use principal::{Principal, Role};
-pub use quorum_sizes::{Greeting, SignedSizes, SizeStatement};
+pub use quorum_sizes::{GreetingSizes, SignedSizes, SizeStatement};
 pub use read::{EntryPosition, LeafRead, Read};
 pub use record::{BlockRecord, Entry, ObjectKey, ObjectKind, UntrashRecord};
 pub use recovery_reset::{AppliedResets, DiscardedHistory, RecoveryReset};
 pub use replacement::Replacement;
-pub use roster::{Decision, MembershipChange, Roster};
 pub use shard_move::{MovePhase, ShardMove};
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
-pub use slow_members::{AvoidedShares, SlowCause, SlowMember};
-pub use status::{
-    ClockStatus, HealingBlocker, HealingStatus, HostState, HostStatus, NodeStatus, RELEASE,
-    ReplicaState, ReplicaStatus, StatusDetails, describe_release,
-};
-pub use unix_time::{ParsedExpiry, UnixTime};
-pub use voucher::{DiskSurvey, Voucher};
+pub use unix_time::UnixTime;
 pub use write::{Write, WriteBody, WriteCondition};

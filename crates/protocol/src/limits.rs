@@ -75,7 +75,7 @@ pub const CHECK_PAGE_MAX: u32 = 256;
 
 /// Reads of one shard in one request.
 pub const SHARD_READS_MAX: usize = 512;
-/// Reads in one [`Response::GroupHints`](crate::wire::Response::GroupHints).
+/// Reads in one `Response::GroupHints`.
 pub const GROUP_HINTS_MAX: usize = 512;
 /// Writes to one shard in one request.
 pub const SHARD_WRITES_MAX: usize = 1_024;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::{KEY_BYTES, Key};
 use freshledger_proof::{Hash, hash_concatenation};
 
-use crate::schedule::{deserialize_trailer, serialize_trailer};
+use crate::encoding::{deserialize_trailer, serialize_trailer};
 use crate::{Access, CredentialId, EntryPosition, Identifier, Principal, Role, ShardId, UnixTime};
 
 /// The kind of an object: the first byte of its state keys.

@@ -117,6 +117,11 @@ impl<T> Signed<T> {
     pub fn get_unverified(&self) -> &T {
         &self.value
     }
+
+    /// Like [`Self::get_unverified`], by value.
+    pub fn into_unverified(self) -> T {
+        self.value
+    }
 }
 
 // The signature is omitted, because a credential's signature is a bearer secret.

@@ -1,14 +1,14 @@
 //! Wall-clock times: the expiry of a grant or membership, and a signer's clock.
 
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Serialize, Serializer};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
-use crate::{InputError, parse_duration};
+use crate::InputError;
 
 const NANOSECONDS_PER_MILLISECOND: i128 = 1_000_000;
 
@@ -43,47 +43,12 @@ impl UnixTime {
         Self(unix_ms).validate(field)
     }
 
-    /// Parses an RFC 3339 time, or a duration from `now` such as `3s` or `30d`.
-    pub fn parse_expiry(field: &'static str, text: &str, now: Self) -> Result<Self, InputError> {
-        let Ok(duration) = parse_duration(text) else {
-            return Self::parse_rfc3339(field, text).map_err(|error| {
-                InputError::new(
-                    field,
-                    format!("{}; a duration such as 30d works too", error.reason),
-                )
-            });
-        };
-        // `humantime` reads it as months, which prolongs access if minutes were meant.
-        if text.contains('M') {
-            let reason = format!("the unit M in {text:?} is ambiguous; write min or months");
-            return Err(InputError::new(field, reason));
-        }
-        let duration_ms = duration.as_millis().try_into().unwrap_or(u64::MAX);
-        Self(now.0.saturating_add(duration_ms)).validate(field)
-    }
-
-    pub(crate) fn validate(self, field: &'static str) -> Result<Self, InputError> {
+    /// Refuses a time after [`Self::MAX`]. The error names `field`.
+    pub fn validate(self, field: &'static str) -> Result<Self, InputError> {
         match self <= Self::MAX {
             true => Ok(self),
             false => Err(InputError::new(field, "the time is after the year 9999")),
         }
-    }
-}
-
-/// The result of [`UnixTime::parse_expiry`], and how its text stated it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct ParsedExpiry {
-    /// The expiry.
-    pub time: UnixTime,
-    /// The duration, if the text was one. `time` then has the error of this host's clock.
-    pub duration: Option<Duration>,
-}
-
-impl ParsedExpiry {
-    /// Parses `text` at the present time. An error names `field`.
-    pub fn parse(field: &'static str, text: &str) -> Result<Self, InputError> {
-        let time = UnixTime::parse_expiry(field, text, SystemTime::now().into())?;
-        Ok(Self { time, duration: parse_duration(text).ok() })
     }
 }
 

@@ -2,9 +2,9 @@
 
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    Cell, ClusterId, Epoch, LearnerList, Manifest, Member, NodeId, NodeLocation, PublicKey,
-    ShardId, ShardMask, decode, encode,
+    Cell, ClusterId, Epoch, Manifest, Member, NodeId, PublicKey, ShardId, ShardMask, decode, encode,
 };
+use freshledger_wire::{LearnerList, NodeLocation};
 use sha2::{Digest, Sha256};
 
 fn build_member(id: u32) -> Member {

@@ -3,9 +3,11 @@
 //! The expected values were computed in Python, without this crate. Stored logs, saved proofs and
 //! other verifiers depend on them: a change needs a new format version.
 
-use freshledger_protocol::schedule::{Class, Schedule};
+use freshledger_merkle::build_heads_tree;
 use freshledger_protocol::wire::*;
 use freshledger_protocol::*;
+use freshledger_wire::schedule::{Class, Schedule};
+use freshledger_wire::*;
 
 const HEAD: Head =
     Head { shard: ShardId(1), epoch: Epoch(2), size: 3, log_root: [4; 32], state_root: [5; 32] };

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshledger_client::{Client, SavedHeads};
-use freshledger_protocol::{NodeId, ShardId, StatusDetails};
+use freshledger_protocol::{NodeId, ShardId};
 use freshledger_storage::archive::Archive;
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
+use freshledger_wire::StatusDetails;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::timeout;
 

@@ -12,7 +12,7 @@ use freshledger_merkle::Hash;
 use freshledger_merkle::log::{MemoryLog, hash_children, hash_leaf};
 use freshledger_merkle::state::{PageAccess, drop_trees, verify_proof};
 use freshledger_protocol::limits::WINDOW_DEFAULT;
-use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
 use freshledger_protocol::{
     Certificate, Command, CredentialId, DocumentChange, EntryPosition, FormatVersion, Identifier,
     ObjectKey, Principal, PublicKey, Read, RequestId, Role, ShardId, Write, WriteBody, encode,
@@ -22,6 +22,7 @@ use freshledger_replica::prover::{
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CommittedEntry, EntryData, RaftPosition};
+use freshledger_wire::{Response, ResponseFrame};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;

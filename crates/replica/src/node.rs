@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    AvoidedShares, Cell, DiskSurvey, FormatVersion, Greeting, HostState, HostStatus, Identity,
-    MembershipChange, NodeId, NodeStatus, Roster, ShardId, ShardMask, Signed, SignedLearnerList,
-    SignedManifest,
+    Cell, FormatVersion, Identity, NodeId, ShardId, ShardMask, Signed, SignedManifest,
+};
+use freshledger_wire::{
+    AvoidedShares, DiskSurvey, Greeting, HostState, HostStatus, MembershipChange, NodeStatus,
+    Roster, SignedLearnerList,
 };
 
 use crate::certification::{CertificationMetrics, CertificationTuning, LearnerCoordinator};

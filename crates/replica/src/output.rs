@@ -6,9 +6,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::log::{MemoryTree, prove_inclusion};
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{
-    Certificate, Hash, LearnerList, NodeId, ShardId, ShardMask, SignedLearnerList, SignedManifest,
-};
+use freshledger_protocol::{Certificate, Hash, NodeId, ShardId, ShardMask, SignedManifest};
+use freshledger_wire::{LearnerList, SignedLearnerList};
 
 use crate::{CommittedEntry, Mark, RaftIndex, RequestHandle, ShardVersion};
 

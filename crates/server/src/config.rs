@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use freshledger_protocol::schedule::ITEM_COST;
 use freshledger_protocol::{NodeId, PublicKey};
 use freshledger_service::WINDOW_MAX_DEFAULT;
+use freshledger_wire::schedule::ITEM_COST;
 use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveSettings, StorageSettings};

@@ -4,9 +4,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use freshledger_protocol::{FormatVersion, Greeting, NodeId, Roster, ShardId, ShardMask};
+use freshledger_protocol::{FormatVersion, NodeId, ShardId, ShardMask};
 use freshledger_service::Service;
 use freshledger_transport::NodeTls;
+use freshledger_wire::{Greeting, Roster};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

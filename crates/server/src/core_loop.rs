@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
+use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{HostState, NodeId, NodeStatus, ReplicaState};
 use freshledger_replica::consensus::HostAction;
 use freshledger_replica::{Node, Output, Time};
 use freshledger_service::Completion;
+use freshledger_wire::{HostState, NodeStatus, ReplicaState};
 use procfs::FromRead;
 use procfs::process::Schedstat;
 use tokio::sync::mpsc;

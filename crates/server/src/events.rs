@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{
-    DiskSurvey, MembershipChange, NodeId, NodeStatus, Roster, SignedLearnerList, SignedManifest,
-};
+use freshledger_protocol::{NodeId, SignedManifest};
 use freshledger_replica::{
     ClientRequest, HeadComparison, HeadConflict, NodeMetrics, RequestHandle, VerifiedHead,
 };
 use freshledger_service::Completion;
+use freshledger_wire::{DiskSurvey, MembershipChange, NodeStatus, Roster, SignedLearnerList};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::NodeError;

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshledger_protocol::HeadEvidence;
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_replica::{HeadComparison, HeadConflict, Node, RequestHandle, VerifiedHead};
+use freshledger_wire::Response;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 

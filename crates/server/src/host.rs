@@ -9,15 +9,14 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{
-    Cell, Enrollment, HostRole, Identity, Manifest, NodeId, NodeLocation, Signed,
-};
+use freshledger_protocol::{Cell, Enrollment, HostRole, Identity, Manifest, NodeId, Signed};
 use freshledger_replica::consensus::HostAction;
 use freshledger_storage::file::sync_parent_directory;
 use freshledger_transport::{
     ENROLLMENT_FILE, FileAccess, FileError, IDENTITIES_DIRECTORY, IDENTITY_FILE, SIGNING_KEY_FILE,
     TLS_IDENTITY_FILE, TextFile, resolve_regular_file,
 };
+use freshledger_wire::NodeLocation;
 
 use crate::NodeConfig;
 use crate::manifest_store::ManifestStore;

@@ -5,11 +5,10 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use freshledger_protocol::{
-    LearnerList, Manifest, NodeId, NodeLocation, PublicKey, SignedLearnerList,
-};
+use freshledger_protocol::{Manifest, NodeId, PublicKey};
 use freshledger_replica::consensus::FollowerHost;
 use freshledger_transport::{FileError, LEARNERS_FILE, TextFile};
+use freshledger_wire::{LearnerList, NodeLocation, SignedLearnerList};
 use parking_lot::{Mutex, RwLock};
 
 #[derive(Debug)]
@@ -42,7 +41,9 @@ impl LearnerStore {
         let relabeled_text = SignedLearnerList::relabel_newer_format(&text);
         let result = SignedLearnerList::from_text(relabeled_text.as_deref().unwrap_or(&text))
             .and_then(|signed| {
-                let list = signed.open(root_key).map_err(|error| error.to_string())?.clone();
+                let list = LearnerList::open(&signed, root_key)
+                    .map_err(|error| error.to_string())?
+                    .clone();
                 Ok((signed, list))
             });
         if relabeled_text.is_some() && result.is_err() {

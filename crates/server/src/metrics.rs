@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::schedule::{CallNotice, Class, PerClass};
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_service::StageTimes;
+use freshledger_wire::Response;
+use freshledger_wire::schedule::{CallNotice, Class, PerClass};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;

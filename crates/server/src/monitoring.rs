@@ -11,12 +11,13 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use freshledger_protocol::{
-    Chain, ClockStatus, DiskSurvey, HealingBlocker, HealingStatus, HostStatus, Manifest, MovePhase,
-    NodeStatus, ReplicaState, ReplicaStatus, ShardMove, SlowCause,
-};
+use freshledger_protocol::{Chain, Manifest, MovePhase, ShardMove};
 use freshledger_replica::NodeMetrics;
 use freshledger_service::Load;
+use freshledger_wire::{
+    ClockStatus, DiskSurvey, HealingBlocker, HealingStatus, HostStatus, NodeStatus, ReplicaState,
+    ReplicaStatus, SlowCause,
+};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshledger_protocol::{FormatVersion, HostRole, Voucher};
+use freshledger_protocol::{FormatVersion, HostRole};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, StartupError, Tuning};
 use freshledger_replica::{Node, ShardVersion};
@@ -14,6 +14,7 @@ use freshledger_service::{Service, ServiceConfig};
 use freshledger_transport::{
     ENROLLMENT_FILE, FileError, NodeTls, PrivateKey, TextFile, TlsIdentity,
 };
+use freshledger_wire::Voucher;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};

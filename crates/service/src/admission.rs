@@ -5,8 +5,8 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, PerClass};
 use freshledger_replica::RequestHandle;
+use freshledger_wire::schedule::{Class, PerClass};
 use parking_lot::Mutex;
 
 use crate::budget::{Budget, Reservation};

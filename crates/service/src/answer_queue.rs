@@ -13,10 +13,11 @@ use std::time::{Duration, Instant};
 use freshledger_merkle::log::{LeafReader, ReadError, prove_prefix};
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::call::LogLink;
-use freshledger_protocol::wire::{ProofParts, Refusal, Response, ShardAnswer, ShardRequest};
+use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest};
 use freshledger_protocol::{ObjectKey, ShardId, ShardMask};
 use freshledger_replica::prover::{ProveError, build_response, prefetch_for_proofs, prove_shard};
 use freshledger_replica::{CertifiedRound, RequestHandle, ShardVersion};
+use freshledger_wire::{ProofParts, Response};
 
 use crate::budget::Reservation;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use freshledger_protocol::schedule::{Class, PerClass};
+use freshledger_wire::schedule::{Class, PerClass};
 
 use crate::tuning::CLASS_WEIGHTS;
 

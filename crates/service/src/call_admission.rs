@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
-use freshledger_protocol::schedule::{CallHeader, CallNotice};
 use freshledger_replica::RequestHandle;
+use freshledger_wire::schedule::{CallHeader, CallNotice};
 use parking_lot::Mutex;
 
 use crate::Service;

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
-use freshledger_protocol::schedule::{CallHeader, CallNotice, NOTICE_INTERVAL_MAX};
 use freshledger_replica::RequestHandle;
+use freshledger_wire::schedule::{CallHeader, CallNotice, NOTICE_INTERVAL_MAX};
 
 use crate::tuning::{
     CALL_MARGIN_DIVISOR, CALL_MARGIN_MAX, CALL_TIMEOUT_MAX, NOTICE_INTERVAL_MIN, OVERLOAD_DURATION,

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::schedule::Class;
+use freshledger_wire::schedule::Class;
 
 use crate::tuning::{
     DEFERRABLE_QUEUE_DELAY_MAX, DISK_QUEUE_DELAY_MAX, RESPONSES_PER_MISS_MAX, STALL_TIMEOUT,

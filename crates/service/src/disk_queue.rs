@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, PerClass};
+use freshledger_wire::schedule::{Class, PerClass};
 
 use crate::tuning::CLASS_WEIGHTS;
 

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{AvoidedShares, NodeId};
+use freshledger_wire::AvoidedShares;
 
 use crate::tuning::{MEMBER_RECOVERY_DELAY, QUEUE_DELAY_MAX, STALL_TIMEOUT};
 

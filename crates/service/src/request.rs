@@ -3,13 +3,14 @@
 use std::sync::atomic::Ordering;
 
 use freshledger_protocol::call::{Call, CallKind};
-use freshledger_protocol::schedule::{Class, HEAD_COST, REQUEST_COST};
-use freshledger_protocol::wire::{CertifiedRequest, FollowUpRequest, Refusal, ShardRequest};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
-    Command, CredentialRole, HeadEvidence, MembershipChange, Nonce, Read, ShardId, ShardMask,
-    SignedLearnerList, SignedManifest, Write, encode,
+    Command, CredentialRole, HeadEvidence, Nonce, Read, ShardId, ShardMask, SignedManifest, Write,
+    encode,
 };
 use freshledger_replica::{ClientRequest, EncodedWrite, VerifiedCredential};
+use freshledger_wire::schedule::{Class, EstimateCost, HEAD_COST, REQUEST_COST};
+use freshledger_wire::{FollowUpRequest, MembershipChange, SignedLearnerList};
 
 use crate::service::Service;
 

@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, PerClass};
-use freshledger_protocol::{AvoidedShares, NodeId, ShardMask};
+use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_replica::consensus::{MemberQueueWaits, ServiceDelays};
+use freshledger_wire::AvoidedShares;
+use freshledger_wire::schedule::{Class, PerClass};
 use parking_lot::Mutex;
 
 use crate::admission::{Admission, Decision, Load};

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::schedule::{PerClass, SILENCE_MAX};
+use freshledger_wire::schedule::{PerClass, SILENCE_MAX};
 
 /// The part of each budget that a class keeps whatever the others do, in the order of `Class::ALL`.
 pub(crate) const CLASS_WEIGHTS: PerClass<usize> = PerClass([6, 6, 12, 7, 1]);

@@ -5,10 +5,10 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::{
-    Cell, Epoch, LearnerList, Manifest, NodeId, SignedCredential, SignedManifest, Transition,
-    TransitionReason,
+    Cell, Epoch, Manifest, NodeId, SignedCredential, SignedManifest, Transition, TransitionReason,
 };
 use freshledger_verifier::TrustedManifest;
+use freshledger_wire::LearnerList;
 use rand::RngExt;
 
 use crate::deployment::{build_credential, build_manifest, sign_manifest};

@@ -4,13 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use freshledger_protocol::wire::{RequestFrame, ResponseFrame};
-use freshledger_protocol::{
-    Greeting, HeadEvidence, NodeId, ShardId, ShardMask, SignedLearnerList, SignedManifest,
-};
+use freshledger_protocol::{HeadEvidence, NodeId, ShardId, ShardMask, SignedManifest};
 use freshledger_replica::{RaftIndex, RequestHandle, ShardVersion};
 use freshledger_service::{AnswerJob, BatchId, Query};
 use freshledger_verifier::TrustedManifest;
+use freshledger_wire::{Greeting, RequestFrame, ResponseFrame, SignedLearnerList};
 
 use crate::Fault;
 

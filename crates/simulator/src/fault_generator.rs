@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{ReplicaState, ShardId};
+use freshledger_protocol::ShardId;
+use freshledger_wire::ReplicaState;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 

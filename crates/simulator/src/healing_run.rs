@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use freshledger_protocol::Manifest;
 use freshledger_protocol::limits::CELL_SIZE;
-use freshledger_protocol::{HostState, Manifest, NodeStatus};
+use freshledger_wire::{HostState, NodeStatus};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 

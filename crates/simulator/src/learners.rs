@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{LearnerList, NodeId, NodeLocation, ShardId, Signed, SignedLearnerList};
+use freshledger_protocol::{NodeId, ShardId, Signed};
+use freshledger_wire::{LearnerList, NodeLocation, SignedLearnerList};
 use rand::RngExt;
 
 use crate::deployment::{build_member, derive_key};

@@ -1,6 +1,7 @@
 //! The operator's side of a membership change.
 
-use freshledger_protocol::{Epoch, Member, MovePhase, NodeId, ReplicaState, ReplicaStatus};
+use freshledger_protocol::{Epoch, Member, MovePhase, NodeId};
+use freshledger_wire::{ReplicaState, ReplicaStatus};
 use rand::RngExt;
 
 use crate::deployment::build_member;

@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{
-    Enrollment, Hold, HostRole, HostState, Manifest, MembershipChange, NodeId, Release,
-    ReplicaState, Roster, Transition,
-};
+use freshledger_protocol::{Enrollment, Hold, HostRole, Manifest, NodeId, Release, Transition};
+use freshledger_wire::{HostState, MembershipChange, ReplicaState, Roster};
 
 use crate::deployment::{build_enrollment, build_identity, sign_by_root};
 use crate::fault_injection::BAD_DISK_COUNT_MAX;

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{MovePhase, NodeId, ReplicaState, ShardMask};
+use freshledger_protocol::{MovePhase, NodeId, ShardMask};
+use freshledger_wire::ReplicaState;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ReplicaStatus};
+use freshledger_protocol::NodeId;
+use freshledger_wire::{NodeStatus, ReplicaState, ReplicaStatus};
 
 use crate::application::Application;
 use crate::environment::Environment;

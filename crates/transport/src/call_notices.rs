@@ -6,8 +6,8 @@
 
 use std::io;
 
-use freshledger_protocol::schedule::{CallHeader, CallNotice, NOTICE_INTERVAL_MAX};
 use freshledger_protocol::{decode, encode};
+use freshledger_wire::schedule::{CallHeader, CallNotice, NOTICE_INTERVAL_MAX};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 

@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    Enrollment, Identity, PublicKey, Signed, SignedCredential, SignedLearnerList, SignedManifest,
-    SigningKey, decode, encode,
+    Enrollment, Identity, PublicKey, Signed, SignedCredential, SignedManifest, SigningKey, decode,
+    encode,
 };
+use freshledger_wire::SignedLearnerList;
 
 const FORMAT_VERSION: &str = "v1";
 

@@ -6,8 +6,9 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::schedule::{CallHeader, CallNotice};
-use freshledger_protocol::{Greeting, NodeId, PublicKey};
+use freshledger_protocol::{NodeId, PublicKey};
+use freshledger_wire::Greeting;
+use freshledger_wire::schedule::{CallHeader, CallNotice};
 use futures_util::TryFutureExt;
 use parking_lot::RwLock;
 use rustls::CertificateError::ExpiredContext;

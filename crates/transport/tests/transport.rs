@@ -2,13 +2,14 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use freshledger_protocol::schedule::{CallHeader, CallNotice};
-use freshledger_protocol::{Greeting, NodeId, SignedManifest};
+use freshledger_protocol::{NodeId, SignedManifest};
 use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, ClientHandshake, ClientTls, FileAccess, FrameReader, FrameWriter,
     NodeTls, PrivateKey, TextFile, TlsError, TlsIdentity, TlsStream, read_greeting,
     write_file_atomically,
 };
+use freshledger_wire::Greeting;
+use freshledger_wire::schedule::{CallHeader, CallNotice};
 use tokio::net::{TcpListener, TcpStream};
 
 fn issue_identity(root_key: &PrivateKey, node: u32) -> TlsIdentity {

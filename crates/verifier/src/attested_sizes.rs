@@ -1,7 +1,7 @@
 //! Proves that leaves took effect before a nonce, for a client that holds no head above them.
 //!
 //! [`crate::interval`] needs to know that three replicas had applied a leaf before a nonce was sent.
-//! A head that the client had accepted shows that. So does a [`Greeting`] that it had received, if two
+//! A head that the client had accepted shows that. So does a greeting that it had received, if two
 //! distinct nodes both state a quorum size above the leaf: the node that TLS authenticates, and the
 //! member that signed the statement. If either follows the protocol, then three active members had reported that
 //! they applied the leaf, which is what three signatures of a head would show.
@@ -20,8 +20,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshledger_protocol::{
-    Cell, ClusterId, Epoch, Greeting, Manifest, NodeId, PublicKey, ShardId, ShardMask, SignedSizes,
-    SizeStatement,
+    Cell, ClusterId, Epoch, GreetingSizes, Manifest, NodeId, PublicKey, ShardId, ShardMask,
+    SignedSizes, SizeStatement,
 };
 use parking_lot::Mutex;
 
@@ -61,7 +61,7 @@ impl AttestedSizes {
         manifest: &Manifest,
         cell: &Cell,
         node: NodeId,
-        Greeting { sizes: node_sizes, statement, .. }: Greeting,
+        GreetingSizes { sizes: node_sizes, statement }: GreetingSizes,
         signature_count: &Arc<AtomicU64>,
     ) -> Option<Self> {
         let statement = statement.filter(|statement| {

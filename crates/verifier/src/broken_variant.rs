@@ -5,9 +5,25 @@
 #[cfg(all(feature = "broken-variants", not(debug_assertions)))]
 compile_error!("the broken-variants feature removes safety rules and requires debug assertions");
 
-/// A version of the verifier that lacks one rule.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum BrokenVariant {
+macro_rules! define_variants {
+    ($($(#[$documentation:meta])* $variant:ident,)*) => {
+        /// A version of the verifier that lacks one rule.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub enum BrokenVariant { $($(#[$documentation])* $variant,)* }
+
+        impl BrokenVariant {
+            /// Every variant.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// Returns the variant's identifier.
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => stringify!($variant),)* }
+            }
+        }
+    };
+}
+
+define_variants! {
     /// A check uses only its first read of the account, and allows without proof that the account
     /// was active while the grant held.
     UnvalidatedAccount,
@@ -81,80 +97,6 @@ thread_local! {
 }
 
 impl BrokenVariant {
-    /// Every variant.
-    pub const ALL: &[Self] = &[
-        Self::UnvalidatedAccount,
-        Self::UnverifiedSizes,
-        Self::SelfSignedSizes,
-        Self::UnconfirmedSizes,
-        Self::IgnoredUntrash,
-        Self::UncheckedReissue,
-        Self::UnboundedAttemptLifetime,
-        Self::UnfencedRevokeAll,
-        Self::SinglePassRevokeAll,
-        Self::IgnoredMove,
-        Self::UnvalidatedUpperChain,
-        Self::UnvalidatedLowerChain,
-        Self::UnvalidatedStatus,
-        Self::IgnoredSignersTime,
-        Self::IgnoredClientTime,
-        Self::IgnoredCycle,
-        Self::UninheritedStatus,
-        Self::UntimedExpiry,
-        Self::UnvalidatedTime,
-        Self::IgnoredMembershipExpiry,
-        Self::IgnoredSuspension,
-        Self::IgnoredResumption,
-        Self::OmittedActor,
-        Self::UnboundRoundNonce,
-        Self::UncommittedAnchor,
-        Self::TrustedDecidedList,
-        Self::IgnoredEdgeStart,
-        Self::IgnoredUnblockStart,
-        Self::IgnoredRestriction,
-        Self::AllowFromReverse,
-        Self::DenyFromIncompleteIndex,
-        Self::AbsentBlockOfDeletedDocument,
-    ];
-
-    /// Returns the variant's identifier.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::UnvalidatedAccount => "UnvalidatedAccount",
-            Self::UnverifiedSizes => "UnverifiedSizes",
-            Self::SelfSignedSizes => "SelfSignedSizes",
-            Self::UnconfirmedSizes => "UnconfirmedSizes",
-            Self::IgnoredUntrash => "IgnoredUntrash",
-            Self::UncheckedReissue => "UncheckedReissue",
-            Self::UnboundedAttemptLifetime => "UnboundedAttemptLifetime",
-            Self::UnfencedRevokeAll => "UnfencedRevokeAll",
-            Self::SinglePassRevokeAll => "SinglePassRevokeAll",
-            Self::IgnoredMove => "IgnoredMove",
-            Self::UnvalidatedUpperChain => "UnvalidatedUpperChain",
-            Self::UnvalidatedLowerChain => "UnvalidatedLowerChain",
-            Self::UnvalidatedStatus => "UnvalidatedStatus",
-            Self::IgnoredSignersTime => "IgnoredSignersTime",
-            Self::IgnoredClientTime => "IgnoredClientTime",
-            Self::IgnoredCycle => "IgnoredCycle",
-            Self::UninheritedStatus => "UninheritedStatus",
-            Self::UntimedExpiry => "UntimedExpiry",
-            Self::UnvalidatedTime => "UnvalidatedTime",
-            Self::IgnoredMembershipExpiry => "IgnoredMembershipExpiry",
-            Self::IgnoredSuspension => "IgnoredSuspension",
-            Self::IgnoredResumption => "IgnoredResumption",
-            Self::OmittedActor => "OmittedActor",
-            Self::UnboundRoundNonce => "UnboundRoundNonce",
-            Self::UncommittedAnchor => "UncommittedAnchor",
-            Self::TrustedDecidedList => "TrustedDecidedList",
-            Self::IgnoredEdgeStart => "IgnoredEdgeStart",
-            Self::IgnoredUnblockStart => "IgnoredUnblockStart",
-            Self::IgnoredRestriction => "IgnoredRestriction",
-            Self::AllowFromReverse => "AllowFromReverse",
-            Self::DenyFromIncompleteIndex => "DenyFromIncompleteIndex",
-            Self::AbsentBlockOfDeletedDocument => "AbsentBlockOfDeletedDocument",
-        }
-    }
-
     /// Selects the variant that checks on the calling thread run; `None` is the real verifier.
     #[cfg(feature = "broken-variants")]
     pub fn set_enabled(variant: Option<Self>) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::{Hash, log};
-use freshledger_protocol::wire::Request;
+use freshledger_protocol::wire::LinkRequest;
 use freshledger_protocol::{Certificate, Head, HeadEvidence};
 
 use crate::quorum::verify_quorum;
@@ -79,8 +79,8 @@ impl CertifiedHead {
     }
 
     /// Returns the request for the proof that [`Self::verify_prefix`] needs.
-    pub fn to_prefix_request(&self, size: u64) -> Request {
-        Request::GetConsistencyProof { shard: self.shard, from: size, to: self.size }
+    pub fn to_prefix_request(&self, size: u64) -> LinkRequest {
+        LinkRequest { shard: self.shard, from: size, to: self.size }
     }
 
     /// Returns the root that this head's log had at `size`, and the RFC 6962 part of `proof`.

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use freshledger_proof::{Hash, log};
-use freshledger_protocol::wire::Request;
+use freshledger_protocol::wire::LinkRequest;
 
 use crate::{CertifiedHead, InvalidProof, TrustedHead, VerifyError};
 
@@ -138,9 +138,9 @@ impl HeadPair {
     }
 
     /// Returns the request for the proof that [`Self::verify_link`] needs.
-    pub fn to_request(&self) -> Request {
+    pub fn to_request(&self) -> LinkRequest {
         let Self { smaller, larger } = self;
-        Request::GetConsistencyProof { shard: larger.shard, from: smaller.size, to: larger.size }
+        LinkRequest { shard: larger.shard, from: smaller.size, to: larger.size }
     }
 
     /// Checks that the larger head extends the smaller one.

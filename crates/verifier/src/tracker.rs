@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshledger_proof::Hash;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::wire::{CertifiedRequest, Request, ShardRequest};
+use freshledger_protocol::wire::{CertifiedRequest, LinkRequest, ShardRequest};
 use freshledger_protocol::{
-    ChainLink, Greeting, Head, InputError, ManifestError, Member, NodeId, Nonce, ShardId, ShardMask,
+    ChainLink, GreetingSizes, Head, InputError, ManifestError, Member, NodeId, Nonce, ShardId,
+    ShardMask,
 };
 
 use crate::answer::Link;
@@ -46,7 +47,7 @@ impl UnlinkedAnswer {
     }
 
     /// Returns the request for the proof that [`Self::verify_link`] needs.
-    pub fn to_request(&self) -> Request {
+    pub fn to_request(&self) -> LinkRequest {
         self.heads.to_request()
     }
 
@@ -204,18 +205,23 @@ impl HeadTracker {
 
     /// Lets later requests use the `greeting` of `node`, whose identity TLS must have verified.
     /// It changes no head. An unusable greeting is ignored.
-    pub fn record_greeting(&mut self, node: NodeId, greeting: Greeting) {
+    pub fn record_greeting(&mut self, node: NodeId, greeting: impl Into<GreetingSizes>) {
         if let Some(cell_index) = self.manifest.find_node_cell(node) {
             self.record_cell_greeting(cell_index, node, greeting);
         }
     }
 
     /// Like [`Self::record_greeting`], for a `node` that may be a learner of the cell at `cell_index`.
-    pub fn record_cell_greeting(&mut self, cell_index: usize, node: NodeId, greeting: Greeting) {
+    pub fn record_cell_greeting(
+        &mut self,
+        cell_index: usize,
+        node: NodeId,
+        greeting: impl Into<GreetingSizes>,
+    ) {
         let (cell, signature_count) =
             (&self.manifest.cells[cell_index], &self.greeting_signature_count);
         if let Some(sizes) =
-            AttestedSizes::new(&self.manifest, cell, node, greeting, signature_count)
+            AttestedSizes::new(&self.manifest, cell, node, greeting.into(), signature_count)
         {
             let shards = sizes.shards;
             let others = self.attested_sizes.iter().filter(|other| other.shards != shards);

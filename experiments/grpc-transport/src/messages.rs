@@ -1,9 +1,7 @@
 //! The product's wire types, filled with arbitrary bytes at the sizes of real proofs.
 
-use freshledger_protocol::wire::{
-    CertifiedRequest, CertifiedResponse, Request, RequestFrame, Response, ResponseFrame,
-    ShardAnswer, ShardRequest,
-};
+use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardAnswer, ShardRequest};
+use freshledger_wire::{Request, RequestFrame, Response, ResponseFrame};
 use freshledger_protocol::{
     Certificate, EntryPosition, Head, NodeId, NodeSignature, Nonce, ObjectKey, ObjectKind, Read,
     ShardId, ShardMask, Signature,

@@ -30,9 +30,8 @@ use freshledger_compact::{Dictionary, ResponseDecoder, ResponseEncoder};
 use freshledger_merkle::log::{self, LeafReader, MemoryTree};
 use freshledger_merkle::state::{self, PageAccess};
 use freshledger_proof::state::compute_proof_root;
-use freshledger_protocol::wire::{
-    CertifiedRequest, CertifiedResponse, Response, ResponseFrame, ShardAnswer, ShardRequest,
-};
+use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardAnswer, ShardRequest};
+use freshledger_wire::{Response, ResponseFrame};
 use freshledger_protocol::*;
 use freshledger_replica::CertifiedRound;
 use freshledger_replica::prover::{build_response, prove_shard};

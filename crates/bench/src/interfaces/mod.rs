@@ -34,7 +34,7 @@ pub(crate) struct InterfaceOptions {
     #[arg(long, default_value = "")]
     feature: String,
     /// The length of one run; a run makes at least one call
-    #[arg(long, default_value = "500ms", value_parser = freshledger_protocol::parse_duration)]
+    #[arg(long, default_value = "500ms", value_parser = freshledger_client::parse_duration)]
     duration: Duration,
     /// Runs of each scenario through each interface
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(1..))]

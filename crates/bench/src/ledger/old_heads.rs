@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use freshledger_client::SavedHeads;
-use freshledger_merkle::log::{Frontier, ProofError, extract_old_frontier, verify_prefix};
+use freshledger_compact::extract_old_frontier;
+use freshledger_merkle::log::{Frontier, ProofError, verify_prefix};
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::wire::{
-    CertifiedRequest, Hello, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
-    WIRE_VERSION,
-};
+use freshledger_protocol::wire::{CertifiedRequest, ShardRequest};
 use freshledger_protocol::{Cell, Head, Member, Nonce, ShardId, SignedCredential};
 use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream};
+use freshledger_wire::{Hello, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION};
 use futures_util::future::{select_ok, try_join_all};
 use rand::seq::SliceRandom;
 use tokio::net::TcpStream;

@@ -8,7 +8,8 @@ use freshledger_client::{
     CallTrace, CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Error, Route,
     RouteHints, SavedHeads,
 };
-use freshledger_protocol::{Identifier, NodeLocation, Principal, ShardId, ShardMask};
+use freshledger_protocol::{Identifier, Principal, ShardId, ShardMask};
+use freshledger_wire::NodeLocation;
 
 use super::load_client_parts;
 use super::old_heads::{Backup, fetch_old_heads};

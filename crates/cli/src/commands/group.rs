@@ -1,7 +1,8 @@
 //! The `group` commands.
 
 use clap::{Args, Subcommand};
-use freshledger_protocol::{GroupChange, Identifier, ParsedExpiry, Principal, WriteBody};
+use freshledger_client::ParsedExpiry;
+use freshledger_protocol::{GroupChange, Identifier, Principal, WriteBody};
 use serde_json::json;
 
 use super::history::print_history;

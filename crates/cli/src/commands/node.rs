@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use clap::Args;
 use freshledger_cluster::{get_node_pid, run_node_process, survey_disks, vouch_for_node};
+use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{DiskSurvey, NodeId};
 use freshledger_server::NodeConfig;
+use freshledger_wire::DiskSurvey;
 use serde_json::json;
 
 use crate::output::{Report, print_diagnostic};

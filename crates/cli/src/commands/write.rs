@@ -3,10 +3,9 @@
 use std::str::FromStr;
 
 use clap::Args;
-use freshledger_client::{Client, DeletionPolicy, Receipt, WriteRequest};
+use freshledger_client::{Client, DeletionPolicy, ParsedExpiry, Receipt, WriteRequest};
 use freshledger_protocol::{
-    DocumentChange, Identifier, ObjectKey, ObjectStatus, ParsedExpiry, Principal, Version,
-    WriteBody,
+    DocumentChange, Identifier, ObjectKey, ObjectStatus, Principal, Version, WriteBody,
 };
 use serde_json::json;
 

@@ -4,11 +4,12 @@ use std::fs;
 use std::path::PathBuf;
 
 use freshledger_cluster::InitOptions;
+use freshledger_merkle::build_heads_tree;
 use freshledger_merkle::log::{MemoryTree, hash_leaf};
 use freshledger_protocol::wire::ShardAnswer;
 use freshledger_protocol::{
     DocumentChange, GroupChange, Identifier, Leaf, LeafContent, LeafRead, NodeId, Outcome,
-    RoundStatement, ShardId, UnixTime, WriteBody, build_heads_tree, decode, encode,
+    RoundStatement, ShardId, UnixTime, WriteBody, decode, encode,
 };
 use freshledger_transport::{PrivateKey, TextFile};
 use serde_json::{Value, json};

@@ -1,8 +1,9 @@
 //! Replacements during which other nodes are lost or down.
 
 use freshledger_client::{SavedHeads, TrustedManifest, save_cursor};
-use freshledger_protocol::{Manifest, Member, NodeId, SignedLearnerList, SignedManifest};
+use freshledger_protocol::{Manifest, Member, NodeId, SignedManifest};
 use freshledger_transport::{PrivateKey, TextFile};
+use freshledger_wire::SignedLearnerList;
 
 use crate::support::{TestCluster, wait_until};
 use crate::upgrade::{start_old_cluster, start_old_cluster_with_learner};

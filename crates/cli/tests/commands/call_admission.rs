@@ -1,9 +1,9 @@
 //! Restores that wait for a real node before their TLS handshakes.
 
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::schedule::{CallHeader, CallNotice};
 use freshledger_protocol::{Identifier, Principal, Role};
 use freshledger_transport::ClientTls;
+use freshledger_wire::schedule::{CallHeader, CallNotice};
 use futures_util::future::join_all;
 use tokio::net::TcpStream;
 

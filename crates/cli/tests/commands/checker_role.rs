@@ -1,10 +1,11 @@
 //! The role that checks and reconciles, without listings and without the log.
 
 use freshledger_client::{Client, ClientConfig, ClientOptions, Error};
-use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
     EntryPosition, Identifier, LeafRead, ObjectKey, Principal, Read, ShardId,
 };
+use freshledger_wire::Response;
 use serde_json::json;
 
 use crate::raw_connection::{NODE, RawConnection, SHARD_COUNT, build_request};

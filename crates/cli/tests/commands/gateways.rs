@@ -2,8 +2,9 @@
 
 use freshledger_client::{Decision, Route};
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Identifier, NodeId, Principal, Role, ShardId};
+use freshledger_wire::{Request, Response};
 use futures_util::future::join_all;
 
 use crate::raw_connection::{

@@ -2,8 +2,9 @@
 
 use freshledger_client::{Client, ClientConfig, ClientOptions};
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::{Hold, Member, MembershipChange, NodeId, Signed};
+use freshledger_protocol::{Hold, Member, NodeId, Signed};
 use freshledger_transport::{PrivateKey, TextFile};
+use freshledger_wire::MembershipChange;
 
 use crate::support::{TIMEOUT, TestCluster, list_field};
 

@@ -7,11 +7,10 @@ use std::sync::{Arc, Mutex};
 use borsh::BorshSerialize;
 use freshledger_compact::ResponseDecoder;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::wire::{
-    CertifiedResponse, Hello, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
-};
+use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
 use freshledger_protocol::{DecodeError, NodeId, PublicKey, decode};
 use freshledger_transport::{ClientTls, FrameReader, FrameWriter, NodeTls, TlsIdentity, TlsStream};
+use freshledger_wire::{Hello, Request, RequestFrame, Response, ResponseFrame};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;

@@ -5,16 +5,14 @@ use std::io::{self, Read as _, Write as _};
 use freshledger_client::ClientConfig;
 use freshledger_compact::ResponseDecoder;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::schedule::Schedule;
-use freshledger_protocol::wire::{
-    CertifiedRequest, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame, ShardAnswer,
-    ShardRequest, WIRE_VERSION,
-};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardAnswer, ShardRequest};
 use freshledger_protocol::{
     DocumentChange, Identifier, NodeId, Nonce, ObjectKey, RequestId, Role, ShardId,
     SignedCredential, Write, WriteBody,
 };
 use freshledger_transport::{ClientTls, FrameReader, TextFile, TlsStream, append_frame};
+use freshledger_wire::schedule::Schedule;
+use freshledger_wire::{Hello, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 

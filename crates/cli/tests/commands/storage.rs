@@ -8,9 +8,8 @@ use std::path::{Path, PathBuf};
 use freshledger_client::{Client, ClientOptions};
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{
-    Head, Identifier, LeafRead, NodeId, Principal, ReplicaState, ShardId, encode,
-};
+use freshledger_protocol::{Head, Identifier, LeafRead, NodeId, Principal, ShardId, encode};
+use freshledger_wire::ReplicaState;
 use futures_util::future::join_all;
 use rustix::fs::{Advice, CWD, Mode, fadvise, mkfifoat};
 

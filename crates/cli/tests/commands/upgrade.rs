@@ -3,14 +3,16 @@
 use std::fs;
 
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::wire::{Hello, Refusal, Request, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
-    FormatVersion, LearnerList, Manifest, NodeId, NodeLocation, RequestId, ShardId,
-    SignedLearnerList, SignedManifest, Write, WriteBody,
+    FormatVersion, Manifest, NodeId, RequestId, ShardId, SignedManifest, Write, WriteBody,
 };
 use freshledger_server::{format_node, get_wal_directory};
 use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, PrivateKey, TextFile, TlsIdentity, append_frame,
+};
+use freshledger_wire::{
+    Hello, LearnerList, NodeLocation, Request, Response, ResponseFrame, SignedLearnerList,
 };
 
 use crate::backup::{lose_all_disks, restore_and_start};

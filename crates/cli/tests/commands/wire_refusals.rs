@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::schedule::{Class, Schedule};
-use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, ShardRequest};
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
     Credential, CredentialId, CredentialRole, DocumentChange, EntryPosition, Identifier, LeafRead,
     NodeId, ObjectKey, Principal, Read, ShardId, SignedCredential, SignedManifest, Write,
     WriteBody, encode,
 };
 use freshledger_transport::PrivateKey;
+use freshledger_wire::schedule::{Class, Schedule};
+use freshledger_wire::{Request, RequestFrame, Response};
 
 use crate::raw_connection::{
     NODE, RawConnection, SHARD_COUNT, build_grants, build_request, encode_hello, fetch_metric,

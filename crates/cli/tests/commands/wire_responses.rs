@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use freshledger_cluster::InitOptions;
 use freshledger_merkle::log::verify_prefix;
-use freshledger_protocol::schedule::{Class, Schedule};
-use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
     EntryPosition, LeafRead, NodeId, Nonce, ObjectKey, Read, ShardId, ShardMask, encode,
 };
 use freshledger_verifier::{Acceptance, HeadTracker, SignatureCache};
+use freshledger_wire::schedule::{Class, Schedule};
+use freshledger_wire::{Request, Response};
 
 use crate::raw_connection::{
     NODE, RawConnection, SHARD_COUNT, build_grants, build_request, fetch_endpoint, fetch_metric,

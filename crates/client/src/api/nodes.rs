@@ -2,13 +2,14 @@
 //!
 //! The timeout of each starts after the first DNS lookup of the node's name.
 
-use freshledger_proof::log::{Frontier, extract_old_frontier};
-use freshledger_protocol::wire::{Request, Response};
-use freshledger_protocol::{
-    Endpoint, InputError, MembershipChange, NodeId, NodeStatus, Roster, SignedLearnerList,
-    SignedManifest, StatusDetails,
-};
+use freshledger_compact::extract_old_frontier;
+use freshledger_proof::log::Frontier;
+use freshledger_protocol::{InputError, NodeId, SignedManifest};
 use freshledger_verifier::{CertifiedHead, TrustedManifest};
+use freshledger_wire::{
+    Endpoint, MembershipChange, NodeStatus, Request, Response, Roster, SignedLearnerList,
+    StatusDetails,
+};
 
 use crate::tokio_runtime::send_request;
 use crate::{Client, ConnectionFailure, Error, Unavailable};
@@ -35,7 +36,7 @@ impl Client {
     ) -> Result<Frontier, Error> {
         let build_error = || self.describe_wrong_response(node, "a consistency proof");
         let Response::ConsistencyProof(proof) =
-            self.send_to_node(node, head.to_prefix_request(size)).await?
+            self.send_to_node(node, head.to_prefix_request(size).into()).await?
         else {
             return Err(build_error());
         };

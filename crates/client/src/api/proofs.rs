@@ -11,7 +11,7 @@ use freshledger_verifier::{
 use crate::call::{Call, CallContext};
 use crate::job::Work;
 use crate::{Client, Error, Unavailable};
-use freshledger_protocol::schedule::Class;
+use freshledger_wire::schedule::Class;
 
 impl CallContext<'_> {
     /// Sends `requests` under `nonce`, and returns the verified responses.

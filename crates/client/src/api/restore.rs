@@ -8,9 +8,9 @@
 use std::time::Instant;
 
 use freshledger_planner::PlannedCheck;
-use freshledger_protocol::schedule::{Class, HEAD_COST, ITEM_COST};
 use freshledger_protocol::{Identifier, Principal, Read, ShardId};
 use freshledger_verifier::{CertifiedHead, CheckResult, Goals, ProvenRead, SavedHeads};
+use freshledger_wire::schedule::{Class, HEAD_COST, ITEM_COST};
 
 use super::check_budget::{BudgetedClient, CheckBudget, estimate_record_bytes};
 use super::checks::CheckCall;

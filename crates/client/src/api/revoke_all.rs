@@ -10,12 +10,12 @@ use std::collections::BTreeSet;
 use freshledger_protocol::limits::{
     CANCELED_WRITE_VALIDITY_MAX, SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX,
 };
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{
     DocumentChange, EntryPosition, GroupChange, Header, Identifier, InputError, Principal, Read,
     Rejection, WriteBody,
 };
 use freshledger_verifier::BrokenVariant;
+use freshledger_wire::schedule::Class;
 use serde::Serialize;
 
 use super::write_pipeline::WritePipeline;

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, SHARD_WRITES_MAX};
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{CredentialRole, Outcome, RequestId, ShardId, Write, WriteBody};
 use freshledger_verifier::{
     HistorySearch, PendingWrite, WriteDecision, WriteProof, WriteReceipt, WriteRequest,
 };
+use freshledger_wire::schedule::Class;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use rand::rngs::StdRng;

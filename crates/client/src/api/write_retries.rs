@@ -2,8 +2,8 @@
 //! duplicate window cannot: the client would refuse it in the present state, or reissue it again.
 
 use freshledger_protocol::Outcome;
-use freshledger_protocol::schedule::Class;
 use freshledger_verifier::{PendingWrite, RetrySearch, SearchStep, WriteRequest};
+use freshledger_wire::schedule::Class;
 use futures_util::future::join_all;
 
 use super::Receipt;

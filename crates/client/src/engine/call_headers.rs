@@ -4,7 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Instant;
 
 use freshledger_protocol::ShardMask;
-use freshledger_protocol::schedule::CallHeader;
+use freshledger_wire::schedule::CallHeader;
 
 use super::context::Context;
 use crate::job::Job;

@@ -7,12 +7,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{
-    CallHeader, Class, NOTICE_INTERVAL_MAX, PerClass, SILENCE_MAX,
-};
-use freshledger_protocol::wire::{Refusal, Request, RequestFrame};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardId, ShardMask, encode};
 use freshledger_verifier::VerifyError;
+use freshledger_wire::schedule::{CallHeader, Class, NOTICE_INTERVAL_MAX, PerClass, SILENCE_MAX};
+use freshledger_wire::{Request, RequestFrame};
 use smallvec::SmallVec;
 
 use super::call_headers::build_call_header;
@@ -358,9 +357,7 @@ impl CellClient {
                 is_repeated
             }
             // Leaving would delay the checks and revocations that this node still takes.
-            (Refusal::Storage(reason), _)
-                if reason == freshledger_protocol::wire::FULL_CELL_REASON =>
-            {
+            (Refusal::Storage(reason), _) if reason == freshledger_wire::FULL_CELL_REASON => {
                 delay_min = SILENCE_BACKOFF.initial;
                 false
             }

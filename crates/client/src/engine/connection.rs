@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use freshledger_compact::ResponseDecoder;
-use freshledger_protocol::schedule::{IDLE_DURATION, SILENCE_MAX};
-use freshledger_protocol::wire::{Request, RequestFrame};
 use freshledger_protocol::{NodeId, ShardMask, encode};
+use freshledger_wire::schedule::{IDLE_DURATION, SILENCE_MAX};
+use freshledger_wire::{Request, RequestFrame};
 use rand::RngExt;
 
 use super::context::{Action, Context};

@@ -11,11 +11,12 @@
 
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::schedule::{
+use freshledger_wire::schedule::{
     CallHeader, CallNotice, NOTICE_INTERVAL_MAX, ZONE_ROUND_TRIP_MAX,
 };
-use freshledger_protocol::{AvoidedShares, Endpoint, NodeId};
+use freshledger_wire::{AvoidedShares, Endpoint};
 use rand::RngExt;
 
 use super::context::{Action, Context};

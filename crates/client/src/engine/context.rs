@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
 
-use freshledger_protocol::schedule::CallHeader;
 use freshledger_protocol::{NodeId, UnixTime};
+use freshledger_wire::schedule::CallHeader;
 use rand::rngs::SmallRng;
 
 use super::call_headers::CallRanks;

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use freshledger_planner::{AnswerSequencer, LinkId, Sequenced};
 use freshledger_proof::Hash;
 use freshledger_protocol::call::CallPart;
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::CertifiedResponse;
 use freshledger_protocol::{NodeId, ShardId, ShardMask};
 use freshledger_verifier::{
-    AnswerSequencer, CertifiedAnswer, InvalidProof, LinkId, PendingRequest, RemainingProofs,
-    Sequenced, VerifiedAnswer, VerifyError,
+    CertifiedAnswer, InvalidProof, PendingRequest, RemainingProofs, VerifiedAnswer, VerifyError,
 };
+use freshledger_wire::schedule::Class;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{ObjectKey, ShardId, ShardMask};
+use freshledger_wire::schedule::Class;
 
 use super::cell::CellClient;
 use super::context::Context;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::Refusal;
+use freshledger_wire::schedule::Class;
 
 use super::cell::CellClient;
 use super::context::Context;

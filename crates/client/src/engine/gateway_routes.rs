@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::{Endpoint, NodeId, ShardId, ShardMask};
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
+use freshledger_wire::Endpoint;
+use freshledger_wire::schedule::Class;
 use parking_lot::Mutex;
 
 use super::Engine;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, PerClass};
+use freshledger_wire::schedule::{Class, PerClass};
 
 use super::tuning::{HEDGE_BUDGET_MAX, HEDGE_COST, HEDGE_DECAY_INTERVAL};
 

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
-use freshledger_protocol::schedule::Class;
+use freshledger_wire::schedule::Class;
 
 use super::cell::CellClient;
 use super::connection::{Connection, DueFrame};

@@ -37,10 +37,10 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Instant;
 
-use freshledger_protocol::schedule::{CallNotice, Class, PerClass};
-use freshledger_protocol::wire::{Response, ResponseFrame};
-use freshledger_protocol::{Endpoint, Greeting, NodeId, SignedManifest, UnixTime};
+use freshledger_protocol::{NodeId, SignedManifest, UnixTime};
 use freshledger_verifier::InvalidProof;
+use freshledger_wire::schedule::{CallNotice, Class, PerClass};
+use freshledger_wire::{Endpoint, Greeting, Response, ResponseFrame};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 

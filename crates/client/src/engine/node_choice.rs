@@ -5,7 +5,8 @@
 
 use std::time::Instant;
 
-use freshledger_protocol::{Endpoint, NodeId, ShardMask};
+use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_wire::Endpoint;
 
 use super::connection::Connection;
 use super::tuning::CONNECTION_COUNT_MAX;

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use freshledger_protocol::schedule::Class;
+use freshledger_wire::schedule::Class;
 
 use super::cell::CellClient;
 use super::connection::{Connection, DueFrame, Ping};

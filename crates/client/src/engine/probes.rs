@@ -4,7 +4,7 @@
 //! probes need no timer.
 
 use freshledger_protocol::ShardId;
-use freshledger_protocol::schedule::Class;
+use freshledger_wire::schedule::Class;
 
 use super::cell::CellClient;
 use super::context::Context;

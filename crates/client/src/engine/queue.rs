@@ -6,9 +6,9 @@ use std::time::Instant;
 
 use freshledger_protocol::call::CheckItem;
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX};
-use freshledger_protocol::schedule::LIST_ENTRY_COST;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{ShardId, ShardMask};
+use freshledger_wire::schedule::LIST_ENTRY_COST;
 
 use super::tuning::BATCH_COST_MAX;
 use crate::job::{Job, Work};

@@ -4,8 +4,9 @@
 
 use std::collections::VecDeque;
 
-use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, Nonce, ShardMask};
+use freshledger_wire::{FULL_CELL_REASON, Response};
 
 use super::cell::CellClient;
 use super::context::Context;

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
-use freshledger_protocol::wire::{
-    CertifiedRequest, Declaration, FollowUpRequest, Request, Response, encode_certified_frame,
-};
+use freshledger_protocol::wire::CertifiedRequest;
 use freshledger_protocol::{NodeId, Nonce, ShardId, ShardMask, encode};
 use freshledger_verifier::PendingRequest;
+use freshledger_wire::schedule::{Class, PerClass, REQUEST_COST, Schedule};
+use freshledger_wire::{Declaration, FollowUpRequest, Request, Response, encode_certified_frame};
 
 use super::connection::Connection;
 use super::context::{Action, Context};
@@ -306,8 +305,10 @@ fn encode_batch(
     };
     match &batch.jobs[0].work {
         Work::Check(..) => unreachable!("only a gateway's queue takes a check"),
-        Work::ProveConsistency(heads, _) => (encode_plain(heads.to_request()), None),
-        Work::FetchLogRoot(head, size, _) => (encode_plain(head.to_prefix_request(*size)), None),
+        Work::ProveConsistency(heads, _) => (encode_plain(heads.to_request().into()), None),
+        Work::FetchLogRoot(head, size, _) => {
+            (encode_plain(head.to_prefix_request(*size).into()), None)
+        }
         &Work::FollowUp(nonce, ..) => {
             context.statistics.follow_up_count += 1;
             let reads = shards.into_values().map(|shard| (shard.shard, shard.reads)).collect();

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{Read, ShardId};
 use freshledger_verifier::{InvalidProof, VerifyError};
+use freshledger_wire::schedule::Class;
 
 use super::cell::CellClient;
 use super::context::Context;

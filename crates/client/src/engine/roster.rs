@@ -1,6 +1,7 @@
 //! The nodes of one cell that a client may use: its voters, and the learners that it knows of.
 
-use freshledger_protocol::{CELL_LEARNER_COUNT_MAX, Endpoint, Manifest, Member, NodeId};
+use freshledger_protocol::{Manifest, Member, NodeId};
+use freshledger_wire::{CELL_LEARNER_COUNT_MAX, Endpoint};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;

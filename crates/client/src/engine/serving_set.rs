@@ -1,7 +1,8 @@
 //! The nodes that clients use as gateways. All clients compute the same set, because a gateway saves
 //! work only if many calls meet in its rounds.
 
-use freshledger_protocol::{Endpoint, Manifest};
+use freshledger_protocol::Manifest;
+use freshledger_wire::Endpoint;
 
 /// Voters fill the set up to this many nodes.
 const SERVING_NODE_COUNT: usize = 18;

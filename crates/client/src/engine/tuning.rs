@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use freshledger_protocol::limits::{CALL_CHECKS_MAX, REQUEST_BYTES_MAX};
-use freshledger_protocol::schedule::{ITEM_COST, SILENCE_MAX};
+use freshledger_wire::schedule::{ITEM_COST, SILENCE_MAX};
 
 use crate::backoff::Backoff;
 

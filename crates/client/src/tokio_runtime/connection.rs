@@ -7,11 +7,11 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::wire::{Hello, Request, RequestFrame, WIRE_VERSION};
 use freshledger_transport::{
     FrameError, FrameReader, FrameWriter, TlsStream, connect_client_socket, get_remote_node,
     get_send_queue_size,
 };
+use freshledger_wire::{Hello, Request, RequestFrame, WIRE_VERSION};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep, timeout};

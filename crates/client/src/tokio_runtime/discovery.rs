@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use freshledger_protocol::wire::{
-    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
-};
 use freshledger_protocol::{Member, NodeId, decode, encode};
 use freshledger_transport::{
     ClientTls, ConnectStep, FrameError, connect_client_socket, get_remote_node, resolve_address,
+};
+use freshledger_wire::{
+    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
 };
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered};

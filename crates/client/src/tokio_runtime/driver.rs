@@ -7,12 +7,12 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use freshledger_protocol::schedule::CallNotice;
-use freshledger_protocol::wire::WIRE_VERSION;
-use freshledger_protocol::{Greeting, NodeId};
+use freshledger_protocol::NodeId;
 use freshledger_transport::{
     ClientTls, ConnectStep, FrameError, TlsStream, find_pending_step, read_greeting,
 };
+use freshledger_wire::schedule::CallNotice;
+use freshledger_wire::{Greeting, WIRE_VERSION};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;

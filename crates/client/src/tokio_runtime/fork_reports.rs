@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{DISCARDED_HISTORY_REASON, Member, ShardId};
 use freshledger_verifier::{ForkEvidence, InvalidProof, TrustedHead, TrustedManifest};
+use freshledger_wire::{Request, Response};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 

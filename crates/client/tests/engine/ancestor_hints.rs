@@ -1,8 +1,8 @@
 //! Ordinary checks of a document in the first cell, whose three ancestors are in the second.
 
 use freshledger_client::{CheckBudget, Client, Decision, Error};
-use freshledger_protocol::wire::Response;
 use freshledger_protocol::*;
+use freshledger_wire::Response;
 
 use crate::harness::{Harness, TIMEOUT_MS};
 use crate::ledger::build_id;

@@ -1,8 +1,8 @@
 //! The rounds of a batch of checks: how many there are, and how many reads each has.
 
 use freshledger_client::{CheckBudget, CheckResult, Decision, Error};
-use freshledger_protocol::wire::Response;
 use freshledger_protocol::*;
+use freshledger_wire::Response;
 use itertools::Itertools;
 
 use crate::ancestor_hints::list_documents;

@@ -1,8 +1,8 @@
 //! A restore whose handshakes wait for the nodes' admission. The nodes complete none by themselves.
 
 use freshledger_client::Restored;
-use freshledger_protocol::schedule::CallNotice;
 use freshledger_protocol::{NodeId, ShardId};
+use freshledger_wire::schedule::CallNotice;
 
 use crate::harness::{Harness, NodeState, TIMEOUT_MS};
 use crate::runtime::CallResult;

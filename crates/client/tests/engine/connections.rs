@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use freshledger_client::Error;
-use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardMask, encode};
+use freshledger_wire::{Response, ResponseFrame};
 
 use crate::harness::NodeState::{self, *};
 use crate::harness::{Harness, ORDER_COUNT, TIMEOUT_MS};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use freshledger_client::{Error, Unavailable};
-use freshledger_protocol::schedule::{Class, ITEM_COST};
-use freshledger_protocol::wire::Response;
 use freshledger_protocol::{ObjectKey, Read, Role, ShardId};
+use freshledger_wire::Response;
+use freshledger_wire::schedule::{Class, ITEM_COST};
 use futures_util::future::{AbortHandle, Abortable};
 
 use crate::harness::{Harness, NodeState, Received, TIMEOUT_MS};

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use freshledger_client::engine::Timer;
 use freshledger_protocol::ShardMask;
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::Refusal;
+use freshledger_wire::Response;
 
 use crate::harness::{Harness, NodeState, get_zone};
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use freshledger_client::{CheckResult, Decision, Error, Route, RouteHints, Unavailable};
 use freshledger_protocol::call::{Call, CallKind, CallPart, Round, ShardProof};
-use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
-    DocumentChange, Endpoint, EntryPosition, NodeId, ObjectKey, Read, Role, ShardId, ShardMask,
-    WriteBody,
+    DocumentChange, EntryPosition, NodeId, ObjectKey, Read, Role, ShardId, ShardMask, WriteBody,
 };
+use freshledger_wire::{Endpoint, Request, Response};
 use itertools::Itertools;
 
 use crate::harness::{Harness, NodeState, Received, TIMEOUT_MS, build_member, get_zone};

@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 
 use freshledger_client::engine::{Action, Engine, Runtime};
 use freshledger_client::{Client, ClientOptions, ClientParts, Error, SavedHeads, TrustedManifest};
-use freshledger_protocol::schedule::{CallHeader, CallNotice, Schedule};
-use freshledger_protocol::wire::{
-    Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
-};
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
-    AvoidedShares, Cell, Chain, Credential, CredentialId, CredentialRole, Endpoint, Epoch,
-    Greeting, Manifest, Member, NodeId, ShardId, ShardMask, Signed, decode, encode,
+    Cell, Chain, Credential, CredentialId, CredentialRole, Epoch, Manifest, Member, NodeId,
+    ShardId, ShardMask, Signed, decode, encode,
+};
+use freshledger_wire::schedule::{CallHeader, CallNotice, Schedule};
+use freshledger_wire::{
+    AvoidedShares, Endpoint, Greeting, Request, RequestFrame, Response, ResponseFrame,
 };
 
 use crate::ledger::{Ledger, derive_node_key};

@@ -1,8 +1,9 @@
 //! Heads that cross between two connections, and responses that no request asked for.
 
 use freshledger_client::{Error, InvalidProof};
-use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{ShardId, WriteBody};
+use freshledger_wire::{Request, Response};
 
 use crate::harness::{Harness, Received, TIMEOUT_MS};
 use crate::ledger::build_grant;

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Chain, NodeId};
+use freshledger_wire::Response;
 
 use crate::harness::{Harness, NodeState, build_member};
 use crate::ledger::derive_node_key;

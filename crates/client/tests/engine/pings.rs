@@ -1,7 +1,7 @@
 //! A client that is not idle, and has too few answers to pay for a hedge.
 
-use freshledger_protocol::wire::Response;
-use freshledger_protocol::{AvoidedShares, NodeId};
+use freshledger_protocol::NodeId;
+use freshledger_wire::{AvoidedShares, Response};
 
 use crate::harness::Harness;
 

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use freshledger_client::engine::Runtime;
 use freshledger_client::{RelayEvent, RelayedRequest};
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{
-    CertifiedRequest, FollowUpRequest, Refusal, Request, Response, ShardRequest,
-};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::{Nonce, ShardId, ShardMask};
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{FollowUpRequest, Request, Response};
 use parking_lot::Mutex;
 
 use crate::harness::Harness;

@@ -1,8 +1,9 @@
 //! A restore over two cells: the document and the account are in the first, and the group in the second.
 
 use freshledger_client::{CheckResult, Decision, Restored};
-use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::*;
+use freshledger_wire::{Greeting, Request, Response};
 
 use crate::harness::{Harness, NodeState, Received, TIMEOUT_MS};
 use crate::ledger::{build_id, derive_node_key};

@@ -1,7 +1,7 @@
 //! A node that serves this client slowly or not at all, whether or not its peers report it.
 
-use freshledger_protocol::wire::Response;
-use freshledger_protocol::{AvoidedShares, LeafRead, NodeId, ShardId};
+use freshledger_protocol::{LeafRead, NodeId, ShardId};
+use freshledger_wire::{AvoidedShares, Response};
 use futures_util::future::join_all;
 
 use crate::harness::{Harness, NodeState, get_zone};

@@ -1,10 +1,11 @@
 //! One call's refused or invalid work fails no other work in its request.
 
 use freshledger_client::{Error, WriteRequest};
-use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     DocumentChange, FormatVersion, ObjectKey, Read, RequestId, Write, WriteBody,
 };
+use freshledger_wire::FULL_CELL_REASON;
 use futures_util::future::join_all;
 
 use crate::caller_checks::build_harness;

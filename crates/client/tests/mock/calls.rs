@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientOptions, Decision, Error, WriteRequest};
-use freshledger_protocol::wire::Request;
 use freshledger_protocol::{
     CredentialId, CredentialRole, DocumentChange, Identifier, LeafRead, NodeId, ObjectStatus,
     Principal, Read, Rejection, Role, ShardId, WriteBody,
 };
 use freshledger_verifier::{VerifiedFile, verify_file};
+use freshledger_wire::Request;
 use futures_util::future::join_all;
 
 use crate::cluster::{Cluster, OPTIONS, build_grant, build_id, build_user, check_access};

@@ -8,9 +8,7 @@ use freshledger_client::{
     Client, ClientConfig, ClientOptions, ClientParts, SavedHeads, TrustedManifest,
 };
 use freshledger_protocol::limits::{REQUEST_BYTES_MAX, WINDOW_DEFAULT};
-use freshledger_protocol::wire::{
-    CertifiedRequest, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame,
-};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal};
 use freshledger_protocol::{
     Cell, Chain, Credential, CredentialId, CredentialRole, Epoch, Manifest, Member, NodeId,
     ShardId, ShardMask, Signed, SignedCredential, SignedManifest, Write,
@@ -19,6 +17,7 @@ use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, FrameReader, FrameWriter, NodeTls, PrivateKey, TextFile,
     TlsIdentity,
 };
+use freshledger_wire::{Hello, Request, RequestFrame, Response, ResponseFrame};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};

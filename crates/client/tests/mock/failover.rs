@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientOptions, Decision, Error};
-use freshledger_protocol::wire::{Refusal, Request};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     CredentialRole, NodeId, ObjectKey, Principal, Role, ShardId, SignedManifest,
 };
 use freshledger_transport::TextFile;
+use freshledger_wire::Request;
 
 use crate::cluster::{Cluster, OPTIONS, SHORT_TIMEOUT, build_id, build_user, check_access};
 

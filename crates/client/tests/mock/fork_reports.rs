@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use freshledger_client::{Client, Error, ForkEvidence, ForkReport};
 use freshledger_proof::Hash;
-use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardId};
+use freshledger_wire::{Request, Response};
 use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, build_grant, check_access};

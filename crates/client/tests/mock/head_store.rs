@@ -7,9 +7,9 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientConfig, Error, SavedHeads, load_cursor, save_cursor};
-use freshledger_protocol::wire::Request;
 use freshledger_protocol::{ShardId, SignedManifest};
 use freshledger_transport::TextFile;
+use freshledger_wire::Request;
 use futures_util::future::join_all;
 
 use crate::cluster::{Cluster, OPTIONS, SHORT_TIMEOUT, build_grant, check_access};

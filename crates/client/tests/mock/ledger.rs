@@ -4,17 +4,19 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use freshledger_client::TrustedManifest;
+use freshledger_merkle::build_heads_tree;
 use freshledger_merkle::log::{MemoryLog, MemoryTree, prove_prefix};
 use freshledger_merkle::state::PageAccess;
-use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardAnswer};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardAnswer};
 use freshledger_protocol::{
     Certificate, Command, CredentialId, DocumentChange, FormatVersion, Identifier, NodeId,
     NodeSignature, Principal, RequestId, Role, RoundStatement, ShardMask, SigningKey, Write,
-    WriteBody, build_heads_tree, encode,
+    WriteBody, encode,
 };
 use freshledger_replica::prover::{build_response, prove_shard};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CertifiedRound, CommittedEntry, EntryData, RaftPosition};
+use freshledger_wire::{Request, Response};
 
 pub(crate) fn derive_node_key(node: NodeId) -> SigningKey {
     SigningKey::from_seed(&[node.0 as u8; 32])

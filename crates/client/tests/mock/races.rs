@@ -1,11 +1,11 @@
 //! Calls that combine several reads, while another client writes between those reads.
 
 use freshledger_client::{Client, ClientOptions, ClientParts, Decision};
-use freshledger_protocol::wire::Request;
 use freshledger_protocol::{
     CredentialRole, DocumentChange, GroupChange, Identifier, NodeId, ObjectKey, Principal, Role,
     ShardMask, WriteBody,
 };
+use freshledger_wire::Request;
 
 use crate::cluster::{Cluster, OPTIONS, build_grant, build_id, build_user};
 

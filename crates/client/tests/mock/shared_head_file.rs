@@ -5,10 +5,10 @@ use std::os::unix::fs::symlink;
 use std::time::Duration;
 
 use freshledger_client::{Client, ClientConfig, Error, SavedHeads, TrustedManifest, save_cursor};
-use freshledger_protocol::wire::Request;
 use freshledger_protocol::{Chain, Member, NodeId, ShardId};
 use freshledger_transport::TextFile;
 use freshledger_verifier::HeadTracker;
+use freshledger_wire::Request;
 
 use crate::cluster::{Cluster, OPTIONS, SHORT_TIMEOUT, build_grant, check_access};
 use crate::head_store::read_sizes;

@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, Decision, Error, WriteRequest};
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     CredentialRole, DocumentChange, Rejection, RequestId, Role, ShardId, Write, WriteBody,
 };
+use freshledger_wire::Response;
 
 use crate::cluster::{
     Cluster, Exchange, OPTIONS, SHORT_TIMEOUT, build_grant, build_id, build_user, check_access,
@@ -33,7 +34,7 @@ fn handle_first_write(cluster: &Cluster, handler: impl FnOnce(Exchange) + Send +
 }
 
 fn move_write_outside_window(exchange: &mut Exchange) {
-    let freshledger_protocol::wire::Request::Certified(request) = &mut exchange.request else {
+    let freshledger_wire::Request::Certified(request) = &mut exchange.request else {
         unreachable!("the request holds a write");
     };
     request.shards[0].writes[0].base_size = u64::MAX / 2;

@@ -15,10 +15,11 @@ use std::path::Path;
 
 use freshledger_client::{HostList, TrustedManifest};
 use freshledger_protocol::{
-    Cell, Command, DocumentChange, EpochStatement, Head, IndexWrite, MembershipChange,
-    MembershipCommand, Principal, RequestId, SigningKey, Write, WriteBody,
+    Cell, Command, DocumentChange, EpochStatement, Head, IndexWrite, MembershipCommand, Principal,
+    RequestId, SigningKey, Write, WriteBody,
 };
 use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
+use freshledger_wire::MembershipChange;
 
 use super::narrowings::{ParentCycle, build_narrowing, find_change};
 use super::store::LogPrefix;

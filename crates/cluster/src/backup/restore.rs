@@ -9,13 +9,13 @@ use std::path::PathBuf;
 
 use freshledger_client::{ClientConfig, HostList, TrustedManifest, load_cursor};
 use freshledger_protocol::{
-    FormatVersion, Head, InputError, Manifest, MovePhase, NodeId, NodeLocation, Signed,
-    SignedManifest, encode,
+    FormatVersion, Head, InputError, Manifest, MovePhase, NodeId, Signed, SignedManifest, encode,
 };
 use freshledger_server::NodeConfig;
 use freshledger_transport::{
     ENROLLMENT_FILE, FileAccess, PrivateKey, TextFile, write_file_atomically,
 };
+use freshledger_wire::NodeLocation;
 
 use super::VerifiedBackup;
 use super::archive_name::ArchiveName;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    Decision, Epoch, Leaf, LeafContent, MembershipCommand, NodeId, ObjectKey, PublicKey, Roster,
-    ShardId, SignedManifest, encode,
+    Epoch, Leaf, LeafContent, MembershipCommand, NodeId, ObjectKey, PublicKey, ShardId,
+    SignedManifest, encode,
 };
+use freshledger_wire::{Decision, Roster};
 
 use super::hashing::StateRecord;
 

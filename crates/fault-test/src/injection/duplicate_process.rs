@@ -8,7 +8,8 @@ use std::process::{Child, Command};
 use anyhow::{Result, ensure};
 use freshledger_client::ClientParts;
 use freshledger_cluster::{ClusterDirectory, PortReservation, Watchdog};
-use freshledger_protocol::{NodeId, NodeStatus};
+use freshledger_protocol::NodeId;
+use freshledger_wire::NodeStatus;
 
 use super::RawConnection;
 use super::disk_damage::copy_directory;

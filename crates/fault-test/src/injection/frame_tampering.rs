@@ -1,8 +1,9 @@
 //! Alterations of a node's own bytes: its compact frames, and the greeting, hints and follow-up
 //! responses of a restore.
 
-use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
-use freshledger_protocol::{Greeting, Identifier, ObjectKey, Read, ShardId, encode};
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{Identifier, ObjectKey, Read, ShardId, encode};
+use freshledger_wire::{Greeting, Response, ResponseFrame};
 
 /// A frame starts with its request id.
 const ID_BYTES: usize = size_of::<u64>();

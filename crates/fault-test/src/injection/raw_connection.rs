@@ -2,12 +2,12 @@
 
 use anyhow::{Context, bail};
 use freshledger_client::ClientParts;
+use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::wire::{
-    Hello, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
-};
-use freshledger_protocol::{Greeting, NodeId, NodeStatus};
 use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream, read_greeting};
+use freshledger_wire::{
+    Greeting, Hello, NodeStatus, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
+};
 use tokio::io::{ReadHalf, WriteHalf, split};
 use tokio::net::TcpStream;
 

@@ -7,14 +7,10 @@ use std::time::Duration;
 use freshledger_client::{ClientParts, SavedHeads, TrustedManifest};
 use freshledger_cluster::ClusterDirectory;
 use freshledger_compact::{ResponseDecoder, ResponseEncoder};
-use freshledger_protocol::wire::{
-    CertifiedRequest, CertifiedResponse, Hello, Refusal, Request, RequestFrame, Response,
-    ResponseFrame,
-};
-use freshledger_protocol::{
-    Chain, Greeting, Manifest, NodeId, Read, ShardId, ShardMask, WriteBody,
-};
+use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, Refusal};
+use freshledger_protocol::{Chain, Manifest, NodeId, Read, ShardId, ShardMask, WriteBody};
 use freshledger_transport::{NodeTls, PrivateKey, TextFile};
+use freshledger_wire::{Greeting, Hello, Request, RequestFrame, Response, ResponseFrame};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use freshledger_protocol::NodeId;
-use freshledger_protocol::wire::RequestFrame;
+use freshledger_wire::RequestFrame;
 
 use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
 use super::late_writes::delay_reissued_grant;

@@ -1,8 +1,9 @@
 //! Two processes that hold the key of one node.
 
 use anyhow::{Result, ensure};
+use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{NodeId, NodeStatus, ReplicaState};
+use freshledger_wire::{NodeStatus, ReplicaState};
 
 use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
 use super::probes::REVOCATION;

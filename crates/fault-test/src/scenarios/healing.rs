@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use freshledger_cluster::{CurrentRole, HostOptions};
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{Cell, HostRole, HostState, NodeId};
+use freshledger_protocol::{Cell, HostRole, NodeId};
+use freshledger_wire::HostState;
 
 use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until, wait_with_timeout};
 use super::probes::{DENIED, REVOCATION};

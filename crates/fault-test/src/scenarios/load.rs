@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use freshledger_client::ClientParts;
-use freshledger_protocol::wire::{
-    CertifiedRequest, Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
-};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::{NodeId, Nonce, ShardId};
+use freshledger_wire::{Request, RequestFrame, Response, ResponseFrame};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::task::JoinSet;

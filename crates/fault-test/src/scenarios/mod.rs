@@ -60,7 +60,7 @@ pub struct RunOptions {
     #[arg(long, value_delimiter = ',')]
     pub scenarios: Vec<Scenario>,
     /// Repeat the scenarios in random order for this long [default: run each once]
-    #[arg(long, value_parser = freshledger_protocol::parse_duration)]
+    #[arg(long, value_parser = freshledger_client::parse_duration)]
     pub duration: Option<Duration>,
     /// The seed of the workload and the faults
     #[arg(long, default_value_t = 1)]

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use freshledger_client::ClientOptions;
-use freshledger_protocol::{NodeId, NodeStatus, ObjectStatus, Role, ShardId};
+use freshledger_protocol::{NodeId, ObjectStatus, Role, ShardId};
+use freshledger_wire::NodeStatus;
 
 use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
 use crate::history::{Call, ReadValue, Reply};

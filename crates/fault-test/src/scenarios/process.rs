@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use freshledger_cluster::vouch_for_node;
-use freshledger_protocol::{NodeId, ReplicaState};
+use freshledger_protocol::NodeId;
+use freshledger_wire::ReplicaState;
 use rand::RngExt;
 
 use super::harness::{Harness, wait_until};

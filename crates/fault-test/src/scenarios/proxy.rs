@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use freshledger_client::ClientOptions;
 use freshledger_compact::ResponseDecoder;
-use freshledger_protocol::wire::{RequestFrame, Response, ResponseFrame};
 use freshledger_protocol::{Leaf, LeafContent, NodeId, Outcome, Rejection, decode};
+use freshledger_wire::{RequestFrame, Response, ResponseFrame};
 
 use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
 use super::probes::{ALLOWED, DENIED, GRANT, REVOCATION, USER_SLOT};

@@ -9,10 +9,9 @@ use freshledger_client::{
     CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Decision, Error, Listing,
     Receipt, SavedHeads, TrustedManifest, WriteRequest,
 };
-use freshledger_protocol::{
-    NodeId, NodeLocation, ObjectStatus, Read, SignedCredential, SignedManifest, Write,
-};
+use freshledger_protocol::{NodeId, ObjectStatus, Read, SignedCredential, SignedManifest, Write};
 use freshledger_transport::TextFile;
+use freshledger_wire::NodeLocation;
 
 use super::Recorder;
 use super::signers::list_signed_heads;

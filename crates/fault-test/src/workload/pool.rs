@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use freshledger_client::{ClientOptions, ClientParts, Route, SavedHeads};
-use freshledger_protocol::{NodeId, NodeLocation};
+use freshledger_protocol::NodeId;
+use freshledger_wire::NodeLocation;
 use parking_lot::RwLock;
 use rand::RngExt;
 use rand::rngs::SmallRng;

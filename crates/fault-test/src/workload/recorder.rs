@@ -10,7 +10,8 @@ use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::Context;
 use borsh::BorshSerialize;
-use freshledger_protocol::{Manifest, NodeStatus};
+use freshledger_protocol::Manifest;
+use freshledger_wire::NodeStatus;
 use parking_lot::Mutex;
 
 use crate::history::{Event, FILE_PREFIX, HistoryHeader, PositionSample};

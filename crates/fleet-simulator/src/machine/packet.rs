@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshledger_protocol::schedule::{CallHeader, CallNotice};
+use freshledger_wire::schedule::{CallHeader, CallNotice};
 
 use crate::{Config, costs};
 

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use freshledger_merkle::log::{hash_leaf, prove_prefix};
 use freshledger_merkle::state::PageAccess;
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{CredentialRole, ShardId, ShardMask, SignedCredential, encode};
 use freshledger_replica::{ShardVersion, VerifiedCredential};
 use freshledger_service::{Answer, AnswerJob, Backend, Query, StageTimes};
+use freshledger_wire::Response;
+use freshledger_wire::schedule::Class;
 
 use super::storage::Storage;
 use crate::costs;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::call::CallPart;
-use freshledger_protocol::schedule::CallNotice;
-use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{decode, encode};
 use freshledger_service::{
     Action, AdmittedCall, AnswerJob, BatchId, Completion, Notification, Query, QueuedCall, Service,
     Session,
 };
+use freshledger_wire::schedule::CallNotice;
+use freshledger_wire::{Request, Response};
 
 use super::backend::MeteredBackend;
 use super::core_thread::CoreThread;

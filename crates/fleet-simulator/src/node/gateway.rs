@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use freshledger_client::{RelayEvent, RelayedRequest, Route};
 use freshledger_gateway::{Gateway, IncomingCall, Output, RequestId, UpstreamRequest};
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_replica::RequestHandle;
 use freshledger_service::Completion;
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{Request, Response};
 use rand::RngExt;
 
 use super::events::{NodeMachine, Timer};

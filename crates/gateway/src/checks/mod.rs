@@ -16,10 +16,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use freshledger_protocol::call::CheckItem;
-use freshledger_protocol::schedule::{Class, PerClass};
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Head, NodeId, ShardMask};
 use freshledger_verifier::Query;
+use freshledger_wire::Response;
+use freshledger_wire::schedule::{Class, PerClass};
 
 use self::hints::AncestorHints;
 use self::item::{Item, Subject};

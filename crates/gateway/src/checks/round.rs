@@ -3,12 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::call::{Forwarded, ForwardedRequest};
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{
-    CertifiedRequest, CertifiedResponse, FollowUpRequest, Refusal, Response, ShardRequest,
-};
+use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, Refusal, ShardRequest};
 use freshledger_protocol::{NodeId, Read, ShardId, ShardMask};
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{FollowUpRequest, Forwarded, ForwardedRequest, Response};
 
 use super::Lane;
 use super::hints::AncestorHints;

@@ -7,9 +7,10 @@ mod round;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{FormatVersion, NodeId, ShardMask};
+use freshledger_wire::Response;
+use freshledger_wire::schedule::{Class, EstimateCost};
 
 use self::round::{Item, ShardRound};
 use crate::checks::Checks;

@@ -7,11 +7,12 @@ use freshledger_merkle::LogNodes;
 use freshledger_merkle::state::PartialTree;
 use freshledger_proof::log;
 use freshledger_proof::state::Query;
-use freshledger_protocol::call::{CallPart, Forwarded, ForwardedRequest};
+use freshledger_protocol::call::CallPart;
 use freshledger_protocol::limits::{SHARD_READS_MAX, SHARD_WRITES_MAX};
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardAnswer, ShardRequest};
 use freshledger_protocol::{NodeId, Read, ShardId, ShardMask};
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{Forwarded, ForwardedRequest};
 
 use crate::checks::Checks;
 use crate::context::Context;

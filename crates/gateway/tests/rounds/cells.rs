@@ -3,20 +3,22 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use freshledger_merkle::build_heads_tree;
 use freshledger_merkle::log::{MemoryLog, MemoryTree, prove_prefix};
 use freshledger_merkle::state::PageAccess;
-use freshledger_protocol::call::{Forwarded, ForwardedRequest, LogLink};
+use freshledger_protocol::call::LogLink;
 use freshledger_protocol::limits::FIRST_EPOCH;
-use freshledger_protocol::wire::{Response, ShardAnswer, ShardRequest};
+use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
     Cell, Certificate, Command, CredentialId, FormatVersion, Manifest, Member, NodeId,
     NodeSignature, Nonce, RequestId, RoundStatement, ShardId, SignedManifest, SigningKey, UnixTime,
-    Write, WriteBody, build_heads_tree, encode,
+    Write, WriteBody, encode,
 };
 use freshledger_replica::prover::{build_response, prove_shard};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CertifiedRound, CommittedEntry, EntryData, RaftPosition, ShardVersion};
 use freshledger_verifier::TrustedManifest;
+use freshledger_wire::{Forwarded, ForwardedRequest, Response};
 
 pub(crate) const CELL_COUNT: u8 = 3;
 pub(crate) const SHARD_COUNT: u8 = 12;

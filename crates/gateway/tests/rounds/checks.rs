@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::call::ForwardedRequest;
 use freshledger_protocol::{
     DocumentChange, GroupChange, Identifier, NewParent, ObjectKey, Principal, WriteBody,
 };
+use freshledger_wire::ForwardedRequest;
 
 use crate::harness::*;
 

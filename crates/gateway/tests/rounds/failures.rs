@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{CredentialId, Identifier, NodeId, Principal, ShardMask};
+use freshledger_wire::Response;
 
 use crate::harness::*;
 

@@ -7,9 +7,8 @@ use freshledger_compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_gateway::{
     CallId, ConnectionId, Delivery, Gateway, IncomingCall, Output, UpstreamRequest,
 };
-use freshledger_protocol::call::{Call, CallKind, CallPart, ForwardedRequest};
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Refusal, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::call::{Call, CallKind, CallPart};
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
     Credential, CredentialId, CredentialRole, DocumentChange, Identifier, NodeId, Nonce, ObjectKey,
     Principal, Read, Role, ShardId, ShardMask, Signed, UnixTime, WriteBody,
@@ -18,6 +17,8 @@ use freshledger_verifier::{
     Acceptance, CertifiedState, CheckDriver, CheckStep, Decision, Goals, HeadTracker, PendingCall,
     ProvenResults, Query, ResultSet, SignatureCache,
 };
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{ForwardedRequest, Response, ResponseFrame};
 
 use crate::cells::{Cells, SHARD_COUNT, derive_key, get_cell};
 

@@ -1,12 +1,12 @@
 //! Reads and writes that clients have chosen.
 
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
     CredentialId, DocumentChange, EntryPosition, Leaf, LeafContent, LeafRead, ObjectKey, Read,
     ShardMask, WriteBody,
 };
 use freshledger_verifier::ProvenResults;
+use freshledger_wire::schedule::Class;
 
 use crate::cells::SHARD_COUNT;
 use crate::harness::*;

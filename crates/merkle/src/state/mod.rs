@@ -14,6 +14,7 @@ mod page_handle;
 mod partial;
 mod persistence;
 mod prefetch;
+mod proof_writer;
 mod prove;
 mod queued_read;
 mod reclaim;
@@ -24,7 +25,7 @@ pub use freshledger_proof::state::{
     EMPTY_ROOT, KEY_BYTES, KEY_MAX, KEY_MIN, Key, Prefix, ProofError, ProofPart, ProvenRecords,
     Query, Record, increment_key, verify_proof,
 };
-use freshledger_proof::state::{hashing, prefix, proof_codec, query};
+use freshledger_proof::state::{hashing, prefix, query};
 pub use page::{PAGE_BYTES, PageFormat};
 pub use page_handle::{
     DirtyBytes, PageAccess, PageError, PageHandle, PageLocation, PageSource, PageSummary,

@@ -6,7 +6,7 @@ use super::block::{Block, BlockHashes, read_hot_block};
 use super::node::Node;
 use super::page::{ResidentPage, Subtree};
 use super::prefix::get_bit;
-use super::proof_codec::ProofWriter;
+use super::proof_writer::ProofWriter;
 use super::query::{ActiveSet, QueryTracker};
 use super::{Key, PageAccess, PageError, Prefix, ProofPart, Query, StateTree};
 use crate::Hash;

@@ -1,29 +1,10 @@
 //! Consistency proofs between two sizes of one log (RFC 6962, section 2.1.2).
 
-use super::reader::read_nodes;
-use super::{
-    EMPTY_ROOT, HashReader, ProofError, ReadError, Subtree, check_length, check_root, hash_children,
-};
-use crate::Hash;
+use std::iter::once;
+use std::ops::Range;
 
-/// Proves that the tree of `new_size` leaves extends the tree of `old_size` leaves.
-/// The proof is empty if `old_size` is 0 or equals `new_size`.
-pub fn prove_consistency(
-    reader: &(impl HashReader + ?Sized),
-    old_size: u64,
-    new_size: u64,
-) -> Result<Vec<Hash>, ReadError> {
-    if old_size > new_size {
-        return Err(ReadError::OutOfRange { index: old_size, size: new_size });
-    }
-    if old_size == 0 || old_size == new_size {
-        return Ok(Vec::new());
-    }
-    let last = find_last_subtree(old_size);
-    // If that subtree is the whole old tree, the verifier already has its hash.
-    let first_node = (last.index != 0).then(|| last.leaf_range());
-    read_nodes(reader, first_node.into_iter().chain(last.list_siblings(new_size)))
-}
+use super::{EMPTY_ROOT, ProofError, Subtree, check_length, check_root, hash_children};
+use crate::Hash;
 
 /// Verifies that the tree with `new_size` and `new_root` extends the one with `old_size` and
 /// `old_root`. Equal sizes require equal roots, and size 0 requires [`EMPTY_ROOT`].
@@ -74,23 +55,7 @@ fn compute_old_root(
     check_root(&new_hash, new_root).map(|()| old_hash)
 }
 
-/// Proves the root that the tree of `new_size` leaves had at `old_size`.
-///
-/// This is the consistency proof, preceded by that root where RFC 6962 omits it. A verifier that
-/// holds another root thereby gets evidence of a fork, and not merely a proof that fails.
-pub fn prove_prefix(
-    reader: &(impl HashReader + ?Sized),
-    old_size: u64,
-    new_size: u64,
-) -> Result<Vec<Hash>, ReadError> {
-    let mut proof = prove_consistency(reader, old_size, new_size)?;
-    if is_old_root_omitted(old_size, new_size) {
-        proof.splice(..0, reader.read_hashes(&[find_last_subtree(old_size)])?);
-    }
-    Ok(proof)
-}
-
-/// Verifies a proof from [`prove_prefix`]. Returns the root that the tree with `new_size` and
+/// Verifies a proof from `prove_prefix`. Returns the root that the tree with `new_size` and
 /// `new_root` had at `old_size`, and the part of `proof` that is the RFC 6962 consistency proof.
 pub fn verify_prefix<'a>(
     old_size: u64,
@@ -110,12 +75,19 @@ pub fn verify_prefix<'a>(
     Ok((old_root, proof))
 }
 
-fn is_old_root_omitted(old_size: u64, new_size: u64) -> bool {
+/// Returns whether RFC 6962 omits the old root from the proof between these sizes.
+pub fn is_old_root_omitted(old_size: u64, new_size: u64) -> bool {
     old_size.is_power_of_two() && old_size < new_size
 }
 
 /// Returns the largest complete subtree that ends at the nonzero `size`.
-pub(super) fn find_last_subtree(size: u64) -> Subtree {
+pub fn find_last_subtree(size: u64) -> Subtree {
     let level = size.trailing_zeros();
     Subtree { level, index: (size >> level) - 1 }
+}
+
+/// Lists the leaf range of each hash of a prefix proof. Returns `None` unless `0 < old_size < new_size`.
+pub fn list_proof_ranges(old_size: u64, new_size: u64) -> Option<impl Iterator<Item = Range<u64>>> {
+    let last = (1..new_size).contains(&old_size).then(|| find_last_subtree(old_size))?;
+    Some(once(last.leaf_range()).chain(last.list_siblings(new_size)))
 }

@@ -30,7 +30,7 @@ impl Frontier {
     }
 
     /// Appends a complete subtree of `level`, whose leaf count must divide the size.
-    pub(super) fn append_subtree(
+    pub fn append_subtree(
         &mut self,
         level: u32,
         mut hash: Hash,

@@ -1,20 +1,7 @@
 //! Inclusion proofs for one leaf (RFC 6962, section 2.1.1).
 
-use super::reader::read_nodes;
-use super::{HashReader, ProofError, ReadError, Subtree, check_length, check_root, hash_children};
+use super::{ProofError, Subtree, check_length, check_root, hash_children};
 use crate::Hash;
-
-/// Proves the leaf at `index` in the tree of the first `size` leaves.
-pub fn prove_inclusion(
-    reader: &(impl HashReader + ?Sized),
-    index: u64,
-    size: u64,
-) -> Result<Vec<Hash>, ReadError> {
-    if index >= size {
-        return Err(ReadError::OutOfRange { index, size });
-    }
-    read_nodes(reader, Subtree { level: 0, index }.list_siblings(size))
-}
 
 /// Verifies that `leaf_hash` is at `index` in the tree with `size` and `root`.
 pub fn verify_inclusion(

@@ -5,28 +5,8 @@
 
 use std::ops::Range;
 
-use super::reader::read_nodes;
-use super::{HashReader, ProofError, ReadError, check_length, check_root, hash_children};
+use super::{ProofError, check_length, check_root, hash_children};
 use crate::Hash;
-
-/// Proves the leaves at the strictly increasing `sorted_indexes` in the tree of the first `size`
-/// leaves. The proof for no leaves is empty.
-pub fn prove_leaves(
-    reader: &(impl HashReader + ?Sized),
-    sorted_indexes: &[u64],
-    size: u64,
-) -> Result<Vec<Hash>, ReadError> {
-    let Some(&index) = sorted_indexes.last() else { return Ok(Vec::new()) };
-    if !sorted_indexes.is_sorted_by(|left, right| left < right) {
-        return Err(ReadError::UnsortedIndexes);
-    }
-    if index >= size {
-        return Err(ReadError::OutOfRange { index, size });
-    }
-    let mut ranges = Vec::new();
-    collect_proof_ranges(0..size, sorted_indexes, &mut ranges);
-    read_nodes(reader, ranges.iter().cloned())
-}
 
 /// Verifies that each `(index, leaf_hash)` of `leaves`, in strictly increasing index order, is in
 /// the tree with `size` and `root`. With no leaves, it establishes nothing about `root`.
@@ -58,18 +38,6 @@ pub fn compute_leaves_root(
     let computed = compute_node(0..size, leaves, proof, &mut used_count);
     check_length(proof, used_count)?;
     Ok(computed)
-}
-
-/// Appends the leaf range of each hash that proves the increasing `indexes` within `node`.
-pub fn collect_proof_ranges(node: Range<u64>, indexes: &[u64], ranges: &mut Vec<Range<u64>>) {
-    if indexes.is_empty() {
-        ranges.push(node);
-    } else if (indexes.len() as u64) < node.end - node.start {
-        let split = find_split(&node);
-        let (left, right) = indexes.split_at(indexes.partition_point(|&index| index < split));
-        collect_proof_ranges(node.start..split, left, ranges);
-        collect_proof_ranges(split..node.end, right, ranges);
-    }
 }
 
 /// Continues past the end of a short `proof`, so that `used_count` becomes the expected length.

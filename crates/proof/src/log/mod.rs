@@ -1,29 +1,20 @@
 //! The RFC 6962 log tree.
 //!
-//! Provers read the hashes of complete subtrees through a [`HashReader`]; verifiers need no
-//! storage. `docs/reference/log-tree.md` defines the proof formats.
+//! Verifiers need no storage. `docs/reference/log-tree.md` defines the proof formats.
 
 mod consistency;
-mod extension;
 mod frontier;
 mod inclusion;
 mod leaves;
-mod memory;
-mod reader;
 mod subtree;
 
-pub use consistency::{prove_consistency, prove_prefix, verify_consistency, verify_prefix};
-pub use extension::{
-    compute_new_root, extend_frontier, extract_old_frontier, list_proof_ranges, split_prefix_proof,
+pub use consistency::{
+    find_last_subtree, is_old_root_omitted, list_proof_ranges, verify_consistency, verify_prefix,
 };
 pub use frontier::Frontier;
-pub use inclusion::{compute_inclusion_root, prove_inclusion, verify_inclusion};
-pub use leaves::{
-    collect_proof_ranges, compute_leaves_root, find_split, prove_leaves, verify_leaves,
-};
-pub use memory::{MemoryLog, MemoryTree};
-pub use reader::{HashReader, LeafReader, ReadError, read_frontier};
-pub use subtree::Subtree;
+pub use inclusion::{compute_inclusion_root, verify_inclusion};
+pub use leaves::{compute_leaves_root, find_split, verify_leaves};
+pub use subtree::{Subtree, fold_hashes};
 
 use crate::Hash;
 use crate::sha256::hash_concatenation;

@@ -22,7 +22,7 @@ impl Subtree {
     }
 
     /// Splits the leaf range of a tree node into complete subtrees, largest first.
-    pub(super) fn split_range(mut range: Range<u64>) -> impl Iterator<Item = Self> {
+    pub fn split_range(mut range: Range<u64>) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
             let level = (range.end - range.start).checked_ilog2()?;
             let subtree = Self { level, index: range.start >> level };
@@ -33,7 +33,7 @@ impl Subtree {
 
     /// Lists the leaf ranges of the siblings on the path to the root of a tree of `size` leaves,
     /// lowest first. The subtree must lie inside that tree.
-    pub(super) fn list_siblings(self, size: u64) -> impl Iterator<Item = Range<u64>> + Clone {
+    pub fn list_siblings(self, size: u64) -> impl Iterator<Item = Range<u64>> + Clone {
         let first_leaf = self.index << self.level;
         let height = u64::BITS - (size - 1).leading_zeros();
         (self.level..height).filter_map(move |level| {
@@ -44,7 +44,7 @@ impl Subtree {
 }
 
 /// Returns the hash of the node whose complete subtrees, largest first, have `hashes`.
-pub(super) fn fold_hashes(hashes: &[Hash]) -> Hash {
+pub fn fold_hashes(hashes: &[Hash]) -> Hash {
     let from_right = hashes.iter().rev().copied();
     from_right.reduce(|right, left| hash_children(&left, &right)).unwrap_or(EMPTY_ROOT)
 }

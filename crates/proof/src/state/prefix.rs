@@ -59,7 +59,7 @@ pub(super) fn combine_keys(left: &Key, right: &Key, operator: impl Fn(u8, u8) ->
 
 /// Returns a key whose first `bit_count` bits are ones and whose other bits are zeros.
 #[inline]
-pub(super) fn get_mask(bit_count: u16) -> &'static Key {
+pub fn get_mask(bit_count: u16) -> &'static Key {
     /// Row `n` holds `KEY_BYTES` bytes of ones, a byte of `n` leading ones, and then zeros.
     static MASKS: [[u8; 2 * KEY_BYTES]; 8] = {
         let mut masks = [[0; 2 * KEY_BYTES]; 8];

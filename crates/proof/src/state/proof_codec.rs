@@ -1,8 +1,7 @@
 //! The bytes of a state proof. Every node has exactly one accepted encoding.
 
-use super::prefix::{KEY_BITS, combine_keys, count_common_bits, get_mask};
+use super::prefix::{KEY_BITS, combine_keys, get_mask};
 use super::{KEY_MIN, Key, Prefix};
-use crate::Hash;
 
 /// Why a state proof is invalid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,15 +28,9 @@ pub enum ProofError {
 
 /// Returns bits `start..end` of `key` at their own indexes, with all other bits zero.
 #[inline]
-fn select_bits(key: &Key, start: u16, end: u16) -> Key {
+pub fn select_bits(key: &Key, start: u16, end: u16) -> Key {
     let bits = combine_keys(key, get_mask(end), |key, mask| key & mask);
     combine_keys(&bits, get_mask(start), |bits, mask| bits & !mask)
-}
-
-/// Returns `bytes` without its trailing zero bytes.
-#[inline]
-pub fn trim_trailing_zeros(bytes: &[u8]) -> &[u8] {
-    &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
 }
 
 /// A part of a proof that a transport may be able to shorten. Only the queries delimit it otherwise.
@@ -55,92 +48,6 @@ pub enum ProofPart {
         /// Whether the end of the record's key precedes it, because no query predicts that key.
         has_literal_key: bool,
     },
-}
-
-/// Encodes a proof.
-///
-/// In each method, `depth` is the length of the node's position, which the verifier knows.
-pub struct ProofWriter {
-    bytes: Vec<u8>,
-    parts: Vec<ProofPart>,
-    flag_byte_index: usize,
-    /// The next flag's bit in the current flag byte, or 0 if that byte is full.
-    flag_mask: u8,
-}
-
-impl ProofWriter {
-    /// Creates an empty proof that can hold `capacity` bytes.
-    pub fn with_capacity(capacity: usize) -> Self {
-        let parts = Vec::with_capacity(capacity / size_of::<Hash>());
-        Self { bytes: Vec::with_capacity(capacity), parts, flag_byte_index: 0, flag_mask: 0 }
-    }
-
-    #[inline]
-    fn write_flag(&mut self, flag: bool) {
-        if self.flag_mask == 0 {
-            self.flag_byte_index = self.bytes.len();
-            self.bytes.push(0);
-            self.flag_mask = 1;
-        }
-        if flag {
-            self.bytes[self.flag_byte_index] |= self.flag_mask;
-        }
-        self.flag_mask <<= 1;
-    }
-
-    /// Writes the `hash` of a subtree without an active query: child `side` of the branch whose
-    /// prefix is the first `bit_count` bits of `key`.
-    #[inline]
-    pub fn write_hash(&mut self, hash: &Hash, key: &Key, bit_count: u16, side: usize) {
-        if key[0] & get_mask(bit_count)[0] != 0 || (bit_count < 8 && side == 1) {
-            self.parts.push(ProofPart::Hash { offset: self.bytes.len() });
-        }
-        self.bytes.extend_from_slice(hash);
-    }
-
-    /// Writes the branch whose prefix is the first `bit_count` bits of `key`.
-    #[inline]
-    pub fn write_branch(&mut self, depth: u16, key: &Key, bit_count: u16, predicted: &Key) {
-        if bit_count == depth {
-            return self.write_flag(false);
-        }
-        self.write_flag(true);
-        self.write_flag(false);
-        self.bytes.extend_from_slice(&bit_count.to_le_bytes());
-        self.write_extension(depth, bit_count, key, predicted);
-    }
-
-    /// Writes the record with `key` and `value`.
-    pub fn write_leaf(&mut self, depth: u16, key: &Key, value: &[u8], predicted: &Key) {
-        self.write_flag(true);
-        self.write_flag(true);
-        let has_literal_key = self.write_extension(depth, KEY_BITS, key, predicted);
-        self.parts.push(ProofPart::Value { offset: self.bytes.len(), has_literal_key });
-        self.bytes.extend_from_slice(&(value.len() as u16).to_le_bytes());
-        self.bytes.extend_from_slice(value);
-    }
-
-    /// Returns whether it wrote any bits of `key`.
-    fn write_extension(&mut self, depth: u16, bit_count: u16, key: &Key, predicted: &Key) -> bool {
-        if count_common_bits(key, predicted) >= bit_count {
-            self.write_flag(false);
-            return false;
-        }
-        let extension = select_bits(key, depth, bit_count);
-        let is_literal = extension != select_bits(predicted, depth, bit_count);
-        self.write_flag(is_literal);
-        if is_literal {
-            let literal = trim_trailing_zeros(&extension[usize::from(depth / 8)..]);
-            self.bytes.push(literal.len() as u8);
-            self.bytes.extend_from_slice(literal);
-        }
-        is_literal
-    }
-
-    /// Returns the encoded proof and its parts.
-    pub fn finish(self) -> (Vec<u8>, Vec<ProofPart>) {
-        (self.bytes, self.parts)
-    }
 }
 
 /// The start of an expanded node.

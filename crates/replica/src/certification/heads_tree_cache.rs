@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use freshledger_merkle::build_heads_tree;
 use freshledger_merkle::log::MemoryTree;
-use freshledger_protocol::{ABSENT_HEAD_HASH, Hash, Head, build_heads_tree};
+use freshledger_protocol::{ABSENT_HEAD_HASH, Hash, Head};
 
 use super::message::Proposal;
 

@@ -3,7 +3,7 @@
 //! The share rises within 350 ms for an outlier and falls the more slowly the longer it was one, so
 //! a short stall is soon forgotten and a flapping member stays avoided.
 
-use freshledger_protocol::{AvoidedShares, SlowCause};
+use freshledger_wire::{AvoidedShares, SlowCause};
 
 use super::delays::CONGESTED_MICROS;
 

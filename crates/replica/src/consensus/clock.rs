@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
-use freshledger_protocol::{Cell, ClockStatus, NodeId};
+use freshledger_protocol::{Cell, NodeId};
+use freshledger_wire::ClockStatus;
 
 use super::Tuning;
 use super::clock_confirmation::ClockRequestId;

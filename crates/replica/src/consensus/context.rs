@@ -5,9 +5,10 @@ use std::sync::Arc;
 use freshledger_protocol::limits::CANCELED_WRITE_VALIDITY_MAX;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, ClockStatus, Epoch, EpochStatement, FormatVersion, NodeId, PublicKey, Roster, ShardId,
-    SignedManifest, SigningKey,
+    Cell, Epoch, EpochStatement, FormatVersion, NodeId, PublicKey, ShardId, SignedManifest,
+    SigningKey,
 };
+use freshledger_wire::{ClockStatus, Roster};
 use rand::rngs::StdRng;
 
 use super::Tuning;

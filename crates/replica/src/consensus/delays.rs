@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::schedule::ZONE_ROUND_TRIP_MAX;
-use freshledger_protocol::{NodeId, SlowCause};
+use freshledger_protocol::NodeId;
+use freshledger_wire::SlowCause;
+use freshledger_wire::schedule::ZONE_ROUND_TRIP_MAX;
 
 /// A longer round trip or wait for a CPU indicates an overload.
 pub(super) const CONGESTED_MICROS: u32 = 25_000;

@@ -9,9 +9,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{
-    DiscardedHistory, Head, NodeId, RecoveryReset, ReplicaState, ShardId, ShardMask,
-};
+use freshledger_protocol::{DiscardedHistory, Head, NodeId, RecoveryReset, ShardId, ShardMask};
+use freshledger_wire::ReplicaState;
 use rand::RngExt;
 
 use super::Consensus;

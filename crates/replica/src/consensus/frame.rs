@@ -3,9 +3,9 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::schedule::{deserialize_trailer, serialize_trailer};
 use freshledger_protocol::{
     Epoch, FormatVersion, ShardId, ShardMask, Signature, SignedManifest, SignedSizes, decode,
+    deserialize_trailer, serialize_trailer,
 };
 
 use super::clock::ClockReading;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use freshledger_protocol::{NodeId, ReplicaState, ShardId, ShardMask};
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
+use freshledger_wire::ReplicaState;
 use rand::RngExt;
 
 use super::Consensus;

@@ -30,9 +30,10 @@
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    Cell, FormatVersion, Manifest, ManifestError, NodeId, PublicKey, ReplicaState, ShardId,
-    ShardMask, SignedManifest, encode,
+    Cell, FormatVersion, Manifest, ManifestError, NodeId, PublicKey, ShardId, ShardMask,
+    SignedManifest, encode,
 };
+use freshledger_wire::ReplicaState;
 
 use super::Consensus;
 use super::configuration::Configuration;

@@ -47,9 +47,8 @@ mod wal_tracker;
 
 use std::time::Duration;
 
-use freshledger_protocol::{
-    Cell, NodeId, NodeStatus, ReplicaState, ShardId, ShardMask, StatusDetails,
-};
+use freshledger_protocol::{Cell, NodeId, ShardId, ShardMask};
+use freshledger_wire::{NodeStatus, ReplicaState, StatusDetails};
 
 use self::configuration::Configuration;
 pub use self::context::ConsensusCounters;

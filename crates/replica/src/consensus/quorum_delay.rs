@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
+use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{NodeId, SlowCause};
+use freshledger_wire::SlowCause;
 
 use super::delays::{CONGESTED_MICROS, DelayReport};
 

@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{AvoidedShares, Greeting, NodeId, ShardId, SignedSizes, SizeStatement};
+use freshledger_protocol::{NodeId, ShardId, SignedSizes, SizeStatement};
+use freshledger_wire::{AvoidedShares, Greeting};
 
 use super::Consensus;
 use super::frame::{PeerMessage, SizeReport};

@@ -22,9 +22,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Command, CredentialId, DiscardedHistory, Head, RecoveryReset, ReplicaState, RequestId, ShardId,
-    ShardMask, Write, encode,
+    Command, CredentialId, DiscardedHistory, Head, RecoveryReset, RequestId, ShardId, ShardMask,
+    Write, encode,
 };
+use freshledger_wire::ReplicaState;
 use rand::RngExt;
 
 use super::Consensus;

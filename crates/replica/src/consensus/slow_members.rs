@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{AvoidedShares, NodeId, SlowCause, SlowMember};
+use freshledger_wire::{AvoidedShares, SlowCause, SlowMember};
 
 use super::Consensus;
 use super::assessment::{

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{
     Cell, ClusterId, FormatVersion, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest,
-    SigningKey, Voucher,
+    SigningKey,
 };
+use freshledger_wire::Voucher;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 

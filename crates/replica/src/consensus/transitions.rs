@@ -11,10 +11,10 @@ use std::sync::Arc;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    ChainLink, Command, Epoch, FormatVersion, Identity, InputError, MemberKeys, MembershipChange,
-    MembershipCommand, MovePhase, NodeId, Roster, Signature, Signed, Transition, TransitionReason,
-    encode,
+    ChainLink, Command, Epoch, FormatVersion, Identity, InputError, MemberKeys, MembershipCommand,
+    MovePhase, NodeId, Signature, Signed, Transition, TransitionReason, encode,
 };
+use freshledger_wire::{MembershipChange, Roster};
 
 use super::Consensus;
 use super::error::MembershipError;

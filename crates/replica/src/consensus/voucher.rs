@@ -9,7 +9,8 @@
 
 use std::collections::BTreeMap;
 
-use freshledger_protocol::{DiskSurvey, NodeId, ShardId, ShardMask, Voucher};
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
+use freshledger_wire::{DiskSurvey, Voucher};
 
 use super::Consensus;
 use super::frame::PeerMessage;

@@ -6,10 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::schedule::{deserialize_trailer, serialize_trailer};
 use freshledger_protocol::{
     ClusterId, Command, DecodeError, FormatVersion, NodeId, ShardId, ShardMask, SignedManifest,
-    decode, encode,
+    decode, deserialize_trailer, encode, serialize_trailer,
 };
 
 use super::incarnation::IncarnationVector;

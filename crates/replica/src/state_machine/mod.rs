@@ -28,8 +28,9 @@ use freshledger_merkle::log::{self, Frontier};
 use freshledger_merkle::state::{Editor, Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    AppliedResets, Command, Epoch, FormatVersion, Head, Leaf, PublicKey, Roster, ShardId,
+    AppliedResets, Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId,
 };
+use freshledger_wire::Roster;
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
 pub use replay::ReplayError;
 pub use restore::{RestoreError, WindowSnapshot};

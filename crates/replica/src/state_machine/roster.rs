@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use freshledger_merkle::state::{Editor, Key, PageError, VALUE_BYTES_MAX};
 use freshledger_protocol::{
-    ClusterId, Decision, Enrollment, EntryPosition, Epoch, Hold, InputError, Manifest, MemberKeys,
-    MembershipCommand, MovePhase, ObjectKey, PublicKey, Roster, Signable, Signed, Transition,
-    decode, encode,
+    ClusterId, Enrollment, EntryPosition, Epoch, Hold, InputError, Manifest, MemberKeys,
+    MembershipCommand, MovePhase, ObjectKey, PublicKey, Signable, Signed, Transition, decode,
+    encode,
 };
+use freshledger_wire::{Decision, Roster};
 
 use crate::BrokenVariant;
 

@@ -5,11 +5,10 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::{Key, PageAccess, PageError};
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
-    ChainLink, Credential, CredentialRole, FormatVersion, Greeting, NodeId, NodeStatus, ObjectKey,
-    ShardId, ShardMask, SignedCredential, Write, WriteBody,
+    ChainLink, Credential, CredentialRole, FormatVersion, NodeId, ObjectKey, ShardId, ShardMask,
+    SignedCredential, Write, WriteBody,
 };
 use freshledger_replica::prover::ProveError;
 use freshledger_replica::{RequestHandle, ShardVersion, VerifiedCredential};
@@ -17,6 +16,8 @@ use freshledger_service::{
     Action, Answer, AnswerJob, Backend, BatchId, ChainFollower, Completion, Query, Service,
     StageTimes,
 };
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{Greeting, NodeStatus, Response};
 use tokio::sync::{oneshot, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 

@@ -53,7 +53,7 @@ impl BulkProvers {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use freshledger_protocol::schedule::Class;
+    use freshledger_wire::schedule::Class;
     use rustix::process::getpriority_process;
 
     use super::*;

@@ -9,12 +9,11 @@ use std::time::{Duration, Instant};
 
 use freshledger_compact::ResponseEncoder;
 use freshledger_protocol::limits::REQUEST_BYTES_MAX;
-use freshledger_protocol::wire::{
-    Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
-};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardMask, decode};
 use freshledger_service::{Action, AdmittedCall, Completion, Session};
 use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream, get_remote_node};
+use freshledger_wire::{Hello, RequestFrame, Response, ResponseFrame, WIRE_VERSION};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;

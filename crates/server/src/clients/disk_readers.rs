@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use freshledger_merkle::state::QueuedRead;
-use freshledger_protocol::schedule::{Class, PerClass};
+use freshledger_wire::schedule::{Class, PerClass};
 
 use super::reader_pool::ReaderPool;
 use crate::host_share::HostShare;

@@ -3,9 +3,9 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::CallHeader;
 use freshledger_service::{AdmittedCall, Completion, Notification};
 use freshledger_transport::{ClientHandshake, TlsStream};
+use freshledger_wire::schedule::CallHeader;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};

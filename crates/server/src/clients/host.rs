@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{FormatVersion, Greeting, SignedCredential};
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{FormatVersion, SignedCredential};
 use freshledger_replica::RequestHandle;
 use freshledger_service::{Action, Backend, Completion, Query, Service};
 use freshledger_transport::NodeTls;
+use freshledger_wire::{Greeting, Response};
 use tokio::sync::watch;
 
 use super::backend::Caller;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::Class;
 use freshledger_service::DiskQueue;
+use freshledger_wire::schedule::Class;
 use parking_lot::Mutex;
 
 pub(super) type Task = Box<dyn FnOnce() + Send>;

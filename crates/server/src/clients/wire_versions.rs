@@ -1,7 +1,8 @@
 //! The clients and the writes that a node serves at its active format version.
 
-use freshledger_protocol::wire::{Refusal, Request, WIRE_VERSION, WIRE_VERSION_MIN};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{FormatVersion, Write};
+use freshledger_wire::{Request, WIRE_VERSION, WIRE_VERSION_MIN};
 use tokio::sync::watch;
 
 /// Clients take a reason that starts with `wire_version is` for an outdated node, so this differs.

@@ -3,14 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{
-    ChainLink, CredentialRole, FormatVersion, NodeStatus, RELEASE, ShardId, SignedCredential,
-    StatusDetails,
-};
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{ChainLink, CredentialRole, FormatVersion, ShardId, SignedCredential};
 use freshledger_replica::RequestHandle;
 use freshledger_service::{Action, Answer, AnswerJob, Backend, ChainFollower, Query, StageTimes};
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{NodeStatus, RELEASE, Response, StatusDetails};
 
 use super::dedicated::GatewayContext;
 use crate::clients::{Caller, ConnectionBackend, Credentials};

@@ -11,12 +11,11 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use freshledger_protocol::wire::{Refusal, Request, Response};
-use freshledger_protocol::{
-    FormatVersion, Greeting, NodeId, ShardMask, SignedCredential, SignedManifest,
-};
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{FormatVersion, NodeId, ShardMask, SignedCredential, SignedManifest};
 use freshledger_service::{SERVICE_TICK_INTERVAL, Service, ServiceConfig};
 use freshledger_transport::{NodeTls, TextFile};
+use freshledger_wire::{Greeting, Request, Response};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;

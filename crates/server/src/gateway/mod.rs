@@ -10,14 +10,14 @@ use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientParts, RelayEvent, RelayedRequest};
 use freshledger_gateway::{CallId, ConnectionId, IncomingCall, Statistics};
-use freshledger_protocol::call::{Forwarded, ForwardedRequest};
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
-use freshledger_protocol::{
-    Endpoint, Greeting, HostRole, Nonce, Roster, ShardId, SignedCredential, SignedManifest,
-};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
+use freshledger_protocol::{HostRole, Nonce, ShardId, SignedCredential, SignedManifest};
 use freshledger_transport::{FileError, NodeTls};
 use freshledger_verifier::{SavedHeads, TrustedManifest};
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{
+    Endpoint, Forwarded, ForwardedRequest, Greeting, Request, Response, Roster,
+};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::unbounded_channel;
 

@@ -10,9 +10,9 @@ use freshledger_gateway::{
     CallId, ConnectionId, Gateway, IncomingCall, Output, RequestId, Statistics, UpstreamRequest,
 };
 use freshledger_protocol::SignedManifest;
-use freshledger_protocol::wire::Request;
 use freshledger_service::Completion;
 use freshledger_verifier::TrustedManifest;
+use freshledger_wire::Request;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;

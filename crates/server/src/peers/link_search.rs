@@ -6,9 +6,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, SignedManifest};
+use freshledger_protocol::{NodeId, SignedManifest};
 use freshledger_replica::consensus::PEER_FRAME_BYTES_MAX;
 use freshledger_transport::{FrameReader, FrameWriter, TlsStream};
+use freshledger_wire::{NodeStatus, ReplicaState};
 use futures_util::future::join_all;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};

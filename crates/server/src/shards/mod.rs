@@ -41,12 +41,13 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use freshledger_protocol::limits::CELL_SIZE;
-use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Manifest, NodeId, PublicKey, ShardId, ShardMask};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::log::Log;
 use freshledger_storage::state::{CacheStatistics, PageCache};
+use freshledger_wire::FULL_CELL_REASON;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -453,7 +454,7 @@ impl Shards {
     }
 
     /// Adds what the node has archived to `details`.
-    pub(crate) fn describe_archive(&self, details: &mut freshledger_protocol::StatusDetails) {
+    pub(crate) fn describe_archive(&self, details: &mut freshledger_wire::StatusDetails) {
         let identity = &self.context.archive.identity;
         details.archive_id = identity.get_id();
         for (shard, segments) in identity.list_archived_segments() {

@@ -7,13 +7,14 @@ use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
     Access, Command, Entry, EntryPosition, FormatVersion, Head, Identifier, Manifest, NodeId,
-    ObjectKey, Principal, PublicKey, ReverseRecord, Roster, ShardId, decode, encode,
+    ObjectKey, Principal, PublicKey, ReverseRecord, ShardId, decode, encode,
 };
 use freshledger_replica::state_machine::{ReplayError, StateMachine};
 use freshledger_replica::{CommittedEntry, EntryData, RaftIndex, RaftPosition};
 use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
 use freshledger_storage::state::PageCache;
+use freshledger_wire::Roster;
 use tokio::runtime::Handle;
 
 use super::shard::{Shard, open_shards};

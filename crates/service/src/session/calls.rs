@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use freshledger_protocol::schedule::{CallHeader, CallNotice, Class};
 use freshledger_protocol::wire::Refusal;
 use freshledger_replica::RequestHandle;
+use freshledger_wire::schedule::{CallHeader, CallNotice, Class};
 
 use super::{Backend, Session};
 use crate::call_admission::{AdmittedCall, CallDecision, QueuedCall};

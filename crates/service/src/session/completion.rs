@@ -4,10 +4,11 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use freshledger_gateway::Delivery;
-use freshledger_protocol::schedule::{Class, REQUEST_COST};
-use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::{CertifiedShards, RequestHandle};
+use freshledger_wire::schedule::{Class, EstimateCost, REQUEST_COST};
+use freshledger_wire::{Response, ResponseFrame};
 
 use super::{Action, Backend, LiveRequest, OVERLOADED, Session, Stage};
 use crate::answer_queue::{Answer, AnswerJob, BatchId, BuiltResponse, count_bytes};

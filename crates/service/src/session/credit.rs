@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
-use freshledger_protocol::schedule::{Class, IDLE_DURATION};
-use freshledger_protocol::wire::{Response, ResponseFrame};
 use freshledger_replica::RequestHandle;
+use freshledger_wire::schedule::{Class, IDLE_DURATION};
+use freshledger_wire::{Response, ResponseFrame};
 
 use super::{LiveRequest, Session};
 use crate::tuning::{CREDIT_MAX, QUEUE_DELAY_MAX};

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use freshledger_protocol::schedule::{Class, HEAD_COST};
-use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Nonce, ShardId, ShardMask};
 use freshledger_replica::prover::{
     RestoreHints, append_group_hints, append_hints, list_ancestor_chains, prefetch_for_hints,
 };
 use freshledger_replica::{RequestHandle, ShardVersion};
+use freshledger_wire::schedule::{Class, HEAD_COST};
+use freshledger_wire::{Response, ResponseFrame};
 
 use super::{Backend, Session, Stage};
 use crate::answer_queue::AnswerJob;

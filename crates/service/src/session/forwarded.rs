@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::call::{Forwarded, ForwardedRequest};
 use freshledger_protocol::limits::SHARD_READS_MAX;
-use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{CredentialRole, ShardId, SignedCredential};
 use freshledger_replica::{RequestHandle, ShardVersion, VerifiedCredential};
+use freshledger_wire::{Forwarded, ForwardedRequest, Response, ResponseFrame};
 
 use super::{Backend, Session};
 use crate::request::{UncertifiedShard, Work};

@@ -8,8 +8,9 @@ use std::time::Instant;
 use freshledger_gateway::{CallId, ConnectionId, Delivery, IncomingCall};
 use freshledger_protocol::ShardId;
 use freshledger_protocol::call::Call;
-use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::wire::Refusal;
 use freshledger_replica::RequestHandle;
+use freshledger_wire::{Response, ResponseFrame};
 
 use super::{Backend, LiveRequest, Session};
 use crate::admission::Admission;

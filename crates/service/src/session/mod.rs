@@ -14,19 +14,18 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use freshledger_gateway::{IncomingCall, UnsentBytes};
-use freshledger_protocol::call::ForwardedRequest;
-use freshledger_protocol::schedule::{
-    CallHeader, Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule,
-};
-use freshledger_protocol::wire::{
-    CertifiedRequest, FollowUpRequest, Refusal, Request, RequestFrame, Response, ResponseFrame,
-    ShardRequest, WIRE_VERSION,
-};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
     ChainLink, Credential, CredentialRole, Read, ShardId, ShardMask, SignedCredential, Write,
 };
 use freshledger_replica::{
     ClientRequest, CoreTimes, RequestHandle, ShardVersion, VerifiedCredential,
+};
+use freshledger_wire::schedule::{
+    CallHeader, Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule,
+};
+use freshledger_wire::{
+    FollowUpRequest, ForwardedRequest, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
 };
 
 use self::calls::SessionCalls;

@@ -1,7 +1,7 @@
 //! A connection's watch of another member.
 
-use freshledger_protocol::wire::{Response, ResponseFrame};
 use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_wire::{Response, ResponseFrame};
 
 use super::{OVERLOADED, Session};
 use crate::member_watch::{MemberHealth, WatcherKey};

@@ -1,9 +1,10 @@
 //! Classes, credits, notices and expiry.
 
 use freshledger_protocol::DocumentChange::{Trash, Untrash};
-use freshledger_protocol::schedule::{Class, SILENCE_MAX, Schedule};
-use freshledger_protocol::wire::{Refusal, Request, Response, ShardRequest};
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{CredentialRole, NodeId, ShardMask, encode};
+use freshledger_wire::schedule::{Class, EstimateCost, SILENCE_MAX, Schedule};
+use freshledger_wire::{Request, Response};
 
 use crate::harness::*;
 

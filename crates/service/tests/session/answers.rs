@@ -1,9 +1,10 @@
 //! The order of heads on a connection, and clients that do not read.
 
 use freshledger_protocol::DocumentChange::Trash;
-use freshledger_protocol::wire::{Refusal, Request, Response, ShardAnswer};
+use freshledger_protocol::wire::{Refusal, ShardAnswer};
 use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_service::Action;
+use freshledger_wire::{Request, Response};
 
 use crate::harness::*;
 

@@ -1,9 +1,9 @@
 //! Large requests, and answers that leave together.
 
 use freshledger_protocol::DocumentChange::Grant;
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::Response;
 use freshledger_protocol::{Identifier, Principal, Role, ShardMask, WriteBody, encode};
+use freshledger_wire::Response;
+use freshledger_wire::schedule::{Class, EstimateCost};
 
 use crate::harness::*;
 

@@ -1,8 +1,8 @@
 //! Bulk reads yield to other requests, and wait without being refused.
 
-use freshledger_protocol::schedule::{Class, Schedule};
-use freshledger_protocol::wire::Response;
 use freshledger_service::{Action, WINDOW_MAX_DEFAULT};
+use freshledger_wire::Response;
+use freshledger_wire::schedule::{Class, Schedule};
 
 use crate::harness::*;
 

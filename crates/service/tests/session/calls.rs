@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use freshledger_protocol::NodeId;
-use freshledger_protocol::schedule::{CallHeader, CallNotice, Class};
-use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::wire::Refusal;
 use freshledger_replica::consensus::MemberQueueWaits;
 use freshledger_service::{AdmittedCall, Notification, QueuedCall, SegmentCounts};
+use freshledger_wire::schedule::{CallHeader, CallNotice, Class};
+use freshledger_wire::{Request, Response};
 
 use crate::harness::*;
 

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, PerClass};
-use freshledger_protocol::wire::Response;
 use freshledger_protocol::{CredentialId, ObjectKey, Read, ShardId, ShardMask};
 use freshledger_service::{Action, DiskQueue, WINDOW_MAX_DEFAULT};
+use freshledger_wire::Response;
+use freshledger_wire::schedule::{Class, PerClass};
 
 use crate::harness::*;
 

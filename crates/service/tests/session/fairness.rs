@@ -1,7 +1,7 @@
 //! The shares of connections within one class.
 
 use freshledger_protocol::DocumentChange::Trash;
-use freshledger_protocol::schedule::{Class, REQUEST_COST, Schedule};
+use freshledger_wire::schedule::{Class, EstimateCost, REQUEST_COST, Schedule};
 
 use crate::harness::*;
 

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{FollowUpRequest, Refusal, Request, Response, ShardRequest};
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
     EntryPosition, Header, Identifier, Nonce, ObjectKey, Parent, Read, ShardId, ShardMask, encode,
 };
 use freshledger_service::Action;
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{FollowUpRequest, Request, Response};
 
 use crate::harness::*;
 

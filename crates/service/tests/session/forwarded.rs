@@ -1,13 +1,14 @@
 //! A gateway's requests under its clients' credentials.
 
-use freshledger_protocol::call::{Forwarded, ForwardedRequest, LogLink};
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{FollowUpRequest, Refusal, Request, Response, ShardRequest};
+use freshledger_protocol::call::LogLink;
+use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
     Command, Credential, CredentialId, CredentialRole, DocumentChange, LeafRead, Nonce, ShardId,
     ShardMask, Signed, SignedCredential, SigningKey, decode,
 };
 use freshledger_service::Action;
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{FollowUpRequest, Forwarded, ForwardedRequest, Request, Response};
 
 use crate::harness::*;
 

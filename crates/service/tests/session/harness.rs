@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use freshledger_merkle::build_heads_tree;
 use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::call::LogLink;
-use freshledger_protocol::schedule::{Class, Schedule};
 use freshledger_protocol::wire::{EncodingHints, *};
 use freshledger_protocol::*;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
@@ -16,6 +16,8 @@ use freshledger_replica::{
     ShardVersion, VerifiedCredential,
 };
 use freshledger_service::*;
+use freshledger_wire::schedule::{Class, Schedule};
+use freshledger_wire::*;
 
 const SHARD_COUNT: u8 = 3;
 /// One request of 256 reads fills it.

@@ -2,8 +2,8 @@
 
 use freshledger_protocol::ShardMask;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::Response;
+use freshledger_wire::Response;
+use freshledger_wire::schedule::Class;
 
 use crate::harness::*;
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::DocumentChange::Trash;
-use freshledger_protocol::schedule::{Class, Schedule};
-use freshledger_protocol::wire::{FollowUpRequest, Request, Response};
 use freshledger_protocol::{Nonce, ShardMask};
+use freshledger_wire::schedule::{Class, Schedule};
+use freshledger_wire::{FollowUpRequest, Request, Response};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 

@@ -1,9 +1,9 @@
 //! Which requests join a timed round.
 
-use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{ObjectKey, Read, ShardId};
 use freshledger_service::Action;
+use freshledger_wire::schedule::Class;
 
 use crate::harness::*;
 

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::wire::{Refusal, Request, Response, ResponseFrame};
-use freshledger_protocol::{AvoidedShares, NodeId, ShardMask};
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_wire::{AvoidedShares, Request, Response, ResponseFrame};
 
 use crate::harness::*;
 

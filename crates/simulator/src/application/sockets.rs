@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_compact::ResponseEncoder;
-use freshledger_protocol::call::{Forwarded, ForwardedRequest};
-use freshledger_protocol::wire::{FollowUpRequest, Request, RequestFrame, ResponseFrame};
 use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_wire::{
+    FollowUpRequest, Forwarded, ForwardedRequest, Request, RequestFrame, ResponseFrame,
+};
 use rand::RngExt;
 
 use crate::environment::Environment;

@@ -5,12 +5,13 @@ use std::time::Instant;
 
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
-use freshledger_protocol::wire::{Refusal, Response, ShardAnswer};
+use freshledger_protocol::wire::{Refusal, ShardAnswer};
 use freshledger_protocol::{
-    ChainLink, CredentialRole, FormatVersion, Greeting, ShardId, ShardMask, SignedCredential,
+    ChainLink, CredentialRole, FormatVersion, ShardId, ShardMask, SignedCredential,
 };
 use freshledger_replica::{Node, ShardVersion, VerifiedCredential};
 use freshledger_service::{Answer, AnswerJob, Backend, ChainFollower, Query};
+use freshledger_wire::{Greeting, Response};
 use rand::RngExt;
 
 use super::forgery::Forger;

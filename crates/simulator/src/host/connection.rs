@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::call::{Call, CallKind, CallPart, Forwarded, ForwardedRequest};
-use freshledger_protocol::wire::{Request, RequestFrame, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::call::{Call, CallKind, CallPart};
+use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{Nonce, ShardId, ShardMask, encode};
 use freshledger_service::{Action, Query, Service, Session};
+use freshledger_wire::{
+    Forwarded, ForwardedRequest, Request, RequestFrame, Response, ResponseFrame,
+};
 use rand::RngExt;
 
 use super::backend::NodeBackend;

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::wire::{Refusal, RequestFrame};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_replica::{CertifiedShards, RequestHandle};
 use freshledger_service::{
     Notification, SERVICE_TICK_INTERVAL, SegmentCounts, Service, ServiceConfig,
 };
+use freshledger_wire::RequestFrame;
 
 use super::backend::NodeBackend;
 use super::connection::Connection;

@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use freshledger_protocol::{Hash, NodeId, build_heads_tree};
+use freshledger_merkle::build_heads_tree;
+use freshledger_protocol::{Hash, NodeId};
 use freshledger_replica::certification::{CommittedHead, ProposalSignature, Reply, raise_heads};
 use rand::RngExt;
 

@@ -1,7 +1,7 @@
 //! What a lying coordinator sends to its clients in a restore: greetings, hints and follow-up proofs.
 
-use freshledger_protocol::wire::Response;
-use freshledger_protocol::{Greeting, SignedSizes, SizeStatement};
+use freshledger_protocol::{SignedSizes, SizeStatement};
+use freshledger_wire::{Greeting, Response};
 use rand::RngExt;
 
 use super::machine::Machine;

@@ -7,12 +7,11 @@ use std::time::Instant;
 use freshledger_client::engine::Action;
 use freshledger_client::{ClientOptions, ClientParts, RelayEvent, RelayedRequest, Route};
 use freshledger_gateway::{Delivery, Gateway, IncomingCall, Output, RequestId, UpstreamRequest};
-use freshledger_protocol::call::ForwardedRequest;
-use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{ShardId, ShardMask, SignedCredential, SignedManifest, decode};
 use freshledger_replica::RequestHandle;
 use freshledger_verifier::{SavedHeads, TrustedManifest};
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{ForwardedRequest, Request, Response};
 use parking_lot::Mutex;
 use rand::RngExt;
 

@@ -1,8 +1,7 @@
 //! Checks R1 to R3: each signed head against what the replicas had truly applied.
 
-use freshledger_protocol::{
-    Cell, Certificate, Greeting, Head, NodeId, NodeStatus, ReplicaState, ShardMask,
-};
+use freshledger_protocol::{Cell, Certificate, Head, NodeId, ShardMask};
+use freshledger_wire::{Greeting, NodeStatus, ReplicaState};
 
 use super::{Observer, Timestamp};
 use crate::violation::check_property;

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{
-    HeadEvidence, NodeSignature, RoundStatement, SigningKey, build_heads_tree,
-};
+use freshledger_merkle::build_heads_tree;
+use freshledger_protocol::{HeadEvidence, NodeSignature, RoundStatement, SigningKey};
 use freshledger_simulator::{
     Call, CallResult, Config, Counter, CrashKind, DiskFault, FIRST_EVIDENCE_SEED, Fault, LinkState,
     Property, Statistics, Violation, World, run_seed,

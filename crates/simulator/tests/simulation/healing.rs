@@ -6,14 +6,14 @@ use std::time::Duration;
 use freshledger_protocol::TransitionReason::{HungDisk, Operator, Silent, Slow, Spread};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    DocumentChange, FormatVersion, HealingBlocker, HostState, Manifest, NodeId, ReplicaState, Role,
-    TransitionReason,
+    DocumentChange, FormatVersion, Manifest, NodeId, Role, TransitionReason,
 };
 use freshledger_simulator::workload::{build_check, build_user};
 use freshledger_simulator::{
     Call, CallResult, Config, Counter, CrashKind, DiskFault, FIRST_HEALING_SEED, Fault, LinkState,
     Statistics, Violation, World, run_seed,
 };
+use freshledger_wire::{HealingBlocker, HostState, ReplicaState};
 use rayon::prelude::*;
 
 use crate::script::*;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::ReplicaState;
 use freshledger_simulator::workload::build_restore;
 use freshledger_simulator::{
     CallResult, Config, Counter, CrashKind, DiskFault, FIRST_LEARNER_SEED, Fault, Statistics,
     World, run_seed,
 };
 use freshledger_verifier::Decision;
+use freshledger_wire::ReplicaState;
 
 use crate::script::*;
 

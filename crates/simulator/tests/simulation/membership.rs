@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{DocumentChange, Epoch, NodeId, ReplicaState, Role};
+use freshledger_protocol::{DocumentChange, Epoch, NodeId, Role};
 use freshledger_simulator::membership_model::{MembershipModel, MembershipRule};
 use freshledger_simulator::workload::{build_check, build_document_write, build_user};
 use freshledger_simulator::{
     Call, CallResult, Config, CrashKind, DiskFault, FIRST_MEMBERSHIP_SEED, Fault, World, run_seed,
 };
 use freshledger_verifier::Decision;
+use freshledger_wire::ReplicaState;
 
 use crate::script::{ScriptResult, restart_nodes};
 

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{
-    DocumentChange, Outcome, Principal, ReplicaState, Role, ShardId, WriteBody,
-};
+use freshledger_protocol::{DocumentChange, Outcome, Principal, Role, ShardId, WriteBody};
 use freshledger_simulator::model::FRESHNESS;
 use freshledger_simulator::move_model::{CONTINUITY, DURABILITY, FENCING, MoveModel, MoveRule};
 use freshledger_simulator::workload::{build_check, build_document_write, build_user};
@@ -12,6 +10,7 @@ use freshledger_simulator::{
     Call, CallResult, Config, Counter, CrashKind, DiskFault, FIRST_MOVE_SEED, Fault, LinkState,
     Property, Statistics, Violation, World, run_seed,
 };
+use freshledger_wire::ReplicaState;
 
 use crate::script::*;
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::ReplicaState;
 use freshledger_simulator::{CallResult, Config, CrashKind, DiskFault, Fault, LinkState, World};
+use freshledger_wire::ReplicaState;
 
 use crate::script::*;
 

@@ -1,7 +1,7 @@
 //! A source that loses three disks during its handover, and seals again. Nodes 6 to 10 are the new cell.
 
-use freshledger_protocol::ReplicaState;
 use freshledger_simulator::{CrashKind, DiskFault, Fault, LinkState, Property, World};
+use freshledger_wire::ReplicaState;
 
 use crate::moves::{
     MOVED_SHARD, NEW_NODES, SECOND, check_result, get_moved_state, hand_over_through,

@@ -3,11 +3,10 @@
 use freshledger_compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::wire::{
-    CertifiedResponse, ProofParts, Response, ResponseFrame, ShardRequest,
-};
+use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
 use freshledger_protocol::{EntryPosition, Header, ObjectKey, ObjectStatus, Read, encode};
 use freshledger_verifier::ForkKind;
+use freshledger_wire::{ProofParts, Response, ResponseFrame};
 
 use crate::heads::{build_fork, build_ledger, build_tracker, expect_fork};
 use crate::ledger::*;

@@ -1,9 +1,10 @@
 //! A node omits what follows from the request, and what the client has declared.
 
 use freshledger_compact::{Dictionary, ResponseDecoder, ResponseEncoder};
-use freshledger_protocol::wire::{Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{ObjectKey, Read, encode};
 use freshledger_verifier::{ForkKind, HeadTracker, VerifyError};
+use freshledger_wire::{Response, ResponseFrame};
 
 use crate::compact::count_occurrences;
 use crate::heads::{build_fork, build_ledger, build_tracker, expect_fork};

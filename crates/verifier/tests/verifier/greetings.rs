@@ -2,8 +2,9 @@
 
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{Cell, Epoch, Greeting, NodeId, ShardId, ShardMask};
+use freshledger_protocol::{Cell, Epoch, NodeId, ShardId, ShardMask};
 use freshledger_verifier::{HeadTracker, InvalidProof};
+use freshledger_wire::Greeting;
 
 use crate::chains::{build_first_manifest, extend_chain};
 use crate::history::Ids;

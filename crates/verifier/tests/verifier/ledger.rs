@@ -1,6 +1,8 @@
 //! An in-memory cluster that certifies every request at once, and a client for it.
 
+use freshledger_merkle::build_heads_tree;
 use freshledger_protocol::Chain;
+use freshledger_wire::Greeting;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -11,14 +13,14 @@ use freshledger_merkle::state::PageAccess;
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
 use freshledger_protocol::wire::{
-    CertifiedRequest, CertifiedResponse, Request, Response, ResponseFrame, ShardAnswer,
-    ShardRequest,
+    CertifiedRequest, CertifiedResponse, LinkRequest, ShardAnswer, ShardRequest,
 };
 use freshledger_protocol::*;
 use freshledger_replica::prover::{build_response, prove_shard};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CertifiedRound, CommittedEntry, EntryData, RaftPosition};
 use freshledger_verifier::*;
+use freshledger_wire::{Response, ResponseFrame};
 
 pub(crate) const SHARD: ShardId = ShardId(0);
 
@@ -344,10 +346,8 @@ impl TestLedger {
         }
     }
 
-    pub(crate) fn prove_consistency(&self, request: Request) -> Vec<Hash> {
-        let Request::GetConsistencyProof { shard, from, to } = request else {
-            panic!("expected GetConsistencyProof, found {request:?}");
-        };
+    pub(crate) fn prove_consistency(&self, request: LinkRequest) -> Vec<Hash> {
+        let LinkRequest { shard, from, to } = request;
         log::prove_prefix(&self.shards[shard.index()].1, from, to).unwrap()
     }
 

@@ -1,5 +1,6 @@
 //! The sequencer delivers a shard's answers in order, and a fork stays reported.
 
+use freshledger_planner::{AnswerSequencer, LinkId, Sequenced};
 use freshledger_protocol::ShardId;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_verifier::*;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use clap::Args;
 use freshledger_cluster::{Address, ClusterError, Host};
-use freshledger_protocol::Endpoint;
+use freshledger_wire::Endpoint;
 use serde_json::json;
 
 use crate::cluster_arguments::{DirectoryArgument, build_launcher};

@@ -4,9 +4,8 @@ use freshledger_cluster::{
     CellReport, ClusterStatus, CurrentRole, MoveReport, NodeReport, NodeState, ReplacementReport,
 };
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM};
-use freshledger_protocol::{
-    ClockStatus, FormatVersion, HealingBlocker, ShardId, SlowCause, SlowMember, StatusDetails,
-};
+use freshledger_protocol::{FormatVersion, ShardId};
+use freshledger_wire::{ClockStatus, HealingBlocker, SlowCause, SlowMember, StatusDetails};
 
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, format_value};

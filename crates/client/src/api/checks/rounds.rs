@@ -6,7 +6,7 @@
 //! measurements.
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
-use freshledger_protocol::schedule::Class;
+use freshledger_wire::schedule::Class;
 use smallvec::smallvec;
 
 use super::CheckCall;

@@ -1,6 +1,7 @@
 //! What differs in a pool whose nodes are gateways.
 
-use freshledger_protocol::{Endpoint, NodeId};
+use freshledger_protocol::NodeId;
+use freshledger_wire::Endpoint;
 
 use super::Pool;
 use crate::engine::connection::Connection;

@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::schedule::CallHeader;
-use freshledger_protocol::{AvoidedShares, Endpoint, Manifest, Member, NodeId, ShardId, ShardMask};
+use freshledger_protocol::{Manifest, Member, NodeId, ShardId, ShardMask};
+use freshledger_wire::schedule::CallHeader;
+use freshledger_wire::{AvoidedShares, Endpoint};
 use rand::RngExt;
 
 use super::connection::{Connection, Health, Ping, Silence};

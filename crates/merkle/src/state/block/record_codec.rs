@@ -11,7 +11,7 @@ use super::id_codec::{FORM_MASK, IdCodec};
 use super::varint::{read_varint, write_varint};
 use crate::Hash;
 use crate::state::prefix::count_common_bits;
-use crate::state::proof_codec::trim_trailing_zeros;
+use crate::state::proof_writer::trim_trailing_zeros;
 use crate::state::{KEY_BYTES, Key, Prefix};
 
 /// The offset in a key of its principal's digest.

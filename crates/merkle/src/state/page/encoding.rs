@@ -5,7 +5,7 @@ use std::ops::Deref;
 use super::{Entry, HASH_BYTES, Page};
 use crate::state::block::replace_suffix;
 use crate::state::prefix::{KEY_BITS, count_common_bits};
-use crate::state::proof_codec::trim_trailing_zeros;
+use crate::state::proof_writer::trim_trailing_zeros;
 use crate::state::{KEY_BYTES, KEY_MAX, KEY_MIN, Key, Prefix, VALUE_BYTES_MAX};
 
 /// The size of an encoded page.

@@ -73,7 +73,7 @@ fn partner_that_hides_its_floors_cannot_lower_those_of_a_signer() {
     let proposal = Proposal { nonce_root: [1; 32], kind: ProposalKind::Plain, heads: get_heads(3) };
     let expected_root = {
         let head = get_heads(7)[0].head;
-        freshledger_protocol::build_heads_tree(super::SHARD_COUNT, [&head]).root()
+        freshledger_merkle::build_heads_tree(super::SHARD_COUNT, [&head]).root()
     };
     cell.nodes[1].inbox.extend([
         (Duration::ZERO, NodeId(3), CertificationMessage::Floors([1; 32], get_heads(4))),

@@ -12,9 +12,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{
-    Cell, FormatVersion, HealingBlocker, HealingStatus, MovePhase, NodeId, TransitionReason,
-};
+use freshledger_protocol::{Cell, FormatVersion, MovePhase, NodeId, TransitionReason};
+use freshledger_wire::{HealingBlocker, HealingStatus};
 
 pub(super) use self::health::HealthReport;
 use self::health::{MemberHealth, REPORT_TIMEOUT_TICKS};

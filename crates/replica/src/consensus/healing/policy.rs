@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{Decision, HealingBlocker, Member, NodeId, TransitionReason};
+use freshledger_protocol::{Member, NodeId, TransitionReason};
+use freshledger_wire::{Decision, HealingBlocker};
 
 use crate::consensus::Tuning;
 

@@ -1,13 +1,11 @@
 use std::time::Duration;
 
-use freshledger_protocol::HealingBlocker::{
-    NoSpare, NoToken, RecoveringMember, TooFewActiveMembers,
-};
 use freshledger_protocol::TransitionReason::{HungDisk, Operator, Silent, Slow, Spread};
 use freshledger_protocol::{
-    ClusterId, Decision, Epoch, HealingBlocker, Identity, Member, NodeId, Signed, SigningKey,
-    Transition, TransitionReason,
+    ClusterId, Epoch, Identity, Member, NodeId, Signed, SigningKey, Transition, TransitionReason,
 };
+use freshledger_wire::HealingBlocker::{NoSpare, NoToken, RecoveringMember, TooFewActiveMembers};
+use freshledger_wire::{Decision, HealingBlocker};
 
 use super::health::{HealthReport, MemberHealth};
 use super::policy::{CellView, MemberView, SpareView, Timeouts};

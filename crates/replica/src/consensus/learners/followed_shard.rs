@@ -1,6 +1,7 @@
 //! One shard on a node that receives only its committed entries.
 
-use freshledger_protocol::{Head, NodeId, ReplicaState, ReplicaStatus};
+use freshledger_protocol::{Head, NodeId};
+use freshledger_wire::{ReplicaState, ReplicaStatus};
 
 use super::history_check::{HistoryCheck, truncate_root};
 use super::message::Cursor;

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{
-    AvoidedShares, Cell, Epoch, FENCE_WITNESS_COUNT, FormatVersion, Greeting, NodeId, NodeStatus,
-    PublicKey, Roster, ShardId, ShardMask, SignedLearnerList, SignedManifest, StatusDetails,
-    encode,
+    Cell, Epoch, FENCE_WITNESS_COUNT, FormatVersion, NodeId, PublicKey, ShardId, ShardMask,
+    SignedManifest, encode,
+};
+use freshledger_wire::{
+    AvoidedShares, Greeting, NodeStatus, Roster, SignedLearnerList, StatusDetails,
 };
 
 use super::feed::Feed;

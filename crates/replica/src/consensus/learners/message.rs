@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    AvoidedShares, Epoch, FormatVersion, Identity, NodeId, RecoveryReset, ShardId, ShardMask,
-    Signature, Signed, SignedLearnerList, SignedManifest, SignedSizes, decode, encode,
+    Epoch, FormatVersion, Identity, NodeId, RecoveryReset, ShardId, ShardMask, Signature, Signed,
+    SignedManifest, SignedSizes, decode, encode,
 };
+use freshledger_wire::{AvoidedShares, SignedLearnerList};
 
 use super::history_check::RootPrefix;
 use crate::Output;
@@ -151,7 +152,7 @@ pub(in crate::consensus) struct ActiveReplica {
     pub(super) is_leader: bool,
 }
 
-/// The fields of a voter's [`Greeting`](freshledger_protocol::Greeting) that R4 uses.
+/// The fields of a voter's [`Greeting`](freshledger_wire::Greeting) that R4 uses.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(in crate::consensus) struct GreetingSizes {
     pub(super) sizes: Vec<u64>,

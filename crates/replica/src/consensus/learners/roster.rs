@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use freshledger_protocol::{
-    AvoidedShares, Endpoint, Enrollment, HostRole, LearnerList, NodeId, NodeLocation, PublicKey,
-    Roster, SignedLearnerList,
+use freshledger_protocol::{Enrollment, HostRole, NodeId, PublicKey};
+use freshledger_wire::{
+    AvoidedShares, Endpoint, LearnerList, NodeLocation, Roster, SignedLearnerList,
 };
 
 use super::message::{LearnerMessage, LearnerOutbox};
@@ -178,7 +178,7 @@ impl FollowerHosts {
         if self.signed.as_ref() == Some(&signed) {
             return Ok(self.version);
         }
-        let list = signed.open(&self.root_key)?;
+        let list = LearnerList::open(&signed, &self.root_key)?;
         if list.version == self.version {
             return Err(MembershipError::LearnerConflict(self.version));
         }

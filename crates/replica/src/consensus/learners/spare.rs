@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_merkle::log::hash_leaf;
-use freshledger_protocol::{HostState, Identity, NodeId, Signed, SignedManifest, encode};
+use freshledger_protocol::{Identity, NodeId, Signed, SignedManifest, encode};
+use freshledger_wire::HostState;
 
 use super::HostAction;
 use super::follower::Follower;

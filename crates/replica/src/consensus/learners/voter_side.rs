@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::{
-    AvoidedShares, Cell, Command, Endpoint, FormatVersion, Greeting, NodeId, PublicKey,
-    RecoveryReset, ShardId, SignedCredential, SignedLearnerList, SignedManifest, Write, decode,
+    Cell, Command, FormatVersion, NodeId, PublicKey, RecoveryReset, ShardId, SignedCredential,
+    SignedManifest, Write, decode,
 };
+use freshledger_wire::{AvoidedShares, Endpoint, Greeting, SignedLearnerList};
 
 use super::feed::Feed;
 use super::message::{

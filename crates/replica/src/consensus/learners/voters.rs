@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{AvoidedShares, Cell, NodeId, ShardId};
+use freshledger_protocol::{Cell, NodeId, ShardId};
+use freshledger_wire::AvoidedShares;
 
 use super::message::{ActiveReplica, VoterReport};
 use crate::BrokenVariant;

@@ -2,8 +2,9 @@
 //!
 //! `Raft::tick` is never called, because it draws its timeouts from the thread's random generator.
 
+use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::CELL_SIZE;
-use freshledger_protocol::{NodeId, ReplicaState};
+use freshledger_wire::ReplicaState;
 use raft::eraftpb::{Message, MessageType};
 use raft::{ProgressState, StateRole};
 use rand::RngExt;

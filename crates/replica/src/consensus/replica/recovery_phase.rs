@@ -62,7 +62,8 @@
 
 use std::collections::VecDeque;
 
-use freshledger_protocol::{NodeId, ReplicaState};
+use freshledger_protocol::NodeId;
+use freshledger_wire::ReplicaState;
 use raft::{INVALID_ID, Progress, StateRole};
 use rand::RngExt;
 

@@ -1,7 +1,7 @@
 //! One script for each recovery rule. A script returns whether it observed a violation, and runs
 //! twice: the real protocol must avoid it, and the variant without the rule must show it.
 
-use freshledger_protocol::ReplicaState;
+use freshledger_wire::ReplicaState;
 
 use super::cluster::{Cluster, NODES, Route};
 use crate::BrokenVariant;

@@ -2,9 +2,10 @@
 
 use freshledger_protocol::limits::WRITE_LIFETIME_MS_MAX;
 use freshledger_protocol::{
-    ClockStatus, Command, CredentialId, DocumentChange, Identifier, Principal, RequestId, Role,
-    Write, WriteBody, encode,
+    Command, CredentialId, DocumentChange, Identifier, Principal, RequestId, Role, Write,
+    WriteBody, encode,
 };
+use freshledger_wire::ClockStatus;
 
 use super::cluster::{Cluster, NODES, Route, SHARD};
 use crate::consensus::frame::PeerMessage;

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use freshledger_protocol::{
-    Cell, Epoch, FormatVersion, Manifest, Member, NodeId, ReplicaState, ShardId, SignedManifest,
-    SigningKey, decode, encode,
+    Cell, Epoch, FormatVersion, Manifest, Member, NodeId, ShardId, SignedManifest, SigningKey,
+    decode, encode,
 };
+use freshledger_wire::ReplicaState;
 
 use super::host::{Disk, Host};
 use crate::consensus::frame::{Frame, PeerMessage};

@@ -1,6 +1,6 @@
 //! A member whose disk holds a history that the cell has discarded.
 
-use freshledger_protocol::ReplicaState;
+use freshledger_wire::ReplicaState;
 
 use super::cluster::{Cluster, NODES};
 use super::host::Disk;

@@ -7,8 +7,9 @@ use freshledger_merkle::log::hash_leaf;
 use freshledger_merkle::state::StateTree;
 use freshledger_protocol::{
     AppliedResets, Command, CredentialId, Epoch, FormatVersion, Hash, Head, NodeId, RecoveryReset,
-    ShardId, Voucher, decode,
+    ShardId, decode,
 };
+use freshledger_wire::Voucher;
 
 use crate::consensus::{Consensus, WalReplay};
 use crate::{CommittedEntry, EntryData, Mark, Output, RaftPosition, ShardVersion};

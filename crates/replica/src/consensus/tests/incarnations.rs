@@ -1,6 +1,7 @@
 //! What must be durable before a message leaves, and what a newer incarnation cancels.
 
-use freshledger_protocol::{NodeId, ReplicaState, decode};
+use freshledger_protocol::{NodeId, decode};
+use freshledger_wire::ReplicaState;
 
 use super::cluster::{Cluster, Route};
 use crate::consensus::frame::{Frame, PeerMessage};

@@ -1,9 +1,9 @@
 //! Validation of manifests and membership commands. The simulator tests whole replacements.
 
 use freshledger_protocol::{
-    Command, Epoch, EpochStatement, Manifest, ManifestError, Member, NodeId, ReplicaState,
-    SignedManifest, encode,
+    Command, Epoch, EpochStatement, Manifest, ManifestError, Member, NodeId, SignedManifest, encode,
 };
+use freshledger_wire::ReplicaState;
 
 use super::cluster::{Cluster, SHARD, build_manifest, build_member, derive_key};
 use crate::consensus::MembershipError;

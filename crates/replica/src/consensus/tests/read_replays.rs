@@ -1,6 +1,7 @@
 //! Replays of a ReadIndex, which the fault model allows.
 
-use freshledger_protocol::{NodeId, ReplicaState, decode};
+use freshledger_protocol::{NodeId, decode};
+use freshledger_wire::ReplicaState;
 
 use super::broken_variants::assert_rule_is_needed;
 use super::cluster::Cluster;

@@ -1,6 +1,7 @@
 //! The four cases of log recovery, and the kinds of damaged disk.
 
-use freshledger_protocol::{NodeId, ReplicaState};
+use freshledger_protocol::NodeId;
+use freshledger_wire::ReplicaState;
 
 use super::cluster::{Cluster, NODES, SHARD};
 use super::host::Machine;

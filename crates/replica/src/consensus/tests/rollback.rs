@@ -1,6 +1,7 @@
 //! Evidence that a disk is old, beyond the fault model's two bad disks.
 
-use freshledger_protocol::{NodeId, ReplicaState, ShardMask};
+use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_wire::ReplicaState;
 
 use super::broken_variants::{assert_rule_is_needed, commit_on_bare_majority, loses_revocation};
 use super::cluster::{Cluster, NODES};

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, SlowCause};
+use freshledger_protocol::NodeId;
+use freshledger_wire::SlowCause;
 
 use super::cluster::{Cluster, NODES, Route};
 use crate::consensus::ServiceDelays;

@@ -6,12 +6,11 @@ use std::collections::HashSet;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
-
-use crate::{
+use freshledger_protocol::{
     ClusterId, InputError, Manifest, ManifestError, Member, MovePhase, NodeId, PublicKey, Signable,
     Signed,
 };
+use serde::{Deserialize, Serialize};
 
 /// The most learners of one cell.
 pub const CELL_LEARNER_COUNT_MAX: usize = 64;
@@ -189,16 +188,13 @@ impl LearnerList {
 /// A list of learners signed by the root key.
 pub type SignedLearnerList = Signed<LearnerList>;
 
-impl SignedLearnerList {
-    /// Returns the list without checking its signature. That suffices for a client, which
-    /// authenticates each learner by TLS.
-    pub fn into_unverified(self) -> LearnerList {
-        self.value
-    }
-
-    /// Returns the list if `root_key` signed it for its cluster.
-    pub fn open(&self, root_key: &PublicKey) -> Result<&LearnerList, ManifestError> {
-        let list = self.verify(root_key).ok();
+impl LearnerList {
+    /// Returns the list in `signed` if `root_key` signed it for its cluster.
+    pub fn open<'a>(
+        signed: &'a SignedLearnerList,
+        root_key: &PublicKey,
+    ) -> Result<&'a Self, ManifestError> {
+        let list = signed.verify(root_key).ok();
         let reason = "the list does not belong to this cluster's root key";
         list.filter(|list| list.cluster_id == root_key.to_cluster_id())
             .ok_or_else(|| InputError::new("learners", reason).into())

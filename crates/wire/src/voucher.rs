@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use freshledger_protocol::NodeId;
+use freshledger_protocol::limits::QUORUM;
 use serde::{Deserialize, Serialize};
-
-use crate::NodeId;
-use crate::limits::QUORUM;
 
 /// The statement that a node's disk is current, or that what it lacks may be lost.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use freshledger_proof::Hash;
 use freshledger_protocol::{ShardId, ShardMask};
-
-use crate::{
+use freshledger_verifier::{
     Acceptance, CertifiedAnswer, HeadPair, HeadTracker, UnlinkedAnswer, VerifiedAnswer, VerifyError,
 };
 

@@ -2,21 +2,10 @@
 //!
 //! An extension lists the maximal complete subtrees of the new leaves, from left to right. With the
 //! old frontier it determines the new frontier, the new root and the proof of
-//! [`prove_prefix`](super::prove_prefix). Nothing here verifies them.
+//! `prove_prefix`. Nothing here verifies them.
 
-use std::iter::once;
-use std::ops::Range;
-
-use super::consistency::find_last_subtree;
-use super::subtree::fold_hashes;
-use super::{Frontier, Subtree, hash_children};
-use crate::Hash;
-
-/// Lists the leaf range of each hash of a prefix proof. Returns `None` unless `0 < old_size < new_size`.
-pub fn list_proof_ranges(old_size: u64, new_size: u64) -> Option<impl Iterator<Item = Range<u64>>> {
-    let last = (1..new_size).contains(&old_size).then(|| find_last_subtree(old_size))?;
-    Some(once(last.leaf_range()).chain(last.list_siblings(new_size)))
-}
+use freshledger_proof::Hash;
+use freshledger_proof::log::{Frontier, Subtree, fold_hashes, hash_children, list_proof_ranges};
 
 /// Returns the root that a prefix `proof` leads to, or `None` unless `0 < old_size < new_size` and
 /// `proof` has a hash.

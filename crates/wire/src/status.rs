@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::{DecodeError, Epoch, FormatVersion, NodeId, ShardId, TransitionReason};
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, Epoch, FormatVersion, NodeId, ShardId, SlowMember, TransitionReason};
+use crate::SlowMember;
 
 /// The name of this program's release.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -61,7 +62,7 @@ pub struct ReplicaStatus {
 pub struct ClockStatus {
     /// By how much it is provably ahead of most members that answer; negative if it is behind.
     pub offset_ms: i64,
-    /// Whether `offset_ms` exceeds [`CLOCK_ERROR_MAX`](crate::limits::CLOCK_ERROR_MAX).
+    /// Whether `offset_ms` exceeds [`CLOCK_ERROR_MAX`](freshledger_protocol::limits::CLOCK_ERROR_MAX).
     pub is_skewed: bool,
     /// Whether the node, as a leader, orders a widening write that relies on its expiry.
     pub accepts_expiries: bool,
@@ -195,7 +196,7 @@ pub struct StatusDetails {
     pub is_disk_nearly_full: bool,
     /// The shards that it no longer certifies, because a client has proven a rollback or fork.
     pub fenced_shards: Vec<ShardId>,
-    /// The shards that have applied a [reset](crate::RecoveryReset), or require one.
+    /// The shards that have applied a [reset](freshledger_protocol::RecoveryReset), or require one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub reset_shards: Vec<ShardId>,
     /// Whether it cannot keep its runtime mark, so that a restart needs answers from three peers.

@@ -2,13 +2,13 @@
 //!
 //! The unit of **cost** is one byte of response, or the CPU time that proving and sending one takes.
 
-use std::io;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::NodeId;
+use freshledger_protocol::call::CallKind;
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{LeafRead, NodeId};
 
 /// A node that has a quorum is never silent for longer on a connection with an unanswered request.
 pub const SILENCE_MAX: Duration = Duration::from_millis(600);
@@ -31,7 +31,7 @@ pub const ITEM_COST: usize = 1_024;
 /// The entries of a listing share their hashes and their disk reads.
 pub const LIST_ENTRY_COST: usize = 128;
 /// Most histories are far shorter than their request allows. A node counts the real bytes later.
-pub(crate) const LEAF_COUNT_ESTIMATE_MAX: u32 = 256;
+const LEAF_COUNT_ESTIMATE_MAX: u32 = 256;
 
 /// The share of a node's capacity that a request uses. Requests never mix classes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,21 +112,32 @@ pub enum CallNotice {
     Redirected(NodeId),
 }
 
-/// Encodes the last field of a frame, which takes no byte if it is `None`.
-pub fn serialize_trailer<T: BorshSerialize>(
-    trailer: &Option<T>,
-    writer: &mut impl io::Write,
-) -> io::Result<()> {
-    trailer.iter().try_for_each(|value| value.serialize(writer))
+/// Work whose cost a node estimates before it admits it.
+pub trait EstimateCost {
+    /// Returns the expected cost of the answer.
+    fn estimate_cost(&self) -> usize;
 }
 
-/// The inverse of [`serialize_trailer`].
-pub fn deserialize_trailer<T: BorshDeserialize>(
-    reader: &mut impl io::Read,
-) -> io::Result<Option<T>> {
-    let mut first_byte = [0];
-    if reader.read(&mut first_byte)? == 0 {
-        return Ok(None);
+impl EstimateCost for ShardRequest {
+    fn estimate_cost(&self) -> usize {
+        let read_costs =
+            self.reads.iter().map(|read| ITEM_COST + read.count_listed_entries() * LIST_ENTRY_COST);
+        let leaf_count = match self.leaf_read {
+            Some(LeafRead::Range { count, .. } | LeafRead::History { count, .. }) => count,
+            None => 0,
+        };
+        let write_bytes = borsh::object_length(&self.writes).expect("every length fits in a u32");
+        let item_count = self.writes.len() + leaf_count.min(LEAF_COUNT_ESTIMATE_MAX) as usize;
+        HEAD_COST + read_costs.sum::<usize>() + item_count * ITEM_COST + 2 * write_bytes
     }
-    T::deserialize_reader(&mut io::Read::chain(&first_byte[..], reader)).map(Some)
+}
+
+/// A check counts as its first two reads.
+impl EstimateCost for CallKind {
+    fn estimate_cost(&self) -> usize {
+        match self {
+            Self::Checks(checks, shards) => checks.len() * 2 * ITEM_COST + shards.len() * HEAD_COST,
+            Self::Shards(shards) => shards.iter().map(ShardRequest::estimate_cost).sum(),
+        }
+    }
 }

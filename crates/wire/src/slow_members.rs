@@ -1,9 +1,8 @@
 //! What nodes tell clients and operators about slow members. No safety rule depends on it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::NodeId;
 use serde::{Deserialize, Serialize};
-
-use crate::NodeId;
 
 /// The percentage of its clients that should avoid each listed member. Other members have none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

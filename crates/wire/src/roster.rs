@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{
+use freshledger_protocol::{
     Enrollment, Epoch, Hold, Identity, Manifest, NodeId, Release, Removal, Signed, Transition,
 };
 

@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::subtree::fold_hashes;
-use super::{Frontier, Subtree};
+use super::{Frontier, Subtree, fold_hashes};
 use crate::Hash;
 
 /// The reason why a read or a proof request failed.

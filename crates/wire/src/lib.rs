@@ -1,0 +1,31 @@
+//! The frames of a connection, and the messages in them on which no verification depends.
+//!
+//! The order of fields and of enum variants is part of `docs/reference/wire-protocol.md`.
+
+#![forbid(unsafe_code)]
+
+mod frames;
+mod greeting;
+mod learners;
+mod roster;
+pub mod schedule;
+mod slow_members;
+mod status;
+mod voucher;
+
+pub use frames::{
+    Declaration, FULL_CELL_REASON, FollowUpRequest, Forwarded, ForwardedRequest, Hello, ProofParts,
+    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
+    encode_certified_frame,
+};
+pub use greeting::Greeting;
+pub use learners::{
+    CELL_LEARNER_COUNT_MAX, Endpoint, LearnerList, NodeLocation, NodeRole, SignedLearnerList,
+};
+pub use roster::{Decision, MembershipChange, Roster};
+pub use slow_members::{AvoidedShares, SlowCause, SlowMember};
+pub use status::{
+    ClockStatus, HealingBlocker, HealingStatus, HostState, HostStatus, NodeStatus, RELEASE,
+    ReplicaState, ReplicaStatus, StatusDetails, describe_release,
+};
+pub use voucher::{DiskSurvey, Voucher};
