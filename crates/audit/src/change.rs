@@ -120,6 +120,7 @@ pub fn get_operation_name(write: &IndexWrite) -> &'static str {
         IndexWrite::PruneDepartures { .. } => "prune_departures",
         IndexWrite::Begin { .. } => "begin_backfill",
         IndexWrite::Complete { .. } => "complete_backfill",
+        IndexWrite::IndexGrants { .. } => "index_grants",
     }
 }
 

@@ -1,7 +1,8 @@
 //! The records that link an object to one on another shard, and the writes that maintain them.
 //!
-//! - A **reverse record** is on a member's shard, and names a group. While a membership exists, so
-//!   does its record. It can only shorten a denial; no allow rests on it.
+//! - A **reverse record** is on a member's shard and names a group, or is on a parent and names a child.
+//!   While an [`Edge`] exists, so does its record. It can only shorten a denial or supply a candidate to a
+//!   listing; no allow rests on it.
 //! - A **departure record** is on a folder, and names a document that may be about to move. The
 //!   folder rejects its own deletion and move until the record is pruned (R8).
 //!
@@ -16,13 +17,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::Key;
 
 use crate::account_filter::build_filter_write;
-use crate::{Entry, Identifier, ObjectKey, ObjectKind, Principal, ShardId, WriteBody};
+use crate::{
+    Entry, EntryPosition, GranteePrefix, Identifier, ObjectKey, ObjectKind, Principal, ShardId,
+    WriteBody,
+};
 
 /// A reverse record or a departure record. It is encoded like the [`Entry`] of a group with the id
 /// `target`, so that it is packed like one.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReverseRecord {
-    /// The id of the group, or of the moving document.
+    /// The id of the group, of the child, or of the moving document.
     pub target: Identifier,
     /// Index of the newest leaf that wrote the record, or `u64::MAX` for a permanent one.
     pub written_index: u64,
@@ -50,23 +54,65 @@ impl BorshDeserialize for ReverseRecord {
     }
 }
 
-/// A direct membership, whether or not it exists.
+/// A link between two objects, whether or not it exists. The first holds it, and the shard of the second
+/// holds its reverse record.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Edge {
-    /// The group's id, without the `group:` prefix.
-    pub group: Identifier,
-    /// A user, a service or a group.
-    pub member: Principal,
+pub enum Edge {
+    /// A direct membership.
+    Member {
+        /// The group's id, without the `group:` prefix.
+        group: Identifier,
+        /// A user, a service or a group.
+        member: Principal,
+    },
+    /// A document's link to its parent, restricted or not.
+    Child {
+        /// The document's id.
+        child: Identifier,
+        /// Its parent's id.
+        parent: Identifier,
+    },
 }
 
 impl Edge {
+    /// Returns the id of the object that holds this edge, which its reverse record names.
+    pub fn get_target(&self) -> &Identifier {
+        let (Self::Member { group: target, .. } | Self::Child { child: target, .. }) = self;
+        target
+    }
+
+    /// Returns the key of the object that holds this edge.
+    pub fn compute_object_key(&self) -> ObjectKey {
+        match self {
+            Self::Member { group, .. } => ObjectKey::for_group(group),
+            Self::Child { child, .. } => ObjectKey::for_document(child),
+        }
+    }
+
+    fn locate_reverse_section(&self) -> (ObjectKey, EntryPosition) {
+        match self {
+            Self::Member { member, .. } => {
+                (ObjectKey::for_memberships(member), EntryPosition::FIRST_REVERSE)
+            }
+            Self::Child { parent, .. } => {
+                (ObjectKey::for_document(parent), EntryPosition::FIRST_CHILD)
+            }
+        }
+    }
+
+    /// Returns the state key of this edge's reverse record.
+    pub fn compute_reverse_key(&self) -> Key {
+        let (object, first) = self.locate_reverse_section();
+        object.to_entry_key(&first.with_target(self.get_target()))
+    }
+
     /// Returns the shard of this edge's reverse record in a cluster of `shard_count` shards.
     pub fn compute_reverse_shard(&self, shard_count: u8) -> ShardId {
-        ObjectKey::for_memberships(&self.member).compute_shard(shard_count)
+        self.locate_reverse_section().0.compute_shard(shard_count)
     }
 }
 
-/// The state of a shard's reverse records. They are incomplete on a shard without this record.
+/// The state of a shard's indexes. All are incomplete on a shard without this record.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct IndexState {
     /// An addition of a member or a move with a lower base is stale, because it may lack its records.
@@ -75,22 +121,42 @@ pub struct IndexState {
     pub id: [u8; 16],
     /// Whether every membership of this shard's accounts and groups has its reverse record.
     pub is_complete: bool,
+    /// Whether every grant of this shard is in its [grant index](GranteePrefix). That stays true in a
+    /// recovery, because a grant and its entry change in one leaf.
+    pub has_all_grants: bool,
+    /// Whether every child of this shard's documents has its reverse record.
+    pub has_all_children: bool,
+}
+
+/// The indexes that an [`IndexWrite::Complete`] completes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum IndexScope {
+    /// The reverse records of memberships, which checks use.
+    Memberships,
+    /// Also the grant index and the reverse records of children, which listings use.
+    All,
 }
 
 impl IndexState {
+    /// Returns whether the shard's indexes are complete. A listing needs that of every shard, because a
+    /// recovery can undo a removal whose record another shard has pruned.
+    pub fn supports_listings(&self) -> bool {
+        self.is_complete && self.has_all_grants && self.has_all_children
+    }
+
     /// Returns the state key of the record, which is equal on all shards.
     pub fn compute_key() -> Key {
         ObjectKey { kind: ObjectKind::Index, digest: [0; 32] }.to_header_key()
     }
 }
 
-/// A write that maintains reverse or departure records. It changes no object's version, and its
+/// A write that maintains reverse records, departure records or the grant index. It changes no object's version, and its
 /// outcome is never [`Changed`](crate::Outcome::Changed). Only a confirmation is in an object's history.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum IndexWrite {
     /// Writes a reverse record for each edge, or renews its `written_index`.
     AddReverse {
-        /// The shard of each edge's member.
+        /// The shard of each edge's record.
         shard: ShardId,
         /// One or more edges.
         edges: Vec<Edge>,
@@ -102,7 +168,7 @@ pub enum IndexWrite {
     ConfirmAbsent(Edge),
     /// Removes the reverse record of each edge, unless its `written_index` exceeds the given one.
     PruneReverse {
-        /// The shard of each edge's member.
+        /// The shard of each edge's record.
         shard: ShardId,
         /// One or more edges.
         edges: Vec<(Edge, u64)>,
@@ -138,6 +204,15 @@ pub enum IndexWrite {
         shard: ShardId,
         /// The backfill's id.
         id: [u8; 16],
+        /// What the backfill has indexed.
+        scope: IndexScope,
+    },
+    /// Recomputes entries of the grant index from the present grants, for a backfill.
+    IndexGrants {
+        /// The shard of each document.
+        shard: ShardId,
+        /// Each document, with one or more prefixes.
+        documents: Vec<(Identifier, Vec<GranteePrefix>)>,
     },
 }
 
@@ -145,12 +220,13 @@ impl IndexWrite {
     /// Returns the key of the written object.
     pub fn compute_object_key(&self) -> ObjectKey {
         match self {
-            Self::ConfirmAbsent(edge) => ObjectKey::for_group(&edge.group),
+            Self::ConfirmAbsent(edge) => edge.compute_object_key(),
             Self::ConfirmParent(document)
             | Self::Depart { ancestor: document, .. }
             | Self::PruneDepartures { ancestor: document, .. } => ObjectKey::for_document(document),
             Self::AddReverse { shard, .. }
             | Self::PruneReverse { shard, .. }
+            | Self::IndexGrants { shard, .. }
             | Self::Begin { shard, .. }
             | Self::Complete { shard, .. } => ObjectKey::for_shard(ObjectKind::Memberships, *shard),
         }
@@ -168,6 +244,9 @@ impl IndexWrite {
             Self::PruneReverse { edges, .. } => edges.len(),
             Self::Depart { documents, .. } => documents.len(),
             Self::PruneDepartures { documents, .. } => documents.len(),
+            Self::IndexGrants { documents, .. } => {
+                documents.iter().map(|(_, prefixes)| prefixes.len().max(1)).sum()
+            }
             _ => 1,
         }
     }

@@ -168,7 +168,7 @@ pub enum Rejection {
     #[error("the ancestor is about to be deleted or moved")]
     Contended,
     /// The edge of a [`ConfirmAbsent`](crate::IndexWrite::ConfirmAbsent) exists.
-    #[error("the membership exists")]
+    #[error("the membership or the link to the parent exists")]
     Present,
 }
 

@@ -16,6 +16,7 @@ mod error;
 mod evidence;
 mod expiry;
 mod format_version;
+mod grant_index;
 mod head;
 mod header;
 mod hierarchy;
@@ -51,11 +52,12 @@ pub use evidence::{DISCARDED_HISTORY_REASON, FENCE_WITNESS_COUNT, HeadEvidence};
 pub use expiry::compute_expiry;
 pub use format_version::FormatVersion;
 pub use freshledger_proof::Hash;
+pub use grant_index::{GranteePrefix, IndexedGrant};
 pub use head::{ABSENT_HEAD_HASH, Head};
 pub use header::{
     EXTENSION_BIT, Header, HeaderExtension, ObjectStatus, PARENT_FLAG, Parent, Version,
 };
-pub use hierarchy::{Edge, IndexState, IndexWrite, ReverseRecord, build_empty_write};
+pub use hierarchy::{Edge, IndexScope, IndexState, IndexWrite, ReverseRecord, build_empty_write};
 pub use identifier::Identifier;
 pub use identity::{Enrollment, Hold, HostRole, IDENTITY_ID_STEP, Identity, Release, Removal};
 pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId, ShardMask};

@@ -70,7 +70,7 @@ pub const ACCESS_RECORD_LIMIT: u32 = DOCUMENT_GROUPS_MAX as u32 + 3;
 pub const CALL_CHECKS_MAX: usize = 8_192;
 /// Reads that a client takes from one [`CallPart`](crate::call::CallPart): those of one full request.
 pub const PART_READS_MAX: usize = SHARD_COUNT_MAX as usize * SHARD_READS_MAX;
-/// The largest page of reverse records or of subgroups that counts as a point read.
+/// The largest page of reverse records, of subgroups or of the grant index that counts as a point read.
 pub const CHECK_PAGE_MAX: u32 = 256;
 
 /// Reads of one shard in one request.

@@ -7,7 +7,8 @@ use freshledger_proof::state::{Key, Query};
 use crate::account_filter::{FilterStage, Fingerprint};
 use crate::limits::{ACCESS_RECORD_LIMIT, CHECK_PAGE_MAX};
 use crate::{
-    CredentialRole, Identifier, IndexState, ObjectKey, ObjectKind, Principal, principal_index,
+    CredentialRole, GranteePrefix, Identifier, IndexState, ObjectKey, ObjectKind, Principal,
+    ShardId, principal_index,
 };
 
 /// The position of a record inside its object: the last 33 bytes of its state key.
@@ -16,7 +17,7 @@ use crate::{
 )]
 pub struct EntryPosition {
     /// 0 for the object's own records, 1 for `anyone` and groups, 2 for users, services and links,
-    /// 3 for blocks, 4 for reverse records, and 6 for departure records.
+    /// 3 for blocks, 4 and 128 for reverse records, 6 for departure records, and 7 for a former parent.
     pub section: u8,
     /// The principal's digest. In section 0, a tag byte and zeros.
     pub digest: Hash,
@@ -43,8 +44,14 @@ impl EntryPosition {
     pub const FIRST_BLOCK: Self = Self { section: 3, digest: [0; 32] };
     /// The lowest position of a [reverse record](crate::ReverseRecord).
     pub const FIRST_REVERSE: Self = Self { section: 4, digest: [0; 32] };
+    /// The lowest position of the reverse record of a document's child. In a check's proof, this section
+    /// shares one sibling hash with [`Self::ANCESTOR_HINTS`].
+    pub const FIRST_CHILD: Self = Self { section: 128, digest: [0; 32] };
     /// The lowest position of a [departure record](crate::ReverseRecord).
     pub const FIRST_DEPARTURE: Self = Self { section: 6, digest: [0; 32] };
+    /// The position of a [record](crate::ReverseRecord) that names the parent which a deleted document had,
+    /// so that a client can prune that parent's reverse record without a read before the deletion.
+    pub const FORMER_PARENT: Self = Self { section: 7, digest: [0; 32] };
 
     /// The position of a document's [`ancestor_hints`](crate::NewParent::ancestor_hints). No read
     /// covers it.
@@ -161,9 +168,49 @@ pub enum Read {
         /// The most entries to return. Fewer prove the end of the listing.
         limit: u32,
     },
+    /// One page of the reverse records of a document's children. Two queries: the header, and the page.
+    Children {
+        /// The parent.
+        object: ObjectKey,
+        /// The first position of the page, inclusive. Its section is ignored.
+        start: EntryPosition,
+        /// The most records to return. Fewer prove the end of the listing.
+        limit: u32,
+    },
+    /// One page of one shard's [grant index](GranteePrefix). Two queries: the shard's [`IndexState`], and
+    /// the page.
+    Grants {
+        /// The result of [`GranteePrefix::to_object`].
+        object: ObjectKey,
+        /// The first position of the page, inclusive. Its section is ignored.
+        start: EntryPosition,
+        /// The most entries to return. Fewer prove the end of the listing.
+        limit: u32,
+    },
 }
 
 impl Read {
+    /// Returns the read of the documents of `shard` that may have a grant to `principal`. A document's
+    /// position is the result of [`EntryPosition::with_target`].
+    pub fn for_grants(
+        principal: &Principal,
+        shard: ShardId,
+        start: EntryPosition,
+        limit: u32,
+    ) -> Self {
+        Self::Grants {
+            object: GranteePrefix::for_principal(principal).to_object(shard),
+            start,
+            limit,
+        }
+    }
+
+    /// Returns the read of the documents that may be children of `parent`, in the order of
+    /// [`Self::for_grants`].
+    pub fn for_children(parent: &Identifier, start: EntryPosition, limit: u32) -> Self {
+        Self::Children { object: ObjectKey::for_document(parent), start, limit }
+    }
+
     /// Returns the read of the first `limit` reverse records of `member`.
     pub fn for_memberships(member: &Principal, limit: u32) -> Self {
         let object = ObjectKey::for_memberships(member);
@@ -184,6 +231,8 @@ impl Read {
                 | Self::Blocks { .. }
                 | Self::Reverse { .. }
                 | Self::Subgroups { .. }
+                | Self::Children { .. }
+                | Self::Grants { .. }
         )
     }
 
@@ -194,6 +243,8 @@ impl Read {
             | Self::Accounts { limit, .. }
             | Self::Blocks { limit, .. }
             | Self::Reverse { limit, .. }
+            | Self::Children { limit, .. }
+            | Self::Grants { limit, .. }
             | Self::Subgroups { limit, .. } => Some(limit),
             _ => None,
         }
@@ -202,7 +253,10 @@ impl Read {
     /// Returns what this read counts toward the entries of a request's listings.
     pub fn count_listed_entries(&self) -> usize {
         match *self {
-            Self::Reverse { limit, .. } | Self::Subgroups { limit, .. }
+            Self::Reverse { limit, .. }
+            | Self::Subgroups { limit, .. }
+            | Self::Children { limit, .. }
+            | Self::Grants { limit, .. }
                 if limit <= CHECK_PAGE_MAX =>
             {
                 0
@@ -223,9 +277,11 @@ impl Read {
             | Self::Reverse { .. }
             | Self::Subgroups { .. }
             | Self::List { object: principal_index::OBJECT, .. } => CredentialRole::Checker,
-            Self::List { .. } | Self::Accounts { .. } | Self::Blocks { .. } => {
-                CredentialRole::Reader
-            }
+            Self::List { .. }
+            | Self::Accounts { .. }
+            | Self::Blocks { .. }
+            | Self::Children { .. }
+            | Self::Grants { .. } => CredentialRole::Reader,
         }
     }
 
@@ -241,6 +297,8 @@ impl Read {
         | Self::Blocks { object, .. }
         | Self::Reverse { object, .. }
         | Self::Subgroups { object, .. }
+        | Self::Children { object, .. }
+        | Self::Grants { object, .. }
         | Self::Time { object }) = self;
         object
     }
@@ -258,6 +316,10 @@ impl Read {
             Self::List { start, .. } => start,
             Self::Block { position: start, .. } | Self::Blocks { start, .. } => {
                 EntryPosition { digest: start.digest, ..block }
+            }
+            Self::Grants { start, .. } => return GranteePrefix::from_object(object).to_key(&start),
+            Self::Children { start, .. } => {
+                EntryPosition { digest: start.digest, ..EntryPosition::FIRST_CHILD }
             }
             Self::Subgroups { start, .. } => {
                 EntryPosition { digest: start.digest, ..EntryPosition::FIRST }
@@ -315,10 +377,12 @@ impl Read {
                 let key = self.to_start_key();
                 queries.extend([build_point(header), Query { first: key, last: key, limit: 1 }]);
             }
-            Self::Blocks { limit, .. } | Self::Subgroups { limit, .. } => {
+            Self::Blocks { limit, .. }
+            | Self::Subgroups { limit, .. }
+            | Self::Children { limit, .. } => {
                 queries.extend([build_point(header), self.build_section_query(*limit)]);
             }
-            Self::Reverse { limit, .. } => {
+            Self::Reverse { limit, .. } | Self::Grants { limit, .. } => {
                 let key = IndexState::compute_key();
                 let index_state = Query { first: key, last: key, limit: 1 };
                 queries.extend([index_state, self.build_section_query(*limit)]);

@@ -29,7 +29,7 @@ pub enum ObjectKind {
     AccountFilter,
     /// The [reverse records](crate::ReverseRecord) of an account, under that account's digest.
     Memberships,
-    /// The shard's own [`IndexState`](crate::IndexState).
+    /// The shard's own [`IndexState`](crate::IndexState) and [grant index](crate::GranteePrefix).
     Index,
 }
 

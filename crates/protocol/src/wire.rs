@@ -95,7 +95,7 @@ impl ShardRequest {
         for Write { body, .. } in &self.writes {
             body.validate()?;
             let object_shard = body.compute_shard(shard_count);
-            body.validate_members(shard_count)?;
+            body.validate_record_shards(shard_count)?;
             if object_shard != shard {
                 let reason = format!("a write to shard {object_shard} was sent to shard {shard}");
                 return Err(InputError::new("shard", reason));

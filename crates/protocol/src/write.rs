@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::account_filter::FilterChange;
 use crate::limits::{HINTED_ANCESTORS_MAX, HINTED_GROUPS_MAX, WRITE_CHANGES_MAX};
 use crate::{
-    Access, Assignment, CredentialId, CredentialRole, DocumentChange, EntryPosition, FormatVersion,
-    GroupChange, Identifier, IndexWrite, InputError, LinkHash, ObjectKey, ObjectStatus, Principal,
-    Read, RequestId, ShardId, Version,
+    Access, Assignment, CredentialId, CredentialRole, DocumentChange, Edge, EntryPosition,
+    FormatVersion, GroupChange, Identifier, IndexWrite, InputError, LinkHash, ObjectKey,
+    ObjectStatus, Principal, Read, RequestId, ShardId, Version,
 };
 
 /// A write as a client sends it. A retry repeats it byte for byte.
@@ -101,7 +101,7 @@ pub enum WriteBody {
         /// The step.
         version: FormatVersion,
     },
-    /// Maintains reverse or departure records. The client library sends these by itself.
+    /// Maintains the indexes or departure records. The client library sends these by itself.
     Index(Box<IndexWrite>),
 }
 
@@ -220,8 +220,13 @@ impl WriteBody {
     /// because that parent may be in the trash.
     pub fn is_only_narrowing(&self) -> bool {
         if let Self::Index(write) = self {
-            // These two are steps of a widening write. A deletion can need the others.
-            return !matches!(**write, IndexWrite::AddReverse { .. } | IndexWrite::Depart { .. });
+            // These are steps of a widening write or of a backfill. A deletion can need the others.
+            return !matches!(
+                **write,
+                IndexWrite::AddReverse { .. }
+                    | IndexWrite::Depart { .. }
+                    | IndexWrite::IndexGrants { .. }
+            );
         }
         self.list_assignments().all(|assignment| match assignment {
             Assignment::Entry(_, access) => access.is_none(),
@@ -237,7 +242,12 @@ impl WriteBody {
         match self {
             Self::RevokeCredential { .. } | Self::ActivateFormat { .. } => CredentialRole::Admin,
             Self::Index(write)
-                if matches!(**write, IndexWrite::Begin { .. } | IndexWrite::Complete { .. }) =>
+                if matches!(
+                    **write,
+                    IndexWrite::Begin { .. }
+                        | IndexWrite::Complete { .. }
+                        | IndexWrite::IndexGrants { .. }
+                ) =>
             {
                 CredentialRole::Admin
             }
@@ -269,22 +279,37 @@ impl WriteBody {
             Self::RevokeCredential { .. } | Self::ActivateFormat { .. } => {}
             Self::Index(write) => {
                 validate_change_count(write.count_changes())?;
-                write.list_reverse_edges().try_for_each(|edge| validate_member(&edge.member))?;
+                write.list_reverse_edges().try_for_each(|edge| match edge {
+                    Edge::Member { member, .. } => validate_member(member),
+                    Edge::Child { .. } => Ok(()),
+                })?;
             }
         }
         self.list_assignments().try_for_each(|assignment| self.validate_assignment(assignment))
     }
 
-    /// Checks that each reverse record of this write belongs to the write's shard.
-    pub fn validate_members(&self, shard_count: u8) -> Result<(), InputError> {
+    /// Checks that each record of an index write belongs to the write's shard.
+    pub fn validate_record_shards(&self, shard_count: u8) -> Result<(), InputError> {
         let Self::Index(write) = self else { return Ok(()) };
+        let documents = match &**write {
+            IndexWrite::IndexGrants { documents, .. } => &documents[..],
+            _ => &[],
+        };
         let shard = self.compute_shard(shard_count);
-        match write.list_reverse_edges().find(|it| it.compute_reverse_shard(shard_count) != shard) {
-            Some(edge) => {
-                Err(InputError::new("edges", format!("{} is not on shard {shard}", edge.member)))
-            }
-            None => Ok(()),
-        }
+        let other_shard = (write.list_reverse_edges())
+            .map(|edge| edge.compute_reverse_shard(shard_count))
+            .chain(
+                documents
+                    .iter()
+                    .map(|it| ObjectKey::for_document(&it.0).compute_shard(shard_count)),
+            )
+            .find(|other| *other != shard);
+        other_shard.map_or(Ok(()), |other| {
+            Err(InputError::new(
+                "shard",
+                format!("a record of shard {other} was sent to shard {shard}"),
+            ))
+        })
     }
 
     fn validate_assignment(&self, assignment: Assignment<'_>) -> Result<(), InputError> {

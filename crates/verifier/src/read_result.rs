@@ -6,8 +6,9 @@ use freshledger_proof::state::{self, Record};
 use freshledger_protocol::account_filter::FilterStage;
 use freshledger_protocol::limits::INDIRECT_GRANTS_MAX;
 use freshledger_protocol::{
-    BlockRecord, DecodeError, Entry, EntryPosition, Header, HeaderExtension, IndexState, ObjectKey,
-    ObjectStatus, Parent, Principal, Read, ReverseRecord, UntrashRecord, Version, decode,
+    BlockRecord, DecodeError, Entry, EntryPosition, Header, HeaderExtension, IndexState,
+    IndexedGrant, ObjectKey, ObjectStatus, Parent, Principal, Read, ReverseRecord, UntrashRecord,
+    Version, decode,
 };
 
 use crate::BrokenVariant;
@@ -31,9 +32,16 @@ pub struct ReadResult<Proof> {
     /// The result of a [`Read::Mark`].
     filter_stage: Option<FilterStage>,
     blocks: Box<[BlockRecord]>,
-    /// The result of a [`Read::Reverse`].
-    reverse: Option<Box<(Option<IndexState>, Vec<ReverseRecord>)>>,
+    index_page: Option<Box<IndexPage>>,
     pub(crate) proof: Proof,
+}
+
+/// The result of a [`Read::Reverse`], a [`Read::Children`] or a [`Read::Grants`].
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+struct IndexPage {
+    state: Option<IndexState>,
+    records: Vec<ReverseRecord>,
+    grants: Vec<IndexedGrant>,
 }
 
 impl<Proof> ReadResult<Proof> {
@@ -52,7 +60,7 @@ impl<Proof> ReadResult<Proof> {
             is_timed,
             filter_stage,
             blocks: Box::default(),
-            reverse: None,
+            index_page: None,
             proof,
         }
     }
@@ -76,10 +84,19 @@ impl<Proof> ReadResult<Proof> {
                 let blocks = second.iter().map(|record| decode(record.value));
                 result.blocks = blocks.collect::<Result<_, _>>()?;
             }
-            Read::Reverse { .. } => {
-                let state = first.first().map(|record| decode(record.value)).transpose()?;
-                let records = second.iter().map(|record| decode(record.value));
-                result.reverse = Some(Box::new((state, records.collect::<Result<_, _>>()?)));
+            Read::Reverse { .. } | Read::Children { .. } | Read::Grants { .. } => {
+                let (mut page, values) = (IndexPage::default(), second.iter().map(|it| it.value));
+                match read {
+                    Read::Children { .. } => result.decode_object(first, &[])?,
+                    _ => page.state = first.first().map(|it| decode(it.value)).transpose()?,
+                }
+                match read {
+                    Read::Grants { .. } => {
+                        page.grants = values.map(IndexedGrant::decode).collect::<Result<_, _>>()?;
+                    }
+                    _ => page.records = values.map(decode).collect::<Result<_, _>>()?,
+                }
+                result.index_page = Some(Box::new(page));
             }
             Read::Accounts { .. } => {}
             _ => result.decode_object(first, second)?,
@@ -198,14 +215,19 @@ impl<Proof> ReadResult<Proof> {
         &self.blocks
     }
 
-    /// Returns the page of a [`Read::Reverse`].
-    pub fn reverse_records(&self) -> &[ReverseRecord] {
-        self.reverse.as_ref().map_or(&[], |reverse| &reverse.1)
+    /// Returns the page of a [`Read::Grants`].
+    pub fn indexed_grants(&self) -> &[IndexedGrant] {
+        self.index_page.as_ref().map_or(&[], |page| &page.grants)
     }
 
-    /// For a [`Read::Reverse`], returns the state of the shard's reverse records, if it has one.
+    /// Returns the page of a [`Read::Reverse`] or a [`Read::Children`].
+    pub fn reverse_records(&self) -> &[ReverseRecord] {
+        self.index_page.as_ref().map_or(&[], |page| &page.records)
+    }
+
+    /// For a [`Read::Reverse`] or a [`Read::Grants`], returns the state of the shard's indexes, if it has one.
     pub fn index_state(&self) -> Option<IndexState> {
-        self.reverse.as_ref()?.0
+        self.index_page.as_ref()?.state
     }
 
     /// Returns the key of the principal of the entry at `index`, if that is a group.
@@ -236,7 +258,10 @@ impl<Proof> ReadResult<Proof> {
             Read::Blocks { .. } => {
                 EntryPosition::for_block(&self.blocks.get(last_index)?.principal)
             }
-            Read::Reverse { start, .. } => {
+            Read::Grants { start, .. } => {
+                start.with_target(&self.indexed_grants().get(last_index)?.document)
+            }
+            Read::Reverse { start, .. } | Read::Children { start, .. } => {
                 start.with_target(&self.reverse_records().get(last_index)?.target)
             }
             _ => EntryPosition::for_principal(&self.entries().get(last_index)?.principal),

@@ -303,6 +303,8 @@ class IndexState:
     base_size_min: U64
     id: BackfillId
     is_complete: bool
+    has_all_grants: bool
+    has_all_children: bool
 
 
 @dataclass
@@ -441,9 +443,23 @@ class ActivateFormat:
 
 
 @dataclass
-class Edge:
+class MemberEdge:
     group: Id
     member: Principal
+
+
+@dataclass
+class ChildEdge:
+    child: Id
+    parent: Id
+
+
+Edge = MemberEdge | ChildEdge
+
+
+@dataclass
+class ConfirmAbsent:
+    edge: Edge
 
 
 @dataclass
@@ -495,24 +511,42 @@ class BeginBackfill:
     id: BackfillId
 
 
+class IndexScope(IntEnum):
+    MEMBERSHIPS = 0
+    ALL = 1
+
+
 @dataclass
 class CompleteBackfill:
     shard: U8
     id: BackfillId
+    scope: IndexScope
+
+
+@dataclass
+class IndexedDocument:
+    document: Id
+    prefixes: list[Annotated[bytes, 8]]
+
+
+@dataclass
+class IndexGrants:
+    shard: U8
+    documents: list[IndexedDocument]
 
 
 @dataclass
 class IndexBody:
-    # An `Edge` confirms that it is absent.
     write: (
         AddReverse
-        | Edge
+        | ConfirmAbsent
         | PruneReverse
         | Depart
         | ConfirmParent
         | PruneDepartures
         | BeginBackfill
         | CompleteBackfill
+        | IndexGrants
     )
 
 

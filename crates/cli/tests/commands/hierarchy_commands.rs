@@ -117,7 +117,7 @@ async fn audit_reports_a_member_without_its_reverse_record() {
     let (client, member) = (cluster.open_client().await, "user:ann".parse().unwrap());
     let records = client.read(Read::for_memberships(&member, 2)).await.unwrap();
     let record = records.reverse_records().iter().find(|it| it.target.as_str() == "staff").unwrap();
-    let edges = vec![(Edge { group: record.target.clone(), member }, record.written_index)];
+    let edges = vec![(Edge::Member { group: record.target.clone(), member }, record.written_index)];
     // This writer omits the confirmation that must precede it.
     let prune = IndexWrite::PruneReverse { shard: records.shard(), edges };
     client.write(WriteBody::from(prune)).await.unwrap();

@@ -6,9 +6,9 @@
 
 use freshledger_protocol::limits::SHARD_LIST_ENTRIES_MAX;
 use freshledger_protocol::{
-    CredentialRole, Edge, EntryPosition, FormatVersion, Identifier, IndexState, IndexWrite,
-    InputError, LeafContent, LeafRead, ObjectKey, ObjectKind, Principal, Read, Rejection, ShardId,
-    build_empty_write, principal_index,
+    CredentialRole, Edge, EntryPosition, FormatVersion, Identifier, IndexScope, IndexState,
+    IndexWrite, InputError, LeafContent, LeafRead, ObjectKey, ObjectKind, Principal, Read,
+    Rejection, ShardId, build_empty_write, principal_index,
 };
 use freshledger_verifier::InvalidProof;
 use futures_util::future::try_join_all;
@@ -158,7 +158,11 @@ impl Backfill {
         let BackfillPosition { id, shard, version } = self.position;
         let (shard, manifest) = (ShardId(shard), self.client.manifest());
         if shard.0 >= manifest.shard_count {
-            let writes = manifest.shards().iter().map(|shard| IndexWrite::Complete { shard, id });
+            let writes = manifest.shards().iter().map(|shard| IndexWrite::Complete {
+                shard,
+                id,
+                scope: IndexScope::Memberships,
+            });
             return match self.begin_writes().send_all_index_writes(writes.collect()).await {
                 Err(Error::Rejected(Rejection::VersionMismatch)) => {
                     Err(Unavailable::BackfillOutdated.into())
@@ -211,7 +215,7 @@ impl Backfill {
             {
                 let page = page?;
                 let members = page.entries().iter().map(|entry| entry.principal.clone());
-                edges.extend(members.map(|member| Edge { group: group.clone(), member }));
+                edges.extend(members.map(|member| Edge::Member { group: group.clone(), member }));
                 let limit = (8 * limit).min(SHARD_LIST_ENTRIES_MAX as u32);
                 unread.extend(page.find_next_start().map(|start| (group, start, limit)));
             }

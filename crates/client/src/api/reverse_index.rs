@@ -76,7 +76,7 @@ impl KnownSizes {
             let size = self.sizes[usize::from(edge.compute_reverse_shard(state.shard_count).0)]
                 .filter(|_| removal.needs_base());
             // Every denial of one of its members would follow the record of a group.
-            has_subgroup |= matches!(edge.member, Principal::Group(_));
+            has_subgroup |= matches!(edge, Edge::Member { member: Principal::Group(_), .. });
             queue.edges.push((edge, size));
         }
         has_subgroup || queue.edges.len() >= PRUNE_BATCH_LENGTH
@@ -98,7 +98,7 @@ pub(super) fn list_edges(body: &WriteBody, is_added: bool) -> Vec<Edge> {
         Assignment::Entry(member, access)
             if members.insert(member) && access.is_some() == is_added =>
         {
-            Some(Edge { group: group.clone(), member: member.clone() })
+            Some(Edge::Member { group: group.clone(), member: member.clone() })
         }
         _ => None,
     });

@@ -69,8 +69,9 @@ pub(super) fn adds_subgroup(body: &WriteBody) -> bool {
 
 /// Lists the parent and the subgroup of each edge that `body` adds if `is_added`, or else removes.
 fn list_group_edges(body: &WriteBody, is_added: bool) -> Vec<(Identifier, Identifier)> {
-    let edges = list_edges(body, is_added).into_iter().filter_map(|Edge { group, member }| {
-        if let Principal::Group(subgroup) = member { Some((group, subgroup)) } else { None }
+    let edges = list_edges(body, is_added).into_iter().filter_map(|edge| match edge {
+        Edge::Member { group, member: Principal::Group(subgroup) } => Some((group, subgroup)),
+        _ => None,
     });
     edges.collect()
 }

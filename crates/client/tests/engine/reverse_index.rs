@@ -61,7 +61,7 @@ fn list_records(
     let pages = run_call(harness, async move |client| client.read_many(&reads).await);
     let edges = members.into_iter().zip(pages).flat_map(|(member, page)| {
         let records = page.unwrap().reverse_records().to_vec().into_iter();
-        records.map(move |record| Edge { group: record.target, member: member.clone() })
+        records.map(move |record| Edge::Member { group: record.target, member: member.clone() })
     });
     edges.collect()
 }
@@ -157,7 +157,7 @@ fn removals_prune_the_records_of_a_subgroup_at_once_and_of_accounts_in_batches()
     assert_eq!(list_records(&mut harness, list_members()).len(), 256);
     write_all(&mut harness, [build_addition(0, build_user(7))]);
     write_all(&mut harness, [build_removal(0, build_user(255))]);
-    let expected = Edge { group: build_id(0), member: build_user(7) };
+    let expected = Edge::Member { group: build_id(0), member: build_user(7) };
     assert_eq!(list_records(&mut harness, list_members()), [expected].into());
 }
 
@@ -305,7 +305,8 @@ fn backfill_indexes_groups_of_every_format_version_and_resumes() {
         }
     }
     assert!(is_index_complete(&mut harness));
-    let expected = edges.iter().map(|it| Edge { group: build_id(it.0), member: build_user(it.1) });
+    let expected =
+        edges.iter().map(|it| Edge::Member { group: build_id(it.0), member: build_user(it.1) });
     assert_eq!(list_records(&mut harness, (0..3_000).map(build_user)), expected.collect());
     let leaf_count = count_leaves(&harness);
     assert_eq!((run_backfill(&mut harness, None, 1), count_leaves(&harness)), (None, leaf_count));

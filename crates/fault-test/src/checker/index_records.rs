@@ -1,10 +1,10 @@
 //! Replays a shard's reverse and departure records, by the rules of `docs/reference/write-rules.md`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use freshledger_protocol::{
-    Edge, EntryPosition, FormatVersion, Identifier, IndexWrite, ObjectKey, ObjectStatus, Outcome,
-    Principal, Rejection, ShardId, encode,
+    Edge, EntryPosition, FormatVersion, Identifier, IndexScope, IndexWrite, ObjectKey,
+    ObjectStatus, Outcome, Principal, Rejection, ShardId, encode,
 };
 
 use super::hashing::StateRecord;
@@ -18,16 +18,17 @@ const DEPARTURE_PAUSE_MS: u64 = 1_000;
 pub(super) struct IndexReplay {
     /// Whether the shard's first leaf has format version 5.
     pub(super) has_initial_index: bool,
-    /// The lowest base of an addition or a move, the backfill's id, and whether it is complete.
-    state: Option<(u64, [u8; 16], bool)>,
-    /// The `written_index` of each edge's reverse record, by member and group.
-    reverse_records: HashMap<(Principal, Identifier), u64>,
+    /// The lowest base of an addition or a move, the backfill's id, and whether the indexes of
+    /// memberships, grants and children are complete.
+    state: Option<(u64, [u8; 16], [bool; 3])>,
+    /// The `written_index` of each edge's reverse record.
+    reverse_records: BTreeMap<Edge, u64>,
 }
 
 impl IndexReplay {
     pub(super) fn apply_first_leaf(&mut self, version: FormatVersion) {
         self.has_initial_index = version >= FormatVersion::V5;
-        self.state = self.has_initial_index.then_some((0, [0; 16], true));
+        self.state = self.has_initial_index.then_some((0, [0; 16], [true; 3]));
     }
 
     pub(super) fn get_base_size_min(&self) -> u64 {
@@ -44,27 +45,33 @@ impl IndexReplay {
         leaf: &WriteLeaf,
     ) -> Option<(Outcome, Option<u64>)> {
         let find_document = |id| namespace.find_object(Kind::Document, id);
-        let get_key = |edge: &Edge| (edge.member.clone(), edge.group.clone());
         let rejection = match write {
             IndexWrite::ConfirmAbsent(edge) => {
-                let group = namespace.find_object(Kind::Group, &edge.group)?;
-                let slot = namespace.find_slot(group, &edge.member);
-                return Some(objects.entry(group).or_default().confirm_absence(leaf, slot));
+                return confirm_absence(namespace, objects, edge, leaf);
             }
             IndexWrite::ConfirmParent(id) => {
-                return Some(objects.entry(find_document(id)?).or_default().confirm_parent(leaf));
+                return Some(
+                    objects.entry(find_document(id)?).or_default().confirm_parent(leaf, None),
+                );
+            }
+            IndexWrite::IndexGrants { documents, .. } => {
+                for (id, prefixes) in documents {
+                    let object = find_document(id)?;
+                    objects.entry(object).or_default().index_grants(namespace, object, prefixes);
+                }
+                None
             }
             IndexWrite::AddReverse { edges, is_permanent, .. } => {
                 for edge in edges {
-                    let index = self.reverse_records.entry(get_key(edge)).or_default();
+                    let index = self.reverse_records.entry(edge.clone()).or_default();
                     *index = if *is_permanent { u64::MAX } else { leaf.index.max(*index) };
                 }
                 None
             }
             IndexWrite::PruneReverse { edges, .. } => {
                 for (edge, index) in edges {
-                    if self.reverse_records.get(&get_key(edge)).is_some_and(|it| it <= index) {
-                        self.reverse_records.remove(&get_key(edge));
+                    if self.reverse_records.get(edge).is_some_and(|it| it <= index) {
+                        self.reverse_records.remove(edge);
                     }
                 }
                 None
@@ -85,26 +92,40 @@ impl IndexReplay {
                 None
             }
             &IndexWrite::Begin { id, .. } => {
-                let current = self.state.filter(|(_, current_id, _)| *current_id == id);
-                self.state = current.or(Some((leaf.index + 1, id, false)));
+                self.begin_backfill(id, leaf.index);
                 None
             }
-            IndexWrite::Complete { id, .. } => match &mut self.state {
-                Some((_, current_id, is_complete)) if current_id == id => {
-                    *is_complete = true;
-                    None
-                }
-                _ => Some(Rejection::VersionMismatch),
-            },
+            &IndexWrite::Complete { id, scope, .. } => self.complete_backfill(id, scope),
         };
         Some((rejection.map_or(Outcome::Unchanged, Outcome::Rejected), None))
     }
 
+    fn begin_backfill(&mut self, id: [u8; 16], leaf_index: u64) {
+        let current = self.state.filter(|(_, current_id, _)| *current_id == id);
+        let has_all_grants = self.state.is_some_and(|(.., flags)| flags[1]);
+        self.state = current.or(Some((leaf_index + 1, id, [false, has_all_grants, false])));
+    }
+
+    fn complete_backfill(&mut self, id: [u8; 16], scope: IndexScope) -> Option<Rejection> {
+        let Some((.., flags)) = self.state.as_mut().filter(|(_, current_id, _)| *current_id == id)
+        else {
+            return Some(Rejection::VersionMismatch);
+        };
+        flags[..if scope == IndexScope::All { 3 } else { 1 }].fill(true);
+        None
+    }
+
     pub(super) fn encode_records(&self, shard: ShardId) -> Vec<StateRecord> {
         let mut records =
-            Vec::from_iter(self.reverse_records.iter().map(|((member, group), index)| {
-                let object = ObjectKey::for_memberships(member);
-                encode_reverse_record(object, EntryPosition::FIRST_REVERSE, group, *index)
+            Vec::from_iter(self.reverse_records.iter().map(|(edge, index)| match edge {
+                Edge::Member { group, member } => {
+                    let object = ObjectKey::for_memberships(member);
+                    encode_reverse_record(object, EntryPosition::FIRST_REVERSE, group, *index)
+                }
+                Edge::Child { child, parent } => {
+                    let object = ObjectKey::for_document(parent);
+                    encode_reverse_record(object, EntryPosition::FIRST_CHILD, child, *index)
+                }
             }));
         if let Some(state) = self.state {
             let marker = encode(&(ObjectKey::for_index_marker(shard), [0_u8; 33]));
@@ -113,6 +134,26 @@ impl IndexReplay {
         }
         records
     }
+}
+
+fn confirm_absence(
+    namespace: Namespace,
+    objects: &mut HashMap<ObjectId, ObjectLog>,
+    edge: &Edge,
+    leaf: &WriteLeaf,
+) -> Option<(Outcome, Option<u64>)> {
+    Some(match edge {
+        Edge::Member { group, member } => {
+            let group = namespace.find_object(Kind::Group, group)?;
+            let slot = namespace.find_slot(group, member);
+            objects.entry(group).or_default().confirm_absence(leaf, slot)
+        }
+        Edge::Child { child, parent } => {
+            let [child, parent] =
+                [child, parent].map(|id| namespace.find_object(Kind::Document, id));
+            objects.entry(child?).or_default().confirm_parent(leaf, Some(parent?.index))
+        }
+    })
 }
 
 fn find_depart_rejection(

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 
 use borsh::BorshSerialize;
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, Identifier, ObjectKey, ObjectStatus, Outcome, Rejection,
-    ShardId, Write, WriteBody, encode,
+    DocumentChange, EntryPosition, GranteePrefix, Identifier, ObjectKey, ObjectStatus, Outcome,
+    Principal, Rejection, ShardId, Write, WriteBody, encode,
 };
 
 use super::hashing::StateRecord;
@@ -46,6 +46,10 @@ pub(super) struct ObjectLog {
     pub(super) departures: HashMap<Identifier, u64>,
     /// The time of the last rejection for a departure record, unless a move or a deletion followed.
     pub(super) paused_at_ms: Option<u64>,
+    /// For each slot, whether a leaf of format version 5 has changed its role or indexed it.
+    is_indexed: [bool; SLOT_COUNT as usize],
+    /// The parent at a deletion of format version 5, and that leaf's index.
+    former_parent: Option<(u8, u64)>,
 }
 
 fn get_key_index(change: Change) -> usize {
@@ -118,14 +122,60 @@ impl ObjectLog {
         self.confirm_key(leaf, slot.map(usize::from), is_present.then_some(Rejection::Present))
     }
 
-    /// Like [`Self::confirm_absence`], for the parent.
-    pub(super) fn confirm_parent(&mut self, leaf: &WriteLeaf) -> (Outcome, Option<u64>) {
-        let is_deleted = self.get_state().status == ObjectStatus::Deleted;
-        self.confirm_key(
-            leaf,
-            Some(PARENT_KEY_INDEX),
-            is_deleted.then_some(Rejection::DocumentDeleted),
-        )
+    /// Like [`Self::confirm_absence`], for the parent, which must differ from any `absent_parent`.
+    pub(super) fn confirm_parent(
+        &mut self,
+        leaf: &WriteLeaf,
+        absent_parent: Option<u8>,
+    ) -> (Outcome, Option<u64>) {
+        let state = self.get_state();
+        let is_present = absent_parent.is_some() && state.parent == absent_parent;
+        let rejection = (state.status == ObjectStatus::Deleted)
+            .then_some(Rejection::DocumentDeleted)
+            .or(is_present.then_some(Rejection::Present));
+        self.confirm_key(leaf, Some(PARENT_KEY_INDEX), rejection)
+    }
+
+    /// Adds the grants with `prefixes` of this log's `object` to the grant index.
+    pub(super) fn index_grants(
+        &mut self,
+        namespace: Namespace,
+        object: ObjectId,
+        prefixes: &[GranteePrefix],
+    ) {
+        for slot in 0..SLOT_COUNT {
+            let prefix = GranteePrefix::for_principal(&namespace.build_principal(object, slot));
+            self.is_indexed[usize::from(slot)] |= prefixes.contains(&prefix);
+        }
+    }
+
+    /// Notes what the change to `new_state` in the leaf at `index`, of format version 5, indexes.
+    fn index_change(&mut self, index: u64, new_state: ObjectState) {
+        let state = self.get_state();
+        for slot in 0..SLOT_COUNT {
+            self.is_indexed[usize::from(slot)] |= state.get_role(slot) != new_state.get_role(slot);
+        }
+        let parent = state.parent.filter(|_| new_state.status == ObjectStatus::Deleted);
+        self.former_parent = parent.map(|parent| (parent, index));
+    }
+
+    /// Encodes a document's entries of the grant index, and its former parent.
+    fn encode_listing_records(&self, namespace: Namespace, object: ObjectId) -> Vec<StateRecord> {
+        let build_target =
+            |index| Principal::Group(namespace.build_identifier(ObjectId { index, ..object }));
+        let target = build_target(object.index);
+        let slots = (0..SLOT_COUNT).filter(|slot| self.is_indexed[usize::from(*slot)]);
+        let entries = slots.filter_map(|slot| {
+            let position = EntryPosition::for_principal(&namespace.build_principal(object, slot));
+            let prefix: [u8; 7] = *position.digest.first_chunk()?;
+            let key = (7_u8, 128 + position.section, prefix, [0_u8; 25], target.compute_digest());
+            Some((encode(&key), encode(&(&target, Some(self.get_state().get_role(slot)?), 0_u8))))
+        });
+        let former_parent = self.former_parent.map(|(parent, index)| {
+            let key = (namespace.compute_key(object), 7_u8, [0_u8; 32]);
+            (encode(&key), encode(&(build_target(parent), 0_u8, Some(index))))
+        });
+        entries.chain(former_parent).collect()
     }
 
     fn confirm_key(
@@ -188,6 +238,9 @@ impl ObjectLog {
         }
         if new_state == state {
             return Outcome::Unchanged;
+        }
+        if leaf.has_version_5 && call.object.kind == Kind::Document {
+            self.index_change(index, new_state);
         }
         self.changes.push((index, new_state));
         Outcome::Changed
@@ -301,6 +354,9 @@ impl ObjectLog {
     ) -> Vec<StateRecord> {
         let (key, state) = (namespace.compute_key(object), self.get_state());
         let mut records = self.encode_hierarchy_records(namespace, object);
+        if object.kind == Kind::Document {
+            records.extend(self.encode_listing_records(namespace, object));
+        }
         let header = self.encode_header(namespace, object);
         records.extend(header.map(|header| (encode(&(key, EntryPosition::HEADER)), header)));
         if state.parent.is_some() && !self.ancestor_hints.is_empty() {

@@ -3,8 +3,8 @@
 use freshledger_merkle::state::{Key, PageError};
 use freshledger_protocol::limits::DEPARTURE_PAUSE_MS;
 use freshledger_protocol::{
-    Edge, EntryPosition, FormatVersion, Header, Identifier, IndexState, IndexWrite, ObjectKey,
-    ObjectKind, ObjectStatus, Rejection, ReverseRecord, ShardId, Write, WriteBody,
+    Edge, EntryPosition, FormatVersion, Header, Identifier, IndexScope, IndexState, IndexWrite,
+    ObjectKey, ObjectKind, ObjectStatus, Rejection, ReverseRecord, ShardId, Write, WriteBody,
 };
 
 use super::Batch;
@@ -30,16 +30,16 @@ impl Batch {
             IndexWrite::AddReverse { edges, is_permanent, .. } => {
                 let written_index = if *is_permanent { PERMANENT_INDEX } else { leaf_index };
                 for edge in edges {
-                    let key = compute_reverse_key(edge);
+                    let key = edge.compute_reverse_key();
                     let record: Option<ReverseRecord> = read_record(&self.editor, &key)?;
                     if record.is_none_or(|record| record.written_index < written_index) {
-                        self.store_reverse(key, &edge.group, written_index)?;
+                        self.store_reverse(key, edge.get_target(), written_index)?;
                     }
                 }
             }
             IndexWrite::PruneReverse { edges, .. } => {
                 for (edge, written_index) in edges {
-                    self.prune_reverse(&compute_reverse_key(edge), *written_index)?;
+                    self.prune_reverse(&edge.compute_reverse_key(), *written_index)?;
                 }
             }
             IndexWrite::Depart { ancestor, parent, documents } => {
@@ -65,12 +65,18 @@ impl Batch {
                     self.begin_index(shard, id, leaf_index)?;
                 }
             }
-            IndexWrite::Complete { id, .. } => {
+            IndexWrite::Complete { id, scope, .. } => {
                 let Some(state) = self.read_index_state()?.filter(|state| state.id == *id) else {
                     return Ok(Some(Rejection::VersionMismatch));
                 };
-                let state = IndexState { is_complete: true, ..state };
+                let state = complete_state(state, *scope);
                 write_record(&mut self.editor, IndexState::compute_key(), &state)?;
+            }
+            IndexWrite::IndexGrants { documents, .. } => {
+                for (document, prefixes) in documents {
+                    let object = ObjectKey::for_document(document);
+                    self.index_grants(document, &object, prefixes.iter().copied())?;
+                }
             }
             IndexWrite::ConfirmAbsent(_) | IndexWrite::ConfirmParent(_) => {
                 unreachable!("a confirmation is executed like a change of its object")
@@ -104,6 +110,7 @@ impl Batch {
     pub(super) fn find_index_rejection(
         &self,
         write: &Write,
+        header: Option<&Header>,
         plan: &Plan,
     ) -> Result<Option<Rejection>, PageError> {
         if self.format_version < FormatVersion::V5 {
@@ -112,8 +119,16 @@ impl Batch {
         if let WriteBody::Index(index_write) = &write.body
             && let IndexWrite::ConfirmAbsent(edge) = &**index_write
         {
-            let key = plan.object.to_entry_key(&EntryPosition::for_principal(&edge.member));
-            return Ok(self.editor.get(&key)?.map(|_| Rejection::Present));
+            let is_present = match edge {
+                Edge::Member { member, .. } => {
+                    let key = plan.object.to_entry_key(&EntryPosition::for_principal(member));
+                    self.editor.get(&key)?.is_some()
+                }
+                Edge::Child { parent, .. } => header
+                    .and_then(|it| it.parent.as_ref())
+                    .is_some_and(|it| it.document == *parent),
+            };
+            return Ok(is_present.then_some(Rejection::Present));
         }
         if plan.needs_index()
             && self.read_index_state()?.is_some_and(|it| write.base_size < it.base_size_min)
@@ -144,6 +159,23 @@ impl Batch {
         }
     }
 
+    /// Records the parent in `header` if `plan`, the write at `leaf_index`, deletes its document.
+    pub(super) fn store_former_parent(
+        &mut self,
+        plan: &Plan,
+        header: &Header,
+        leaf_index: u64,
+    ) -> Result<(), PageError> {
+        let is_deletion = plan.new_status == ObjectStatus::Deleted;
+        match &header.parent {
+            Some(parent) if is_deletion && self.format_version >= FormatVersion::V5 => {
+                let key = plan.object.to_entry_key(&EntryPosition::FORMER_PARENT);
+                self.store_reverse(key, &parent.document, leaf_index)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Completes the index of `shard` if its first leaf has format version 5. An activation gives every
     /// shard a leaf of version 4 first, so no shard of this cluster has had an earlier version. A restore
     /// and a recovery make the index incomplete again.
@@ -151,7 +183,7 @@ impl Batch {
         if self.format_version < FormatVersion::V5 || self.read_index_state()?.is_some() {
             return Ok(());
         }
-        self.store_index_state(shard, IndexState { is_complete: true, ..IndexState::default() })
+        self.store_index_state(shard, complete_state(IndexState::default(), IndexScope::All))
     }
 
     /// Makes the index incomplete after a recovery that may have lost reverse records. A shard that
@@ -174,7 +206,9 @@ impl Batch {
         id: [u8; 16],
         leaf_index: u64,
     ) -> Result<(), PageError> {
-        let state = IndexState { base_size_min: leaf_index + 1, id, is_complete: false };
+        let has_all_grants = self.read_index_state()?.is_some_and(|state| state.has_all_grants);
+        let base_size_min = leaf_index + 1;
+        let state = IndexState { base_size_min, id, has_all_grants, ..IndexState::default() };
         self.store_index_state(shard, state)
     }
 
@@ -213,9 +247,12 @@ fn changes_chain(plan: &Plan) -> bool {
         || (plan.object.kind == ObjectKind::Document && plan.new_status == ObjectStatus::Deleted)
 }
 
-pub(super) fn compute_reverse_key(edge: &Edge) -> Key {
-    let position = EntryPosition::FIRST_REVERSE.with_target(&edge.group);
-    ObjectKey::for_memberships(&edge.member).to_entry_key(&position)
+fn complete_state(state: IndexState, scope: IndexScope) -> IndexState {
+    let state = IndexState { is_complete: true, ..state };
+    match scope {
+        IndexScope::Memberships => state,
+        IndexScope::All => IndexState { has_all_grants: true, has_all_children: true, ..state },
+    }
 }
 
 fn compute_departure_key(ancestor: &ObjectKey, document: &Identifier) -> Key {

@@ -5,6 +5,7 @@
 
 mod account_filter;
 mod filter_bucket;
+mod grant_index;
 mod hierarchy;
 mod membership;
 mod narrowing;

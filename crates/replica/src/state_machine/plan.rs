@@ -9,9 +9,9 @@ use freshledger_protocol::limits::{
     DOCUMENT_GROUPS_MAX, IDENTIFIER_BYTES_MAX, INDIRECT_GRANTS_MAX,
 };
 use freshledger_protocol::{
-    Access, Assignment, BlockRecord, Entry, EntryPosition, FormatVersion, Header, HeaderExtension,
-    Identifier, IndexWrite, NewParent, ObjectKey, ObjectKind, ObjectStatus, Parent, Principal,
-    UntrashRecord, WriteBody, decode, encode,
+    Access, Assignment, BlockRecord, Edge, Entry, EntryPosition, FormatVersion, Header,
+    HeaderExtension, Identifier, IndexWrite, NewParent, ObjectKey, ObjectKind, ObjectStatus,
+    Parent, Principal, UntrashRecord, WriteBody, decode, encode,
 };
 use smallvec::SmallVec;
 
@@ -66,8 +66,12 @@ impl<'a> Assignments<'a> {
         let mut assignments = Self::default();
         if let WriteBody::Index(write) = body {
             assignments.confirmed_position = match &**write {
-                IndexWrite::ConfirmAbsent(edge) => Some(EntryPosition::for_principal(&edge.member)),
-                IndexWrite::ConfirmParent(_) => Some(PARENT_POSITION),
+                IndexWrite::ConfirmAbsent(Edge::Member { member, .. }) => {
+                    Some(EntryPosition::for_principal(member))
+                }
+                IndexWrite::ConfirmAbsent(Edge::Child { .. }) | IndexWrite::ConfirmParent(_) => {
+                    Some(PARENT_POSITION)
+                }
                 _ => None,
             };
         }
@@ -207,6 +211,14 @@ impl<'a> Plan<'a> {
     pub(super) fn needs_index(&self) -> bool {
         let has_new_member = || self.changes.iter().any(|(entry, _)| entry.access.is_some());
         self.is_move || (self.object.kind == ObjectKind::Group && has_new_member())
+    }
+
+    /// Lists the positions of the grants that the write adds, removes or gives another role.
+    pub(super) fn list_role_changes(&self) -> impl Iterator<Item = &EntryPosition> {
+        let get_role = |access: Option<Access>| access?.role;
+        let changes =
+            self.changes.iter().filter(move |(it, old)| get_role(it.access) != get_role(*old));
+        changes.map(|(entry, _)| &entry.position)
     }
 
     /// Lists the positions through which access may widen: a higher role, a later expiry, a new

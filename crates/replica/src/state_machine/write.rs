@@ -27,7 +27,7 @@ impl StateMachine {
             }
             _ => object.compute_shard(self.config.shard_count),
         };
-        if shard != self.config.shard || write.body.validate().is_err() || write.body.validate_members(self.config.shard_count).is_err()
+        if shard != self.config.shard || write.body.validate().is_err() || write.body.validate_record_shards(self.config.shard_count).is_err()
             // A replica of an earlier release skips such a write, which it cannot decode.
             || (batch.format_version < FormatVersion::NEWEST && batch.format_version < write.required_version())
         {
@@ -88,7 +88,8 @@ impl StateMachine {
             Some(rejection) => Outcome::Rejected(rejection),
             None if plan.is_empty() => Outcome::Unchanged,
             None => {
-                plan.store_entries(&mut batch.editor, size, batch.format_version)?;
+                batch.store_indexed_entries(&write.body, &plan, size)?;
+                batch.store_former_parent(&plan, &header, size)?;
                 batch.store_lowering(&plan, size)?;
                 batch.index_change(&write.body, header.version, size)?;
                 plan.update_header(&mut header, size);
@@ -149,7 +150,7 @@ impl StateMachine {
         if plan.exceeds_group_limit(editor)? {
             return Ok(Some(Rejection::TooManyGroups));
         }
-        batch.find_index_rejection(write, plan)
+        batch.find_index_rejection(write, header, plan)
     }
 
     /// Returns whether `write` widens access in conflict with its object's leaves since its base.

@@ -6,8 +6,8 @@ use freshledger_protocol::Outcome::*;
 use freshledger_protocol::Rejection::*;
 use freshledger_protocol::{
     BlockRecord, Command, CredentialId, DiscardedHistory, DocumentChange, Edge, EntryPosition,
-    FormatVersion, GroupChange, Header, HeaderExtension, IndexState, IndexWrite, ObjectKey,
-    Principal, RecoveryReset, ReverseRecord, Role, ShardId, WriteBody, decode,
+    FormatVersion, GroupChange, Header, HeaderExtension, IndexScope, IndexState, IndexWrite,
+    ObjectKey, Principal, RecoveryReset, ReverseRecord, Role, ShardId, WriteBody, decode,
 };
 use freshledger_replica::state_machine::StateMachine;
 
@@ -15,7 +15,7 @@ use crate::shard::{TestShard, build_body, build_id, build_user};
 
 const SHARD: ShardId = ShardId(0);
 
-fn read_record<T: BorshDeserialize>(shard: &TestShard, key: [u8; 66]) -> Option<T> {
+pub(crate) fn read_record<T: BorshDeserialize>(shard: &TestShard, key: [u8; 66]) -> Option<T> {
     shard.machine.version().state.get(&key).unwrap().map(|value| decode(&value).unwrap())
 }
 
@@ -36,7 +36,7 @@ fn build_group_body(change: GroupChange) -> WriteBody {
 }
 
 fn build_edge() -> Edge {
-    Edge { group: build_id("g"), member: build_user("u") }
+    Edge::Member { group: build_id("g"), member: build_user("u") }
 }
 
 fn build_departure(parent: Option<&str>) -> WriteBody {
@@ -52,7 +52,7 @@ fn build_prune(index_max: u64) -> WriteBody {
     .into()
 }
 
-fn assert_replayed(shard: &TestShard) {
+pub(crate) fn assert_replayed(shard: &TestShard) {
     let mut replayed = StateMachine::new(shard.config.clone());
     replayed.replay_leaves(shard.log.leaves()).unwrap();
     assert_eq!(replayed.version().head, shard.machine.version().head);
@@ -249,7 +249,9 @@ fn backfill_and_reset_make_the_index_incomplete_and_earlier_bases_stale() {
         for (id, expected) in [([0; 16], Rejected(VersionMismatch)), ([1; 16], Unchanged)] {
             assert!(!is_complete(&shard));
             assert_eq!(
-                shard.apply_body(IndexWrite::Complete { shard: SHARD, id }.into()),
+                shard.apply_body(
+                    IndexWrite::Complete { shard: SHARD, id, scope: IndexScope::All }.into()
+                ),
                 expected
             );
         }

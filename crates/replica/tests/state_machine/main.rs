@@ -1,6 +1,7 @@
 //! Tests of the state machine: single rules, a plain-map model, replay and restore.
 
 mod expiry;
+mod grant_index;
 mod hierarchy;
 mod model;
 mod principal_index;

@@ -70,7 +70,7 @@ pub(crate) fn find_new_subgroup(body: &WriteBody) -> Option<Edge> {
     let WriteBody::Group { group, .. } = body else { return None };
     match body.list_assignments().next()? {
         Assignment::Entry(member @ Principal::Group(_), Some(_)) => {
-            Some(Edge { group: group.clone(), member: member.clone() })
+            Some(Edge::Member { group: group.clone(), member: member.clone() })
         }
         _ => None,
     }

@@ -100,14 +100,14 @@ impl ShardHistory {
         let key = write.compute_object_key();
         let object = self.find_object(&key, self.size());
         match write {
-            IndexWrite::ConfirmAbsent(edge) => {
-                object.get_entry(&edge.member).map(|_| Rejection::Present)
-            }
-            IndexWrite::Depart { .. } | IndexWrite::ConfirmParent(_)
+            IndexWrite::Depart { .. }
+            | IndexWrite::ConfirmParent(_)
+            | IndexWrite::ConfirmAbsent(_)
                 if object.status == ObjectStatus::Deleted =>
             {
                 Some(Rejection::DocumentDeleted)
             }
+            IndexWrite::ConfirmAbsent(edge) => has_edge(object, edge).then_some(Rejection::Present),
             IndexWrite::Depart { parent, .. } if object.parent != *parent => {
                 Some(Rejection::ParentChanged)
             }
@@ -149,6 +149,14 @@ impl ShardHistory {
     }
 }
 
+/// Returns whether `object`, which is the group or the child of `edge`, has it.
+fn has_edge(object: &Object, edge: &Edge) -> bool {
+    match edge {
+        Edge::Member { member, .. } => object.get_entry(member).is_some(),
+        Edge::Child { parent, .. } => object.parent.as_ref() == Some(parent),
+    }
+}
+
 fn list_added_members<'a>(old: &'a Object, new: &'a Object) -> impl Iterator<Item = &'a Principal> {
     let entries = new.entries.iter().filter(|(position, it)| old.entries.get(position) != Some(it));
     entries.map(|(_, entry)| &entry.principal)
@@ -184,11 +192,11 @@ impl Observer {
     }
 
     fn check_edge(&self, edge: &Edge) -> Result<(), Violation> {
-        let group = self.get_newest_object(ObjectKey::for_group(&edge.group));
-        let history = self.get_history(&ObjectKey::for_memberships(&edge.member));
+        let object = self.get_newest_object(edge.compute_object_key());
+        let history = &self.shards[edge.compute_reverse_shard(self.shards.len() as u8).index()];
         check_property!(
             Superset,
-            group.get_entry(&edge.member).is_none() || history.has_reverse_record(edge),
+            !has_edge(object, edge) || history.has_reverse_record(edge),
             "{edge:?} exists without its reverse record"
         );
         Ok(())
@@ -196,12 +204,11 @@ impl Observer {
 
     /// Returns whether `edge` has existed since before its shard's index, and no backfill has ended.
     fn awaits_backfill(&self, edge: &Edge) -> bool {
-        let key = ObjectKey::for_group(&edge.group);
+        let key = edge.compute_object_key();
         let history = self.get_history(&key);
         let begin_size = history.find_base_size_min().unwrap_or(history.size());
         let mut writes = self.shards.iter().flat_map(ShardHistory::iter_index_writes);
-        (begin_size..=history.size())
-            .all(|size| history.find_object(&key, size).get_entry(&edge.member).is_some())
+        (begin_size..=history.size()).all(|size| has_edge(history.find_object(&key, size), edge))
             && !writes.any(|(_, write)| matches!(write, IndexWrite::Complete { .. }))
     }
 
@@ -221,7 +228,7 @@ impl Observer {
             (history.find_object(&effect.object_key, history.size() - 1), &effect.object);
         match &write.body {
             WriteBody::Group { group, .. } => list_added_members(old, new).try_for_each(|member| {
-                self.check_edge(&Edge { group: group.clone(), member: member.clone() })
+                self.check_edge(&Edge::Member { group: group.clone(), member: member.clone() })
             }),
             WriteBody::Document { document, .. } if old.parent != new.parent => {
                 check_property!(
@@ -255,7 +262,7 @@ impl Observer {
         for LoggedWrite { write, effect, .. } in logged {
             if let (WriteBody::Group { group, .. }, Some(effect)) = (&write.body, effect) {
                 let members = effect.object.entries.values().map(|entry| entry.principal.clone());
-                edges.extend(members.map(|member| Edge { group: group.clone(), member }));
+                edges.extend(members.map(|member| Edge::Member { group: group.clone(), member }));
             }
         }
         edges
@@ -270,18 +277,21 @@ impl Observer {
     ) -> Result<(), Violation> {
         self.statistics.add_count(Counter::RefusedSubgroup, 1);
         let mut edges = self.list_edges();
-        edges.retain(|Edge { group, member }| {
+        edges.retain(|edge| {
             let mut states =
-                self.iter_states(ObjectKey::for_group(group), started_at, Timestamp::NEVER);
-            states.any(|(state, ..)| state.get_entry(member).is_some())
+                self.iter_states(edge.compute_object_key(), started_at, Timestamp::NEVER);
+            states.any(|(state, ..)| has_edge(state, edge))
         });
         edges.insert(edge.clone());
         // Only a cycle survives the repeated removal of the edges whose member has no members.
         let mut edge_count = 0;
         while std::mem::replace(&mut edge_count, edges.len()) != edges.len() {
-            let parents =
-                BTreeSet::from_iter(edges.iter().map(|it| Principal::Group(it.group.clone())));
-            edges.retain(|edge| parents.contains(&edge.member));
+            let parents = BTreeSet::from_iter(
+                edges.iter().map(|it| Principal::Group(it.get_target().clone())),
+            );
+            edges.retain(
+                |edge| matches!(edge, Edge::Member { member, .. } if parents.contains(member)),
+            );
         }
         check_property!(Linearizability, !edges.is_empty(), "the valid {edge:?} was refused");
         Ok(())

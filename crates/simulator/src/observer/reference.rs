@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, GroupChange, Identifier, IndexWrite, ObjectKey, ObjectStatus,
-    Principal, Role, UnixTime, WriteBody,
+    DocumentChange, Edge, EntryPosition, GroupChange, Identifier, IndexWrite, ObjectKey,
+    ObjectStatus, Principal, Role, UnixTime, WriteBody,
 };
 
 /// Stands for a document's parent among the written records.
@@ -194,8 +194,12 @@ impl Object {
 fn find_confirmed_position(body: &WriteBody) -> Option<EntryPosition> {
     let WriteBody::Index(write) = body else { return None };
     match &**write {
-        IndexWrite::ConfirmAbsent(edge) => Some(EntryPosition::for_principal(&edge.member)),
-        IndexWrite::ConfirmParent(_) => Some(PARENT_POSITION),
+        IndexWrite::ConfirmAbsent(Edge::Member { member, .. }) => {
+            Some(EntryPosition::for_principal(member))
+        }
+        IndexWrite::ConfirmAbsent(Edge::Child { .. }) | IndexWrite::ConfirmParent(_) => {
+            Some(PARENT_POSITION)
+        }
         _ => None,
     }
 }

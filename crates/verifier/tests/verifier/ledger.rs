@@ -231,7 +231,8 @@ impl TestLedger {
                     text.replacen("join", "add", 1)
                 )),
                 ["add-reverse", group, member] => {
-                    let edge = Edge { group: build_id(group), member: member.parse().unwrap() };
+                    let edge =
+                        Edge::Member { group: build_id(group), member: member.parse().unwrap() };
                     let shard = edge.compute_reverse_shard(self.manifest.shard_count);
                     self.apply_index_write(IndexWrite::AddReverse {
                         shard,
@@ -244,7 +245,11 @@ impl TestLedger {
                 }),
                 ["complete-index"] => self.manifest.shards().iter().for_each(|shard| {
                     self.apply_index_write(IndexWrite::Begin { shard, id: [1; _] });
-                    self.apply_index_write(IndexWrite::Complete { shard, id: [1; _] });
+                    self.apply_index_write(IndexWrite::Complete {
+                        shard,
+                        id: [1; _],
+                        scope: IndexScope::All,
+                    });
                 }),
                 _ => _ = self.apply_write(&self.build_write(parse_body(text))),
             }

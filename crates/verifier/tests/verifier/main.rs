@@ -13,6 +13,7 @@ mod head_merges;
 mod heads;
 mod hierarchies;
 mod history;
+mod index_reads;
 mod interleavings;
 mod ledger;
 mod listings;

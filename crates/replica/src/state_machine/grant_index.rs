@@ -1,0 +1,93 @@
+//! Keeps each entry of the [grant index](GranteePrefix) equal to the grants that it stands for.
+
+use freshledger_merkle::state::{Key, PageError};
+use freshledger_protocol::limits::WRITE_CHANGES_MAX;
+use freshledger_protocol::{
+    Assignment, Entry, EntryPosition, FormatVersion, GranteePrefix, Identifier, IndexedGrant,
+    ObjectKey, ObjectStatus, WriteBody, decode,
+};
+
+use super::Batch;
+use super::plan::{Plan, write_record};
+
+/// The entries that a deletion removes, which bounds its time. The others remain as candidates that fail
+/// their checks. State roots depend on it.
+const DELETED_ENTRIES_MAX: usize = WRITE_CHANGES_MAX;
+
+impl Batch {
+    /// Stores the changed entries of `plan`, the write of `body` at `leaf_index`, and their index entries.
+    pub(super) fn store_indexed_entries(
+        &mut self,
+        body: &WriteBody,
+        plan: &Plan,
+        leaf_index: u64,
+    ) -> Result<(), PageError> {
+        let document = match body {
+            WriteBody::Document { document, .. } if self.format_version >= FormatVersion::V5 => {
+                document
+            }
+            _ => return plan.store_entries(&mut self.editor, leaf_index, self.format_version),
+        };
+        let mut deleted_prefixes = Vec::new();
+        if plan.new_status == ObjectStatus::Deleted {
+            let [first, last] =
+                [EntryPosition::FIRST, EntryPosition::LAST].map(|it| plan.object.to_entry_key(&it));
+            let grants = self.editor.scan(&first, &last, DELETED_ENTRIES_MAX)?;
+            deleted_prefixes.extend(grants.iter().map(|(key, _)| decode_prefix(key)));
+        }
+        plan.store_entries(&mut self.editor, leaf_index, self.format_version)?;
+        let prefixes = plan.list_role_changes().map(GranteePrefix::from).chain(deleted_prefixes);
+        self.index_grants(document, &plan.object, prefixes)
+    }
+
+    /// Recomputes the entry of `document`, whose key is `object`, for each of `prefixes`.
+    pub(super) fn index_grants(
+        &mut self,
+        document: &Identifier,
+        object: &ObjectKey,
+        prefixes: impl Iterator<Item = GranteePrefix>,
+    ) -> Result<(), PageError> {
+        let mut position = None;
+        for prefix in prefixes {
+            let [first, last] = prefix.to_position_range();
+            if !(EntryPosition::FIRST..=EntryPosition::LAST).contains(&first) {
+                continue;
+            }
+            let [first, last] = [first, last].map(|position| object.to_entry_key(&position));
+            let grants = self.editor.scan(&first, &last, usize::MAX)?;
+            let roles = grants.iter().filter_map(|(_, value)| {
+                decode::<Entry>(value).expect("the state machine wrote this grant").role
+            });
+            let position =
+                position.get_or_insert_with(|| EntryPosition::FIRST.with_target(document));
+            let key = prefix.to_key(position);
+            match roles.max().map(|role| IndexedGrant { document: document.clone(), role }) {
+                Some(grant) => write_record(&mut self.editor, key, &grant.into_entry())?,
+                None => _ = self.editor.remove_expected(&key, &key)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Lists the keys of the entries that `body` may change, unless it deletes them.
+pub(super) fn list_index_keys(body: &WriteBody) -> impl Iterator<Item = Key> {
+    let position = match body {
+        WriteBody::Document { document, .. } => Some(EntryPosition::FIRST.with_target(document)),
+        _ => None,
+    };
+    position.into_iter().flat_map(|position| {
+        body.list_assignments().filter_map(move |assignment| match assignment {
+            Assignment::Entry(grantee, _) => {
+                Some(GranteePrefix::for_principal(grantee).to_key(&position))
+            }
+            _ => None,
+        })
+    })
+}
+
+fn decode_prefix(grant_key: &Key) -> GranteePrefix {
+    let position: EntryPosition =
+        decode(&grant_key[size_of::<ObjectKey>()..]).expect("a state key ends with a position");
+    GranteePrefix::from(&position)
+}
