@@ -3,9 +3,12 @@
 use freshledger_protocol::{Edge, EntryPosition, Identifier, IndexWrite, Read, Role};
 use freshledger_verifier::ProvenRead;
 
-use crate::ledger::{Ledger, build_id};
+use crate::ledger::{TestLedger, build_id};
 
-fn read_pages(ledger: &mut Ledger, build_read: impl Fn(EntryPosition) -> Read) -> Vec<ProvenRead> {
+fn read_pages(
+    ledger: &mut TestLedger,
+    build_read: impl Fn(EntryPosition) -> Read,
+) -> Vec<ProvenRead> {
     let (mut tracker, mut pages) = (ledger.create_tracker(), Vec::<ProvenRead>::new());
     while let Some(start) =
         pages.last().map_or(Some(EntryPosition::FIRST), |it| it.find_next_start())
@@ -23,7 +26,7 @@ fn list_documents() -> Vec<Identifier> {
 
 #[test]
 fn pages_of_all_shards_hold_each_grant_of_one_principal_once() {
-    let mut ledger = Ledger::new(3, "");
+    let mut ledger = TestLedger::new(3, "");
     for document in list_documents() {
         ledger.apply_script(&format!(
             "grant {document} user:a editor; grant {document} user:b owner"
@@ -43,7 +46,8 @@ fn pages_of_all_shards_hold_each_grant_of_one_principal_once() {
 
 #[test]
 fn pages_of_children_hold_the_header_and_each_record_once() {
-    let (mut ledger, parent) = (Ledger::new(3, "grant folder user:a editor"), build_id("folder"));
+    let (mut ledger, parent) =
+        (TestLedger::new(3, "grant folder user:a editor"), build_id("folder"));
     let build_edge = |child| Edge::Child { child, parent: parent.clone() };
     let edges = Vec::from_iter(list_documents().into_iter().map(build_edge));
     let shard = edges[0].compute_reverse_shard(3);
