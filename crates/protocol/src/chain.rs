@@ -10,10 +10,14 @@ use freshledger_proof::hash_concatenation;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::QUORUM;
+use crate::signature_batch::SignatureBatch;
 use crate::{
     Cell, ClusterId, Epoch, Hash, Identity, InputError, Manifest, ManifestError, Member, NodeId,
     PublicKey, Signable, Signature, Signed, SigningKey, encode,
 };
+
+/// Bounds the work that links with invalid signatures can cause.
+const BATCH_LINK_COUNT_MAX: usize = 128;
 
 /// Why a member was replaced.
 #[derive(
@@ -80,10 +84,14 @@ impl Transition {
 
     /// Checks that this replaces one of `members` by an identity that `root_key` signed.
     pub fn verify(&self, root_key: &PublicKey, members: &MemberKeys) -> Result<(), InputError> {
-        let identity = self.successor.verify(root_key).ok();
-        let cluster_id = root_key.to_cluster_id();
-        if self.cluster_id != cluster_id || identity.is_none_or(|it| it.cluster_id != cluster_id) {
-            return Err(self.build_error("has a successor that the root key did not sign"));
+        self.check_fields(root_key, members)?;
+        let build_error = |_| self.build_error("has a successor that the root key did not sign");
+        self.successor.verify(root_key).map(drop).map_err(build_error)
+    }
+
+    fn check_fields(&self, root_key: &PublicKey, members: &MemberKeys) -> Result<(), InputError> {
+        if [self.cluster_id, self.successor.value.cluster_id] != [root_key.to_cluster_id(); 2] {
+            return Err(self.build_error("belongs to another cluster"));
         }
         let Member { id, public_key, .. } = self.get_successor();
         if self.previous != members.compute_digest()
@@ -150,13 +158,35 @@ impl ChainLink {
 
     /// Checks that a quorum of the outgoing `members` signed a valid transition.
     pub fn verify(&self, root_key: &PublicKey, members: &MemberKeys) -> Result<(), InputError> {
-        let Self::Replacement(transition, signatures) = self;
-        transition.verify(root_key, members)?;
-        match members.has_quorum(transition, signatures) {
-            true => Ok(()),
-            false => Err(transition.build_error("lacks three signatures of outgoing members")),
-        }
+        let mut batch = SignatureBatch::default();
+        self.add_signatures(root_key, members, &mut batch)?;
+        verify_link_signatures(batch)
     }
+
+    /// Does all of [`Self::verify`] that does not remain for `batch`.
+    fn add_signatures(
+        &self,
+        root_key: &PublicKey,
+        members: &MemberKeys,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), InputError> {
+        let Self::Replacement(transition, signatures) = self;
+        transition.check_fields(root_key, members)?;
+        if !signatures.is_sorted_by(|first, second| first.0 < second.0)
+            || signatures.iter().any(|(node, _)| !members.0.contains_key(node))
+        {
+            return Err(transition.build_error("lacks three signatures of outgoing members"));
+        }
+        let (successor, message) = (&transition.successor, transition.to_message());
+        batch.add_signature(*root_key, &successor.value.to_message(), successor.signature);
+        signatures.iter().for_each(|it| batch.add_signature(members.0[&it.0], &message, it.1));
+        Ok(())
+    }
+}
+
+fn verify_link_signatures(batch: SignatureBatch) -> Result<(), InputError> {
+    let reason = "a signature of an outgoing member or of the root key is invalid";
+    batch.verify_signatures().map_err(|_| InputError::new("links", reason))
 }
 
 /// How much of a chain its holder has.
@@ -264,18 +294,31 @@ impl Chain {
     }
 
     /// Verifies and appends those of `links` that this opened chain lacks, and returns whether there
-    /// were any. After an error it keeps the links before the failed one.
+    /// were any. After an error it is unchanged.
     pub fn append_links(
         &mut self,
         root_key: &PublicKey,
         links: &[ChainLink],
     ) -> Result<bool, ManifestError> {
-        let previous_count = self.links.len();
-        links.iter().try_for_each(|link| self.append_link(root_key, link))?;
-        Ok(self.links.len() > previous_count)
+        let mut extended = self.clone();
+        for links in links.chunks(BATCH_LINK_COUNT_MAX) {
+            let mut batch = SignatureBatch::default();
+            let result =
+                links.iter().try_for_each(|it| extended.append_link(root_key, it, &mut batch));
+            // Only valid signatures make a contradiction a fork.
+            verify_link_signatures(batch)?;
+            result?;
+        }
+        let previous = std::mem::replace(self, extended);
+        Ok(self.links.len() > previous.links.len())
     }
 
-    fn append_link(&mut self, root_key: &PublicKey, link: &ChainLink) -> Result<(), ManifestError> {
+    fn append_link(
+        &mut self,
+        root_key: &PublicKey,
+        link: &ChainLink,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), ManifestError> {
         let (transition, manifest) = (link.get_transition(), self.get_unverified());
         let cell = manifest.cells.get(transition.cell as usize).filter(|_| manifest.is_chained);
         let cell = cell.ok_or_else(|| transition.build_error("does not belong to the manifest"))?;
@@ -285,7 +328,7 @@ impl Chain {
         }
         let outgoing = cell.list_epoch_members(Epoch(transition.epoch.0.saturating_sub(1)));
         let outgoing = outgoing.ok_or_else(|| transition.build_error("follows a missing link"))?;
-        link.verify(root_key, &outgoing.into_iter().collect())?;
+        link.add_signatures(root_key, &outgoing.into_iter().collect(), batch)?;
         if transition.epoch <= cell.epoch {
             return Err(ManifestError::Fork { cell: transition.cell, epoch: transition.epoch });
         }

@@ -35,6 +35,7 @@ mod record;
 mod recovery_reset;
 mod replacement;
 mod shard_move;
+mod signature_batch;
 mod signing;
 mod unix_time;
 pub mod wire;

@@ -134,6 +134,29 @@ fn a_link_needs_three_outgoing_members_and_a_new_root_signed_identity() {
 }
 
 #[test]
+fn one_invalid_signature_rejects_a_long_chain_and_proves_no_fork() {
+    let retired_ids = [1].into_iter().chain(11..);
+    let changes = Vec::from_iter(retired_ids.zip(11..150).map(|(retired, id)| (0, retired, id)));
+    let (first, last) = (build_chain(&[]), build_chain(&changes));
+    assert_eq!(first.merge(&get_root_key(), &last), Ok(Some(last.clone())));
+    let corrupt_link = |link: &ChainLink| {
+        let ChainLink::Replacement(transition, mut signatures) = link.clone();
+        signatures[2].1 = signatures[1].1;
+        ChainLink::Replacement(transition, signatures)
+    };
+    for index in [0, 127, 128, changes.len() - 1] {
+        let (mut chain, mut links) = (first.clone(), last.get_links().to_vec());
+        links[index] = corrupt_link(&links[index]);
+        let result = chain.append_links(&get_root_key(), &links);
+        assert!(matches!(result, Err(ManifestError::Invalid(_))), "{result:?} at index {index}");
+        assert_eq!(chain, first);
+    }
+    let forged = corrupt_link(&build_chain(&[(0, 2, 200)]).get_links()[0]);
+    let result = last.clone().append_links(&get_root_key(), &[forged]);
+    assert!(matches!(result, Err(ManifestError::Invalid(_))), "{result:?}");
+}
+
+#[test]
 fn other_signatures_are_the_same_link_and_another_transition_is_a_fork() {
     let (mut chain, first) = (build_chain(&[(0, 1, 11), (0, 2, 12)]), build_chain(&[]));
     let same = sign_link(build_transition(&first, 0, 1, 11), [1, 2, 3]);
