@@ -41,10 +41,11 @@ impl Survey {
         })
     }
 
-    /// Returns whether the cell at `cell_index` is held, according to most members that answer.
+    /// Returns whether the cell at `cell_index` is held, according to its newest roster. A change
+    /// is confirmed while two members may still lack it.
     pub(crate) fn is_held(&self, cell_index: usize) -> bool {
-        let held_count = self.list_cell_rosters(cell_index).filter(|it| it.is_held).count();
-        2 * held_count > self.list_cell_rosters(cell_index).count()
+        let rosters = self.list_cell_rosters(cell_index);
+        rosters.max_by_key(|it| (it.hold_version, !it.is_held)).is_some_and(|it| it.is_held)
     }
 }
 

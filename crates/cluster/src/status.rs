@@ -179,8 +179,11 @@ impl NodeReport {
     fn is_ready(&self) -> bool {
         let is_copied =
             self.state == NodeState::CatchingUp && self.missing_segment_count == Some(0);
-        let is_changing =
-            matches!(self.find_host_state(), Some(HostState::Copying | HostState::Retired));
+        let is_changing = match self.find_host_state() {
+            Some(HostState::Copying | HostState::Retired) => true,
+            Some(HostState::Voter) => self.role == CurrentRole::Spare,
+            _ => false,
+        };
         (self.state == NodeState::Active && !is_changing) || (self.is_copying && is_copied)
     }
 
@@ -196,8 +199,17 @@ impl NodeReport {
             (CurrentRole::Spare, Some(HostState::Ready)) => "ready",
             (CurrentRole::Spare, Some(HostState::Voter)) => "it does not know that it is retired",
             (CurrentRole::Spare, Some(HostState::Retired)) => "retired; it waits for its successor",
+            _ if self.lacks_seat(details) => "it is admitted, and has yet to become a voter",
             _ => return None,
         })
+    }
+
+    /// Returns whether a voter's host has answered as a spare, or with an earlier identity. Its answer
+    /// may precede the link in the manifest, and its replicas then have no vote.
+    fn lacks_seat(&self, details: &StatusDetails) -> bool {
+        self.role == CurrentRole::Voter
+            && (self.running_id < self.member_id
+                || details.host.is_some_and(|host| host.state.is_spare()))
     }
 
     fn apply_status(&mut self, mut status: NodeStatus, manifest: &Manifest) {
@@ -211,7 +223,11 @@ impl NodeReport {
             self.cell = self.cell.or(host.cell);
         }
         status.waiting_for.iter_mut().for_each(|node| *node = node.to_host());
+        let lacks_seat = self.lacks_seat(&status.details);
         for replica in &mut status.replicas {
+            if lacks_seat {
+                replica.state = replica.state.min(ReplicaState::Recovering);
+            }
             replica.leader = replica.leader.map(NodeId::to_host);
         }
         status.details.slow_members.iter_mut().for_each(|it| it.node = it.node.to_host());
@@ -500,5 +516,53 @@ fn build_shard_report(manifest: &Manifest, shard: ShardId, nodes: &[NodeReport])
         leader,
         size: replicas.iter().map(|replica| replica.size).max(),
         active_replica_count,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::{Epoch, IDENTITY_ID_STEP};
+    use freshledger_wire::HostStatus;
+
+    use super::*;
+    use crate::InitOptions;
+
+    #[test]
+    fn answer_from_before_a_promotion_shows_no_active_voter() {
+        let directory = tempfile::tempdir().unwrap();
+        let cluster = ClusterDirectory::init(directory.path(), InitOptions::default()).unwrap();
+        let mut manifest = Manifest::clone(&cluster.load_manifest().unwrap());
+        let (host, first_id) = (cluster.list_nodes(&manifest).unwrap().remove(0), NodeId(1));
+        let member_id = NodeId(first_id.0 + IDENTITY_ID_STEP);
+        manifest.cells[0].members[0].id = member_id;
+        let replica = ReplicaStatus {
+            shard: ShardId(0),
+            state: ReplicaState::Active,
+            leader: None,
+            term: 1,
+            epoch: Epoch(1),
+            size: 0,
+            unapplied_entry_count: 0,
+        };
+        for (node, state, expected) in [
+            (member_id, HostState::Voter, NodeState::Active),
+            (member_id, HostState::Ready, NodeState::Recovering),
+            (first_id, HostState::Voter, NodeState::Recovering),
+        ] {
+            let host_status = HostStatus { state, cell: Some(0), identity_count: 1 };
+            let status = NodeStatus {
+                node,
+                incarnation: u64::from(!state.is_spare()),
+                manifest_version: manifest.version,
+                waiting_for: Vec::new(),
+                missing_segment_count: 0,
+                replicas: vec![replica.clone()],
+                details: StatusDetails { host: Some(host_status), ..StatusDetails::default() },
+            };
+            let answer = Some(Ok(status));
+            let report = cluster.build_report(&manifest, &HostList::default(), &host, answer).unwrap();
+            assert_eq!(report.state, expected, "node {node} as {state}");
+            assert_eq!(count_active(&report.replicas), usize::from(expected == NodeState::Active));
+        }
     }
 }
