@@ -39,6 +39,8 @@ pub enum TransitionReason {
     Silent,
     /// A sync of its WAL did not return.
     HungDisk,
+    /// It kept restarting without a shutdown.
+    CrashLoop,
     /// It stayed slow.
     Slow,
     /// Its zone held a majority of the cell.

@@ -435,8 +435,9 @@ impl Node {
 
     /// Takes what the runtime has measured since the previous result of [`Self::poll_avoided_shares`].
     pub fn handle_service_delays(&mut self, delays: ServiceDelays) {
-        if let Role::Voter(voter) = &mut self.role {
-            voter.consensus.handle_service_delays(delays);
+        match &mut self.role {
+            Role::Voter(voter) => voter.consensus.handle_service_delays(delays),
+            Role::Learner(follower, _) => follower.record_cpu_wait(delays.thread_wait),
         }
     }
 

@@ -96,7 +96,7 @@ impl Environment {
                 "epoch {epoch}: {successor} replaces {retired} ({reason})"
             ));
             self.increment_counter(match reason {
-                TransitionReason::Silent => Counter::SilentMemberLink,
+                TransitionReason::Silent | TransitionReason::CrashLoop => Counter::SilentMemberLink,
                 TransitionReason::HungDisk => Counter::HungDiskLink,
                 TransitionReason::Slow => Counter::SlowMemberLink,
                 TransitionReason::Spread => Counter::SpreadLink,

@@ -108,9 +108,10 @@ class Identity:
 class TransitionReason(IntEnum):
     SILENT = 0
     HUNG_DISK = 1
-    SLOW = 2
-    SPREAD = 3
-    OPERATOR = 4
+    CRASH_LOOP = 2
+    SLOW = 3
+    SPREAD = 4
+    OPERATOR = 5
 
 
 @dataclass

@@ -59,6 +59,8 @@ pub(super) struct Context {
     pub(super) format_version: FormatVersion,
     pub(super) tuning: Tuning,
     pub(super) rng: StdRng,
+    /// Random, so that peers notice each restart.
+    pub(super) process_id: u8,
     pub(super) now: Time,
     /// Ticks since the start. It does not advance while the node is stalled.
     pub(super) tick: u64,

@@ -181,6 +181,7 @@ impl Startup {
             tuning: self.tuning,
             // Certification publishes values that it derives from the same seed.
             rng: StdRng::from_seed(hash_leaf(&[&b"consensus"[..], &self.seed].concat())),
+            process_id: hash_leaf(&[&b"process id"[..], &self.seed].concat())[0],
             now: self.now,
             tick: 0,
             wal: WalTracker::new(self.next_wal_sequence),

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::TransitionReason::{HungDisk, Operator, Silent, Slow, Spread};
+use freshledger_protocol::TransitionReason::{CrashLoop, HungDisk, Operator, Silent, Slow, Spread};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     DocumentChange, FormatVersion, Manifest, NodeId, Role, TransitionReason,
@@ -140,6 +140,21 @@ fn a_member_with_a_hung_disk_or_lasting_slowness_is_replaced() -> ScriptResult {
         assert!(elapsed_seconds >= duration_min, "{reason} after {elapsed_seconds} s");
         assert_eq!(list_retirements(&world), [(1, reason)]);
     }
+    Ok(())
+}
+
+#[test]
+fn a_member_that_crashes_more_often_than_the_silence_timeout_is_replaced() -> ScriptResult {
+    let mut world = start_with_spares(1)?;
+    for crash_count in 0..8 {
+        assert!(crash_count >= 5 || list_retirements(&world).is_empty(), "after {crash_count}");
+        world.inject_fault(Fault::Crash(1, CrashKind::Kill))?;
+        world.run_for(3 * SECOND)?;
+        world.inject_fault(Fault::Start(1))?;
+        world.run_for(SECOND)?;
+    }
+    serve_until_healed(&mut world, 1)?;
+    assert_eq!(list_retirements(&world), [(1, CrashLoop)]);
     Ok(())
 }
 

@@ -11,9 +11,14 @@ use crate::consensus::tuning::ELECTION_TICKS;
 /// A member's answer and its report count for this long after their arrival.
 pub(super) const REPORT_TIMEOUT_TICKS: u64 = 2 * ELECTION_TICKS;
 
+/// This many crashes in quick succession are a loop.
+const CRASH_LOOP_COUNT: u32 = 5;
+
 /// Sent to each peer with each heartbeat, if the manifest is chained.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(in crate::consensus) struct HealthReport {
+    /// It differs from that of the sender's previous process, except by chance.
+    pub(super) process_id: u8,
     /// The epoch in which the sender signs for every shard.
     pub(super) active_epoch: Option<Epoch>,
     /// Whether it has lost data, and not yet completed log recovery.
@@ -34,9 +39,28 @@ pub(super) struct MemberHealth {
     pub(super) silent_for: Duration,
     pub(super) slow_for: Duration,
     pub(super) unrecovered_for: Option<Duration>,
+    /// The restarts without a shutdown, since the member last ran for the stability timeout.
+    pub(super) crash_count: u32,
+    /// The time since the last of those.
+    pub(super) stable_for: Duration,
 }
 
 impl MemberHealth {
+    pub(super) fn record_report(&mut self, report: HealthReport, tick: u64) {
+        if self.has_reported(|last| last.process_id != report.process_id && !last.is_stopping) {
+            (self.crash_count, self.stable_for) = (self.crash_count + 1, Duration::ZERO);
+        }
+        self.has_been_active |= report.active_epoch.is_some();
+        self.report = Some((tick, report));
+    }
+
+    pub(super) fn extend_stability(&mut self, interval: Duration, timeouts: &Timeouts) {
+        self.stable_for += interval;
+        if self.stable_for >= timeouts.stability {
+            self.crash_count = 0;
+        }
+    }
+
     /// A slow member is silent at many heartbeats, and a quorum still works with it.
     pub(super) fn has_answered(&self, tick: u64) -> bool {
         tick < self.answer_tick + REPORT_TIMEOUT_TICKS
@@ -57,6 +81,8 @@ impl MemberHealth {
             Some(TransitionReason::Silent)
         } else if self.has_reported(|report| report.is_disk_hung) {
             Some(TransitionReason::HungDisk)
+        } else if self.crash_count >= CRASH_LOOP_COUNT {
+            Some(TransitionReason::CrashLoop)
         } else {
             (self.slow_for >= timeouts.slowness).then_some(TransitionReason::Slow)
         }

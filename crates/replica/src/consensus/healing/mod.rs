@@ -1,4 +1,5 @@
-//! Replaces members that are silent, have a hung disk or stay slow, and restores the spread over zones.
+//! Replaces members that are silent, have a hung disk, keep crashing or stay slow, and restores the
+//! spread over zones.
 //!
 //! Each member reports its suspicions, and the ordering shard's leader proposes what the policy chooses.
 //! No promise depends on this: silence only prompts a decision, and a quorum of the old members signs it.
@@ -97,6 +98,7 @@ impl Consensus {
             let is_slow = context.slow_members.is_slow(id);
             health.silent_for = extend(health.silent_for, is_silent(id)).unwrap_or_default();
             health.slow_for = extend(health.slow_for, is_slow).unwrap_or_default();
+            health.extend_stability(interval, &Timeouts::new(&context.tuning));
             health.unrecovered_for =
                 extend(health.unrecovered_for.unwrap_or_default(), is_unrecovered);
         }
@@ -115,6 +117,7 @@ impl Consensus {
             && self.get_fenced_shards().is_empty()
             && !context.is_stopping;
         let report = HealthReport {
+            process_id: context.process_id,
             active_epoch: is_active.then_some(context.cell.epoch),
             is_damaged: !(self.node_state.damaged_shards & context.cell.shards).is_empty(),
             is_disk_hung: Duration::from_millis(context.delays.get_disk_wait_ms())
@@ -128,8 +131,7 @@ impl Consensus {
 
     pub(super) fn handle_health_report(&mut self, from: NodeId, report: HealthReport) {
         if let Some(health) = self.healing.members.get_mut(&from) {
-            health.has_been_active |= report.active_epoch.is_some();
-            health.report = Some((self.context.tick, report));
+            health.record_report(report, self.context.tick);
         }
     }
 

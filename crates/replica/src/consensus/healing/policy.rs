@@ -27,6 +27,10 @@ pub(super) struct Timeouts {
     recovery: Duration,
     /// Of a slow member.
     pub(super) slowness: Duration,
+    /// For how long a member must run before its crashes are forgotten.
+    pub(super) stability: Duration,
+    /// For how long the successor of a slow member is not replaced as slow.
+    slow_successor: Duration,
     /// For how long a spare must be ready before it restores the spread.
     spread: Duration,
     /// For how long each retirement of a spare's host doubles `spread`.
@@ -43,6 +47,8 @@ impl Timeouts {
             shutdown: second * 300,
             recovery: second * 30,
             slowness: second * 60,
+            stability: second * 60,
+            slow_successor: second * 3_600,
             spread: second * 60,
             retirement: second * 86_400,
             token: second * 600,
@@ -67,7 +73,7 @@ pub(super) struct MemberView<'a> {
 pub(super) struct SpareView<'a> {
     pub(super) member: &'a Member,
     pub(super) ready_for: Duration,
-    /// The longer of its round trip to the members and its disk's sync.
+    /// The longest of its round trip to the members, its disk's sync and its wait for a CPU.
     pub(super) delay: Duration,
 }
 
@@ -119,6 +125,14 @@ impl CellView<'_> {
         self.check_reserves()?;
         // The cell must not end up with fewer spares than the loss of a zone takes.
         if !slow.has_further_identity && self.spares.len() < QUORUM {
+            return Err(HealingBlocker::NoSpare);
+        }
+        // The cause is then the load, or something else that a spare's delay does not show.
+        let mut recent = self.list_recent_decisions(self.timeouts.slow_successor);
+        if recent.any(|it| {
+            it.transition.reason == TransitionReason::Slow
+                && it.transition.get_successor().id == slow.member.id
+        }) {
             return Err(HealingBlocker::NoSpare);
         }
         let is_suitable = |spare: &SpareView| {
@@ -180,9 +194,13 @@ impl CellView<'_> {
         self.members.iter().filter(|it| it.member.zone == node.zone).count()
     }
 
+    fn list_recent_decisions(&self, age_max: Duration) -> impl Iterator<Item = &Decision> {
+        let start_ms = self.now_ms.saturating_sub(age_max.as_millis() as u64);
+        self.decisions.iter().filter(move |it| it.timestamp_ms >= start_ms)
+    }
+
     fn count_retirements(&self, spare: &Member) -> u32 {
-        let start_ms = self.now_ms.saturating_sub(self.timeouts.retirement.as_millis() as u64);
-        let recent = self.decisions.iter().filter(|it| it.timestamp_ms >= start_ms);
+        let recent = self.list_recent_decisions(self.timeouts.retirement);
         recent.filter(|it| it.transition.retired.to_host() == spare.id.to_host()).count() as u32
     }
 

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use freshledger_protocol::TransitionReason::{HungDisk, Operator, Silent, Slow, Spread};
+use freshledger_protocol::TransitionReason::{CrashLoop, HungDisk, Operator, Silent, Slow, Spread};
 use freshledger_protocol::{
     ClusterId, Epoch, Identity, Member, NodeId, Signed, SigningKey, Transition, TransitionReason,
 };
@@ -28,6 +28,11 @@ fn build_decision(retired: u32, successor: u32, reason: TransitionReason, age_ms
     let transition =
         Transition { cluster_id, cell: 0, epoch, previous, retired, successor, reason };
     Decision { transition, timestamp_ms: NOW_MS - age_ms }
+}
+
+fn build_report(process_id: u8, is_stopping: bool) -> HealthReport {
+    let (active_epoch, is_damaged, is_disk_hung, suspicions) = Default::default();
+    HealthReport { process_id, active_epoch, is_damaged, is_disk_hung, is_stopping, suspicions }
 }
 
 /// Members have the ids 1 to 5, and spares those from 6. Each character is a zone.
@@ -196,12 +201,38 @@ fn an_announced_shutdown_extends_the_timeout_only_while_no_other_member_is_down(
         (300, true, false, Some(Silent)),
         (8, true, true, Some(Silent)),
     ] {
-        let (active_epoch, is_damaged, is_disk_hung, suspicions) = Default::default();
-        let report =
-            HealthReport { active_epoch, is_damaged, is_disk_hung, is_stopping, suspicions };
+        let report = build_report(0, is_stopping);
         let silent_for = Duration::from_secs(silent_seconds);
         let health = MemberHealth { report: Some((0, report)), silent_for, ..Default::default() };
         let timeouts = Timeouts::new(&Tuning::default());
         assert_eq!(health.find_suspicion(&timeouts, is_other_down), expected, "{silent_seconds} s");
+    }
+}
+
+#[test]
+fn only_five_crashes_in_quick_succession_are_a_loop() {
+    let timeouts = Timeouts::new(&Tuning::default());
+    for (restart_count, interval_seconds, is_announced, expected) in [
+        (4, 1, false, None),
+        (5, 59, false, Some(CrashLoop)),
+        (20, 60, false, None),
+        (20, 1, true, None),
+    ] {
+        let mut health = MemberHealth::default();
+        for process_id in 0..=restart_count {
+            health.extend_stability(Duration::from_secs(interval_seconds), &timeouts);
+            health.record_report(build_report(process_id, false), 0);
+            health.record_report(build_report(process_id, is_announced), 0);
+        }
+        assert_eq!(health.find_suspicion(&timeouts, false), expected, "{interval_seconds} s apart");
+    }
+}
+
+#[test]
+fn a_slow_successor_of_a_slow_member_stays_for_an_hour() {
+    for (reason, age_minutes, is_allowed) in [(Slow, 60, false), (Slow, 61, true), (Silent, 2, true)] {
+        let decisions = vec![build_decision(20, 1, reason, age_minutes * MINUTE_MS)];
+        let result = Case { decisions, ..Case::new(&[(1, Slow)]) }.choose_replacement();
+        assert_eq!(result, if is_allowed { Ok(Some((1, 6, Slow))) } else { Err(NoSpare) });
     }
 }

@@ -28,9 +28,11 @@ pub(super) struct Spare {
     /// The template for the voter. It holds no checkpoint.
     startup: Startup,
     ready_since: Option<Duration>,
-    /// The moving averages of the round trip to the fastest voter, and of a probe's sync.
+    /// The moving averages of the round trip to the fastest voter, of a probe's sync, and of the wait for
+    /// a CPU in one heartbeat interval.
     round_trip: Duration,
     sync_delay: Duration,
+    cpu_wait: Duration,
     probed_at: Duration,
     /// The sequence number of the unsynced probe, and its tick.
     disk_probe: Option<(u64, u64)>,
@@ -63,6 +65,7 @@ impl Follower {
             ready_since: None,
             round_trip: Duration::ZERO,
             sync_delay: Duration::ZERO,
+            cpu_wait: Duration::ZERO,
             probed_at: Duration::ZERO,
             disk_probe: None,
             truncation_sequence: None,
@@ -100,12 +103,18 @@ impl Follower {
         spare.ready_since =
             (is_usable && has_leases).then(|| spare.ready_since.unwrap_or(self.now));
         let ready_ms = spare.ready_since.map(|since| (self.now - since).as_millis() as u64);
-        let delay_micros = spare.round_trip.max(spare.sync_delay).as_micros() as u64;
+        let delay_micros = spare.round_trip.max(spare.sync_delay).max(spare.cpu_wait).as_micros() as u64;
         is_usable.then(|| LearnerMessage::Spare {
             identity: spare.identity.clone().into(),
             ready_ms,
             delay_micros,
         })
+    }
+
+    pub(crate) fn record_cpu_wait(&mut self, cpu_wait: Duration) {
+        if let Some(spare) = &mut self.spare {
+            spare.cpu_wait = (spare.cpu_wait * 127 + cpu_wait) / 128;
+        }
     }
 
     pub(crate) fn handle_wal_synced(&mut self, sequence: u64) {

@@ -22,7 +22,7 @@ pub struct ReadySpare {
     pub identity: Signed<Identity>,
     /// For how long it has been ready.
     pub ready_for: Duration,
-    /// The longer of its recent round trip to the members and its disk's sync.
+    /// The longest of its recent round trip to the members, its disk's sync and its wait for a CPU.
     pub delay: Duration,
 }
 
