@@ -301,8 +301,12 @@ impl ClusterDirectory {
         }
         self.release_holds(next, next.version, 0..next.cells.len(), timeout)?;
         self.rename_next_manifest()?;
-        // A new cell lacks the removals, the gateways and the empty spares.
-        self.synchronize_cells(timeout).map(drop)
+        // A new cell lacks the removals, the gateways and the empty spares. It could not heal without
+        // those, so the command waits for a cell that one survey has missed.
+        for cell_index in self.synchronize_cells(timeout)? {
+            self.synchronize_cell(&self.survey_cell(cell_index)?, cell_index, timeout)?;
+        }
+        Ok(())
     }
 
     /// Gives `manifest` to the cells, and to the clients and the stopped members in this directory. A
