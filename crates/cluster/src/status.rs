@@ -560,7 +560,8 @@ mod tests {
                 details: StatusDetails { host: Some(host_status), ..StatusDetails::default() },
             };
             let answer = Some(Ok(status));
-            let report = cluster.build_report(&manifest, &HostList::default(), &host, answer).unwrap();
+            let report =
+                cluster.build_report(&manifest, &HostList::default(), &host, answer).unwrap();
             assert_eq!(report.state, expected, "node {node} as {state}");
             assert_eq!(count_active(&report.replicas), usize::from(expected == NodeState::Active));
         }

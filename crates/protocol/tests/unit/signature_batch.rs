@@ -60,8 +60,7 @@ fn every_flipped_bit_and_an_unreduced_response_fail() {
     }
     let (mut entries, mut carry) = (sign_numbers(2), 1);
     for (byte, addend) in entries[1].2.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
-        [*byte, carry] =
-            (u16::from(*byte) + u16::from(addend) + u16::from(carry)).to_le_bytes();
+        [*byte, carry] = (u16::from(*byte) + u16::from(addend) + u16::from(carry)).to_le_bytes();
     }
     assert!(!is_valid(&entries));
 }
@@ -83,8 +82,7 @@ fn commitment_with_torsion_has_one_result_in_every_batch() {
         let commitment = (ED25519_BASEPOINT_POINT + torsion).compress().0;
         let hash = Sha512::digest([&commitment, &key.0, &Number(0).to_message()[..]].concat());
         let response = Scalar::ONE + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
-        let signature =
-            Signature([commitment, response.to_bytes()].concat().try_into().unwrap());
+        let signature = Signature([commitment, response.to_bytes()].concat().try_into().unwrap());
         assert!(is_valid(&[sign_numbers(count), vec![(key, Number(0), signature)]].concat()));
     }
 }

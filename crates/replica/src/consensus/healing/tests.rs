@@ -230,7 +230,9 @@ fn only_five_crashes_in_quick_succession_are_a_loop() {
 
 #[test]
 fn a_slow_successor_of_a_slow_member_stays_for_an_hour() {
-    for (reason, age_minutes, is_allowed) in [(Slow, 60, false), (Slow, 61, true), (Silent, 2, true)] {
+    for (reason, age_minutes, is_allowed) in
+        [(Slow, 60, false), (Slow, 61, true), (Silent, 2, true)]
+    {
         let decisions = vec![build_decision(20, 1, reason, age_minutes * MINUTE_MS)];
         let result = Case { decisions, ..Case::new(&[(1, Slow)]) }.choose_replacement();
         assert_eq!(result, if is_allowed { Ok(Some((1, 6, Slow))) } else { Err(NoSpare) });

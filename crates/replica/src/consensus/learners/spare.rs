@@ -103,7 +103,8 @@ impl Follower {
         spare.ready_since =
             (is_usable && has_leases).then(|| spare.ready_since.unwrap_or(self.now));
         let ready_ms = spare.ready_since.map(|since| (self.now - since).as_millis() as u64);
-        let delay_micros = spare.round_trip.max(spare.sync_delay).max(spare.cpu_wait).as_micros() as u64;
+        let delay_micros =
+            spare.round_trip.max(spare.sync_delay).max(spare.cpu_wait).as_micros() as u64;
         is_usable.then(|| LearnerMessage::Spare {
             identity: spare.identity.clone().into(),
             ready_ms,
