@@ -45,7 +45,6 @@ impl ClusterDirectory {
             let node = reports.iter().find(is_behind);
             Ok(node.map(|node| format!("node {} has not adopted the format version", node.id)))
         })?;
-        self.complete_index(&self.create_admin_client(&manifest, timeout)?)?;
         if !manifest.is_chained {
             self.start_chains(&manifest, timeout)?;
         }

@@ -162,6 +162,19 @@ impl WriteBody {
         })
     }
 
+    /// Returns the document in whose history this write's leaf is.
+    pub fn find_document(&self) -> Option<&Identifier> {
+        match self {
+            Self::Document { document, .. } => Some(document),
+            Self::Index(write) => match &**write {
+                IndexWrite::ConfirmParent(child)
+                | IndexWrite::ConfirmAbsent(Edge::Child { child, .. }) => Some(child),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
     /// Returns the group or the account that this changes.
     pub fn to_principal(&self) -> Option<Principal> {
         match self {

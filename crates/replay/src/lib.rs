@@ -3,6 +3,8 @@
 
 mod archive;
 mod checkpoint;
+mod index_summary;
+mod listing_indexes;
 mod node_reports;
 mod report;
 mod reverse_index;
@@ -90,6 +92,7 @@ pub async fn audit_ledger(
     let mut waiting = heads.heads().to_vec();
     waiting.sort_by_key(|head| head.size);
     let (mut tasks, mut report, mut failure) = (JoinSet::new(), AuditReport::default(), None);
+    let mut summaries = Vec::new();
     loop {
         while failure.is_none()
             && tasks.len() < context.options.thread_count.get()
@@ -100,7 +103,10 @@ pub async fn audit_ledger(
         }
         let Some(joined) = tasks.join_next().await else { break };
         match joined.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) {
-            Ok(shard) => report.shards.push(shard),
+            Ok((shard, summary)) => {
+                summaries.push((shard.head, summary));
+                report.shards.push(shard);
+            }
             Err(ShardError::Finding(finding)) => report.findings.push(finding),
             Err(ShardError::Failure(error)) => {
                 failure = failure.filter(|_| !error.is_verification_failure()).or(Some(error));
@@ -109,9 +115,15 @@ pub async fn audit_ledger(
     }
     // A shard with a finding may be unable to prove its state.
     if failure.is_none() && report.findings.is_empty() {
-        match reverse_index::find_unindexed_members(&context.client).await {
-            Ok(findings) => report.findings = findings,
-            Err(error) => failure = Some(error.into()),
+        let results = [
+            listing_indexes::find_unindexed_documents(&context.client, summaries).await,
+            reverse_index::find_unindexed_members(&context.client).await,
+        ];
+        for result in results {
+            match result {
+                Ok(findings) => report.findings.extend(findings),
+                Err(error) => failure = Some(error.into()),
+            }
         }
     }
     report.shards.sort_by_key(|shard| shard.head.shard);

@@ -69,6 +69,10 @@ pub enum FindingKind {
     InvalidHead,
     /// A complete reverse index lacks the record of a member that this leaf has added.
     UnindexedMember,
+    /// A complete grant index lacks entries.
+    UnindexedGrant,
+    /// A complete reverse index lacks the record of this leaf's document on its parent.
+    UnindexedChild,
 }
 
 /// Why an audit has no result.

@@ -17,6 +17,7 @@ use freshledger_storage::state::StateStore;
 
 use crate::archive::ArchiveCoverage;
 use crate::checkpoint::{ArchivePosition, Checkpoint, StoredCheckpoint};
+use crate::index_summary::IndexSummary;
 use crate::report::ShardError;
 use crate::window::restore_machine;
 use crate::{Context, Finding, FindingKind, VerifiedShard, get_shard_directory, remove_checkpoint};
@@ -42,7 +43,7 @@ pub(super) struct ShardReplay<'a> {
 pub(super) fn audit_shard(
     context: &Context,
     target: &CertifiedHead,
-) -> Result<VerifiedShard, ShardError> {
+) -> Result<(VerifiedShard, IndexSummary), ShardError> {
     match resume_shard(context, target) {
         Err(ShardError::Failure(error)) if error.is_corrupt_checkpoint() => {
             remove_checkpoint(&context.options.state_directory, target.shard)?;
@@ -52,7 +53,10 @@ pub(super) fn audit_shard(
     }
 }
 
-fn resume_shard(context: &Context, target: &CertifiedHead) -> Result<VerifiedShard, ShardError> {
+fn resume_shard(
+    context: &Context,
+    target: &CertifiedHead,
+) -> Result<(VerifiedShard, IndexSummary), ShardError> {
     let manifest = target.manifest();
     let config = StateMachineConfig {
         root_key: *manifest.root_key(),
@@ -79,7 +83,7 @@ fn resume_shard(context: &Context, target: &CertifiedHead) -> Result<VerifiedSha
             }
         };
     if head == *target.head() && context.options.archive.is_none() {
-        return Ok(build_result(ArchiveCoverage::default()));
+        return Ok((build_result(ArchiveCoverage::default()), IndexSummary::new(&state)?));
     }
     let version = ShardVersion::load(RaftPosition::default(), head, state)?;
     let mut replay = ShardReplay {
@@ -98,7 +102,7 @@ fn resume_shard(context: &Context, target: &CertifiedHead) -> Result<VerifiedSha
     replay.replay_from_nodes()?;
     compare_heads(&replay.machine.version().head, target)?;
     replay.save_checkpoint()?;
-    Ok(build_result(coverage))
+    Ok((build_result(coverage), IndexSummary::new(&replay.machine.version().state)?))
 }
 
 fn open_store(

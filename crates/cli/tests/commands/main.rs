@@ -56,6 +56,7 @@ mod late_exit;
 mod late_writes;
 mod learner_history;
 mod learners;
+mod listing_indexes;
 mod listings;
 mod lost_activation;
 mod lost_disks;

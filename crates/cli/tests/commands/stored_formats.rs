@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 
 use crate::fixtures::{Fixtures, pack_cluster, start_cluster};
 use crate::late_writes::assert_expired_grant_is_rejected;
+use crate::listing_indexes::count_indexed_grants;
 use crate::raw_connection::{NODE, RawConnection, fetch_node_metric};
 use crate::reconcile_principals::count_leaf_reads;
 use crate::storage::{get_archived_path, get_data_directory};
@@ -125,7 +126,11 @@ fn check_upgrade(cluster: &TestCluster) {
         wait_until(|| fetch_node_metric(cluster, node, "format_version") == expected);
     }
     tokio::runtime::Runtime::new().unwrap().block_on(assert_expired_grant_is_rejected(cluster));
+    // The audit compares the backfill with every grant and parent of the fixture.
     cluster.run_script("grant plan user:erin viewer; audit --state audit");
+    let count_grants =
+        async { count_indexed_grants(&cluster.open_client().await, "user:erin").await };
+    assert_eq!(tokio::runtime::Runtime::new().unwrap().block_on(count_grants), 1);
 }
 
 /// Compares JSON values, and allows objects to gain fields.

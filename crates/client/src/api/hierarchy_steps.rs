@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use freshledger_protocol::{Identifier, Outcome, Rejection, ShardId, WriteBody};
+use freshledger_protocol::{Edge, Identifier, Outcome, Rejection, ShardId, WriteBody};
 use freshledger_verifier::PendingWrite;
 use futures_util::future::{OptionFuture, join, join_all};
 
 use super::departures::WrittenDeparture;
-use super::move_guard::{DeletionPolicy, GuardedMoves, MoveGuard, find_guarded_move};
-use super::reverse_index::{KnownSizes, SharedRecords, changes_member};
+use super::move_guard::{
+    DeletionPolicy, GuardedMoves, MoveGuard, find_deleted_document, find_guarded_move,
+};
+use super::reverse_index::{KnownSizes, SharedRecords, adds_edge, changes_member};
 use super::write_base::Base;
 use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
 use crate::Error;
@@ -44,7 +46,9 @@ pub(super) struct HierarchySteps<'s> {
     /// The index and the document of each write that departure records have rejected, and whether it
     /// is a move.
     blocked_writes: Vec<(usize, Identifier, bool)>,
-    /// From before the present attempt, if that removes a member.
+    /// The link that each move of the present attempt replaces, by its index.
+    left_links: BTreeMap<usize, Edge>,
+    /// From before the present attempt, if that removes an edge.
     known_sizes: Option<KnownSizes>,
 }
 
@@ -71,13 +75,14 @@ impl<'s> HierarchySteps<'s> {
             departed_size: None,
             obsolete_departures: Vec::new(),
             blocked_writes: Vec::new(),
+            left_links: BTreeMap::new(),
             known_sizes: None,
         }
     }
 
     /// Returns whether `chunk` needs [`Self::prepare_attempt`].
     pub(super) fn is_needed(&self, chunk: &[PendingWrite]) -> bool {
-        self.move_guard.is_needed(chunk) || chunk.iter().any(|it| changes_member(it.body(), true))
+        self.move_guard.is_needed(chunk) || chunk.iter().any(|it| adds_edge(it.body()))
     }
 
     /// Chooses the base of `chunk`, writes its records, and keeps the writes that may be attempted now.
@@ -97,7 +102,8 @@ impl<'s> HierarchySteps<'s> {
         });
         let (index, moves) =
             join(build_sender().prove_index(self.shard), OptionFuture::from(guard)).await;
-        let GuardedMoves { mut errors, size, departures } = moves.unwrap_or_default();
+        let GuardedMoves { mut errors, size, departures, left_links } = moves.unwrap_or_default();
+        self.left_links = left_links;
         let sender = build_sender();
         // A later base could follow another move of a document, or the begin of a backfill.
         let index_size = index.as_ref().ok().and_then(|index| index.size);
@@ -155,7 +161,8 @@ impl<'s> HierarchySteps<'s> {
 
     /// Must precede the attempt of `chunk`.
     pub(super) fn record_attempt(&mut self, sender: WritePipeline<'_>, chunk: &[PendingWrite]) {
-        let has_removal = chunk.iter().any(|pending| changes_member(pending.body(), false));
+        let has_removal = !self.left_links.is_empty()
+            || chunk.iter().any(|pending| changes_member(pending.body(), false));
         self.known_sizes = has_removal.then(|| KnownSizes::new(sender.context.state));
     }
 
@@ -167,7 +174,11 @@ impl<'s> HierarchySteps<'s> {
         proof: &ProofResult,
     ) {
         let departures = self.departures.remove(&pending.index());
+        let left_link = self.left_links.remove(&pending.index());
         let Some(receipt) = find_receipt(proof) else { return };
+        if receipt.outcome == Outcome::Changed {
+            self.queue_removed_edges(sender, pending, left_link);
+        }
         match (receipt.outcome, pending.body()) {
             (
                 Outcome::Rejected(Rejection::HasDepartures),
@@ -182,15 +193,28 @@ impl<'s> HierarchySteps<'s> {
                 *self.stale_counts.entry(pending.index()).or_default() += 1;
             }
             (Outcome::Rejected(_), _) => {}
-            (Outcome::Changed, WriteBody::Group { .. }) if let Some(sizes) = &self.known_sizes => {
-                if sizes.queue_removal(sender.context.state, pending) {
-                    _ = self.shared.prune_shard.set(self.shard);
-                }
-            }
             // An earlier call may have applied the write, and another move may rely on a renewed record.
             _ if !pending.needs_base()
                 && self.departed_size.is_none_or(|size| receipt.leaf_index < size) => {}
             _ => self.obsolete_departures.extend(departures.into_iter().flatten()),
+        }
+    }
+
+    fn queue_removed_edges(
+        &self,
+        sender: WritePipeline<'_>,
+        pending: &PendingWrite,
+        left_link: Option<Edge>,
+    ) {
+        let state = sender.context.state;
+        let is_due = match (find_deleted_document(pending.body()), &self.known_sizes) {
+            (Some(document), _) => state.removed_edges.lock().queue_deletion(document),
+            (None, sizes) => {
+                sizes.as_ref().is_some_and(|it| it.queue_removal(state, pending, left_link))
+            }
+        };
+        if is_due {
+            _ = self.shared.prune_shard.set(self.shard);
         }
     }
 

@@ -6,6 +6,8 @@ mod check_budget;
 mod checks;
 mod deletion_order;
 mod departures;
+mod document_backfill;
+mod entry_pages;
 mod entry_sorter;
 mod follow_ups;
 mod forks;

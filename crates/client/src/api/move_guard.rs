@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::{
-    Assignment, Identifier, InputError, ObjectKey, ObjectStatus, ShardId, WriteBody,
+    Assignment, Edge, Identifier, InputError, ObjectKey, ObjectStatus, ShardId, WriteBody,
 };
 use freshledger_verifier::PendingWrite;
 
@@ -43,6 +43,8 @@ pub(super) struct GuardedMoves {
     pub(super) size: Option<u64>,
     /// The records that they need, by their indexes.
     pub(super) departures: BTreeMap<usize, Departure>,
+    /// The links to the parents that they leave, by their indexes.
+    pub(super) left_links: BTreeMap<usize, Edge>,
 }
 
 enum MoveDecision {
@@ -94,6 +96,9 @@ impl MoveGuard {
                 }
                 true
             });
+            let find_link =
+                |it: &PendingWrite| Some((it.index(), find_left_link(&headers, it.body())?));
+            let left_links = chunk.iter().filter_map(find_link).collect();
             for (id, header) in headers {
                 match header {
                     Ok(header) if header.status() == ObjectStatus::Deleted => {
@@ -109,7 +114,7 @@ impl MoveGuard {
             }
             // The other reads have aged while a failed one was awaited.
             if is_confirmed && cell_errors.len() == error_count {
-                return GuardedMoves { errors, size, departures };
+                return GuardedMoves { errors, size, departures, left_links };
             }
         }
     }
@@ -174,6 +179,14 @@ impl CallContext<'_> {
 /// Returns the move in `body`, unless the same write deletes its document.
 pub(super) fn find_guarded_move(body: &WriteBody) -> Option<(&Identifier, Option<&Identifier>)> {
     find_move(body).filter(|_| find_deleted_document(body).is_none())
+}
+
+/// Returns the link in `headers` that the move in `body` replaces.
+fn find_left_link(headers: &AncestorHeaders, body: &WriteBody) -> Option<Edge> {
+    let (child, new_parent) = find_guarded_move(body)?;
+    let parent = &headers[child].as_ref().ok()?.parent()?.document;
+    (new_parent != Some(parent))
+        .then(|| Edge::Child { child: child.clone(), parent: parent.clone() })
 }
 
 /// Returns the document that `body` deletes.

@@ -1,6 +1,7 @@
-//! Writes the reverse record of a membership before its addition, and prunes it after its removal.
+//! Writes the reverse record of a membership or of a link to a parent before its addition, and prunes it
+//! after its removal.
 //!
-//! A prune names a size of the member's shard, and removes a record that was written below it. That size
+//! A prune names a size of the record's shard, and removes a record that was written below it. That size
 //! was seen before a removal or a confirmation of the edge was sent. Whoever wrote such a record had
 //! chosen its base before, so its addition either precedes that leaf or is rejected (R7).
 
@@ -12,18 +13,22 @@ use std::task::Poll;
 use std::time::Duration;
 
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
-use freshledger_protocol::{Assignment, Edge, IndexWrite, Principal, ShardId, WriteBody};
+use freshledger_protocol::{
+    Assignment, Edge, EntryPosition, Identifier, IndexWrite, ObjectKey, Principal, Read, Rejection,
+    ShardId, WriteBody,
+};
 use freshledger_verifier::PendingWrite;
-use futures_util::future::{Either, join_all, select};
+use futures_util::future::{Either, join, join_all, select};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::move_guard::find_guarded_move;
 use super::write_pipeline::WritePipeline;
 use crate::state::ClientState;
 use crate::{Error, Unavailable};
 
-/// A client prunes the records of accounts once it has removed this many, so few removals wait for that.
+/// A client prunes the records of accounts and children once it has removed this many, so few removals wait for that.
 const PRUNE_BATCH_LENGTH: usize = 256;
 
 /// The removed edges whose records a client has yet to prune.
@@ -31,8 +36,22 @@ const PRUNE_BATCH_LENGTH: usize = 256;
 pub(crate) struct RemovedEdges {
     /// The version of the manifest under which the sizes were seen. A restore can lower them.
     manifest_version: u64,
-    /// Each edge, with any size of its member's shard that was seen before its removal was sent.
+    /// Each edge, with any size of its record's shard that was seen before its removal was sent.
     edges: Vec<(Edge, Option<u64>)>,
+    /// Each may have had a parent.
+    deleted_documents: Vec<Identifier>,
+}
+
+impl RemovedEdges {
+    /// Queues the link that `document` had when it was deleted. Returns whether the queue is due.
+    pub(super) fn queue_deletion(&mut self, document: &Identifier) -> bool {
+        self.deleted_documents.push(document.clone());
+        self.is_full()
+    }
+
+    fn is_full(&self) -> bool {
+        self.edges.len() + self.deleted_documents.len() >= PRUNE_BATCH_LENGTH
+    }
 }
 
 /// The edges of one shard's chunk, and the channel for the result of their records.
@@ -61,9 +80,14 @@ impl KnownSizes {
         Self { manifest_version: tracker.manifest().version, sizes }
     }
 
-    /// Queues the edges that `removal` has removed. It was sent after these sizes were seen.
-    /// Returns whether the queue is due.
-    pub(super) fn queue_removal(&self, state: &ClientState, removal: &PendingWrite) -> bool {
+    /// Queues the members that `removal` has removed, and any `left_link` to a document's old parent. It
+    /// was sent after these sizes were seen. Returns whether the queue is due.
+    pub(super) fn queue_removal(
+        &self,
+        state: &ClientState,
+        removal: &PendingWrite,
+        left_link: Option<Edge>,
+    ) -> bool {
         let mut queue = state.removed_edges.lock();
         if std::mem::replace(&mut queue.manifest_version, self.manifest_version)
             != self.manifest_version
@@ -71,7 +95,7 @@ impl KnownSizes {
             queue.edges.iter_mut().for_each(|(_, size)| *size = None);
         }
         let mut has_subgroup = false;
-        for edge in list_edges(removal.body(), false) {
+        for edge in list_edges(removal.body(), false).into_iter().chain(left_link) {
             // A write whose identity the caller chose may have been applied by an earlier call.
             let size = self.sizes[usize::from(edge.compute_reverse_shard(state.shard_count).0)]
                 .filter(|_| removal.needs_base());
@@ -79,8 +103,13 @@ impl KnownSizes {
             has_subgroup |= matches!(edge, Edge::Member { member: Principal::Group(_), .. });
             queue.edges.push((edge, size));
         }
-        has_subgroup || queue.edges.len() >= PRUNE_BATCH_LENGTH
+        has_subgroup || queue.is_full()
     }
+}
+
+/// Returns whether `body` may need a reverse record.
+pub(super) fn adds_edge(body: &WriteBody) -> bool {
+    changes_member(body, true) || matches!(find_guarded_move(body), Some((_, Some(_))))
 }
 
 /// Returns whether `body` has a change that adds a member if `is_added`, or else one that removes one.
@@ -90,8 +119,12 @@ pub(super) fn changes_member(body: &WriteBody, is_added: bool) -> bool {
     matches!(body, WriteBody::Group { .. }) && body.list_assignments().any(is_selected)
 }
 
-/// Lists the edges whose last change in `body` is an addition if `is_added`, or else a removal.
+/// Lists the edges whose last change in `body` is an addition if `is_added`, or else a removal. A move
+/// does not name the link that it removes.
 pub(super) fn list_edges(body: &WriteBody, is_added: bool) -> Vec<Edge> {
+    if let Some((child, Some(parent))) = find_guarded_move(body).filter(|_| is_added) {
+        return vec![Edge::Child { child: child.clone(), parent: parent.clone() }];
+    }
     let WriteBody::Group { group, .. } = body else { return Vec::new() };
     let mut members = BTreeSet::new();
     let edges = body.list_assignments().rev().filter_map(|assignment| match assignment {
@@ -124,7 +157,7 @@ pub(super) fn divide_by_shard<T>(
 }
 
 impl WritePipeline<'_> {
-    /// Writes the records of the members that `chunk` adds, whose base must be chosen already. Returns
+    /// Writes the records of the edges that `chunk` adds, whose base must be chosen already. Returns
     /// the index and the error of each write that lacks one. A cell of `cell_errors` gets no write.
     pub(super) async fn add_reverse_records(
         self,
@@ -212,7 +245,14 @@ impl WritePipeline<'_> {
                 Some(size) if is_current => itertools::Either::Left((edge, size)),
                 _ => itertools::Either::Right(edge),
             });
-        bounded.extend(pruner.confirm_absences(unbounded).await);
+        let (confirmed, deleted) = join(
+            pruner.confirm_absences(unbounded),
+            pruner.read_former_links(queue.deleted_documents),
+        )
+        .await;
+        // A deletion is final, so no later move relies on its record.
+        bounded
+            .extend(confirmed.into_iter().chain(deleted.into_iter().map(|edge| (edge, u64::MAX))));
         let edges =
             bounded.into_iter().filter_map(|(edge, size)| Some((edge, size.checked_sub(1)?)));
         let lists = divide_by_shard(edges, |(edge, _)| edge, state.shard_count).into_iter();
@@ -220,16 +260,33 @@ impl WritePipeline<'_> {
         pruner.send_index_writes(writes).await;
     }
 
-    /// Returns each of `edges` that is confirmed as absent, with a size of its member's shard from before.
+    /// Returns the link that each of the deleted `documents` had, unless its read fails.
+    async fn read_former_links(self, documents: Vec<Identifier>) -> Vec<Edge> {
+        let reads = Vec::from_iter(documents.iter().map(|document| Read::Entry {
+            object: ObjectKey::for_document(document),
+            position: EntryPosition::FORMER_PARENT,
+        }));
+        let results = documents.into_iter().zip(self.context.read_many(&reads).await);
+        let links = results.filter_map(|(child, result)| {
+            match result.ok()?.into_entries().pop()?.principal {
+                Principal::Group(parent) => Some(Edge::Child { child, parent }),
+                _ => None,
+            }
+        });
+        links.collect()
+    }
+
+    /// Returns each of `edges` that is confirmed as absent, with a size of its record's shard from before.
     async fn confirm_absences(self, edges: Vec<Edge>) -> Vec<(Edge, u64)> {
         let lists = divide_by_shard(edges, |edge| edge, self.context.state.shard_count);
         let confirmations = lists.into_iter().map(|(shard, edges)| async move {
             let (size, _) = self.context.get_base_size(shard, Duration::ZERO).await.ok()?;
             let writes = Vec::from_iter(edges.iter().cloned().map(IndexWrite::ConfirmAbsent));
             let results = self.send_index_writes(writes).await.into_iter().zip(edges);
-            Some(Vec::from_iter(
-                results.filter_map(|(result, edge)| result.ok().map(|_| (edge, size))),
-            ))
+            let absent = results.filter(|(result, _)| {
+                matches!(result, Ok(_) | Err(Error::Rejected(Rejection::DocumentDeleted)))
+            });
+            Some(Vec::from_iter(absent.map(|(_, edge)| (edge, size))))
         });
         join_all(confirmations).await.into_iter().flatten().flatten().collect()
     }

@@ -15,6 +15,7 @@ mod harness;
 mod heads;
 #[path = "../mock/ledger.rs"]
 mod ledger;
+mod listing_indexes;
 mod node_changes;
 mod pings;
 mod relays;

@@ -37,7 +37,7 @@ fn find_group_index(shard: u8) -> usize {
         .unwrap()
 }
 
-fn run_call<T: 'static>(
+pub(crate) fn run_call<T: 'static>(
     harness: &mut Harness,
     call: impl AsyncFnOnce(freshledger_client::Client) -> T + 'static,
 ) -> T {
@@ -46,7 +46,7 @@ fn run_call<T: 'static>(
     result.take().unwrap()
 }
 
-fn write_all(harness: &mut Harness, bodies: impl IntoIterator<Item = WriteBody>) {
+pub(crate) fn write_all(harness: &mut Harness, bodies: impl IntoIterator<Item = WriteBody>) {
     let results = run_writes(harness, bodies.into_iter().collect());
     assert!(results.iter().all(Result::is_ok), "{results:?}");
 }
@@ -67,7 +67,10 @@ fn list_records(
 }
 
 /// Answers requests up to the first with a write that `is_selected`, and returns that one.
-fn wait_for_write(harness: &mut Harness, is_selected: impl Fn(&WriteBody) -> bool) -> Received {
+pub(crate) fn wait_for_write(
+    harness: &mut Harness,
+    is_selected: impl Fn(&WriteBody) -> bool,
+) -> Received {
     loop {
         let request = harness.requests.pop_front().expect("the call sends such a write");
         let mut writes = request.list_shard_requests().iter().flat_map(|it| &it.writes);
@@ -78,17 +81,17 @@ fn wait_for_write(harness: &mut Harness, is_selected: impl Fn(&WriteBody) -> boo
     }
 }
 
-fn is_prune(body: &WriteBody) -> bool {
+pub(crate) fn is_prune(body: &WriteBody) -> bool {
     matches!(body, WriteBody::Index(write) if matches!(**write, IndexWrite::PruneReverse { .. }))
 }
 
-fn create_old_cluster(format_version: FormatVersion) -> Harness {
+pub(crate) fn create_old_cluster(format_version: FormatVersion) -> Harness {
     let mut harness = Harness::with_admin_credential(0);
     harness.ledger = harness.ledger.to_empty(format_version);
     harness
 }
 
-fn activate_format(harness: &mut Harness) {
+pub(crate) fn activate_format(harness: &mut Harness) {
     for version in FormatVersion::ACTIVATION_STEPS {
         harness.ledger.shards.iter_mut().for_each(|shard| shard.format_version = version);
         (0..3).for_each(|it| {
@@ -98,7 +101,7 @@ fn activate_format(harness: &mut Harness) {
 }
 
 /// Runs up to `step_count` steps from `position`. Returns the next position, unless the index is complete.
-fn run_backfill(
+pub(crate) fn run_backfill(
     harness: &mut Harness,
     position: Option<BackfillPosition>,
     step_count: usize,
@@ -112,9 +115,9 @@ fn run_backfill(
     })
 }
 
-fn is_index_complete(harness: &mut Harness) -> bool {
+pub(crate) fn is_index_complete(harness: &mut Harness) -> bool {
     let states = run_call(harness, async |client| client.read_index_states().await.unwrap());
-    states.iter().all(|state| state.is_some_and(|state| state.is_complete))
+    states.iter().all(|state| state.is_some_and(|state| state.supports_listings()))
 }
 
 #[test]

@@ -1,15 +1,17 @@
-//! Keeps the invariant of the reverse index in a restore: while a membership exists, so does its record.
+//! Keeps the invariant of the reverse index in a restore: while an edge exists, so does its record.
 //!
 //! A membership at a group's head had its record before that head was fetched. So the record is at the
 //! member's head, or was written in the [cut](super::cut), or was pruned before the member's head. In
 //! the last case the removal is in the cut, and the restore repeats it. So a restore that also repeats
-//! the cut's additions of records keeps the invariant.
+//! the cut's additions of records keeps the invariant. The same holds for a link to a parent, except that
+//! the restore replaces a move of the cut by one of its own, which needs a new record.
 //!
 //! That argument needs a cut of every shard, during which no activation or backfill began or ended.
 //! After any other restore the index is incomplete, so that no denial rests on it until the next backfill.
 
+use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
-    FormatVersion, IndexWrite, Leaf, LeafContent, Outcome, ShardId, WriteBody,
+    Assignment, Edge, FormatVersion, IndexWrite, Leaf, LeafContent, Outcome, ShardId, WriteBody,
 };
 
 use super::VerifiedBackup;
@@ -31,6 +33,29 @@ fn changes_index_state(leaf: &Leaf) -> bool {
         }
         body => matches!(body, Some(WriteBody::ActivateFormat { .. })),
     }
+}
+
+/// Lists the writes of the records that `moves` need on `shard`.
+pub(super) fn list_child_writes(
+    moves: &[WriteBody],
+    shard: ShardId,
+    shard_count: u8,
+) -> Vec<WriteBody> {
+    let edges = moves.iter().filter_map(|body| match body.list_assignments().next()? {
+        Assignment::Parent(Some(parent), _) => Some(Edge::Child {
+            child: body.find_document()?.clone(),
+            parent: parent.document.clone(),
+        }),
+        _ => None,
+    });
+    let edges =
+        Vec::from_iter(edges.filter(|edge| edge.compute_reverse_shard(shard_count) == shard));
+    let build_write = |edges: &[Edge]| IndexWrite::AddReverse {
+        shard,
+        edges: edges.to_vec(),
+        is_permanent: false,
+    };
+    edges.chunks(WRITE_CHANGES_MAX).map(|edges| build_write(edges).into()).collect()
 }
 
 impl VerifiedBackup<'_> {

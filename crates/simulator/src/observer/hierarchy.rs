@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use freshledger_protocol::{
-    Edge, FormatVersion, Identifier, IndexWrite, ObjectKey, ObjectStatus, Outcome, Principal,
-    Rejection, ShardId, WriteBody,
+    Edge, FormatVersion, Identifier, IndexScope, IndexWrite, ObjectKey, ObjectStatus, Outcome,
+    Principal, Rejection, ShardId, WriteBody,
 };
 
 use super::history::ShardHistory;
@@ -157,6 +157,14 @@ fn has_edge(object: &Object, edge: &Edge) -> bool {
     }
 }
 
+fn find_link(document: &Identifier, object: &Object) -> Option<Edge> {
+    Some(Edge::Child { child: document.clone(), parent: object.parent.clone()? })
+}
+
+fn is_in_scope(edge: &Edge, scope: IndexScope) -> bool {
+    scope == IndexScope::All || matches!(edge, Edge::Member { .. })
+}
+
 fn list_added_members<'a>(old: &'a Object, new: &'a Object) -> impl Iterator<Item = &'a Principal> {
     let entries = new.entries.iter().filter(|(position, it)| old.entries.get(position) != Some(it));
     entries.map(|(_, entry)| &entry.principal)
@@ -209,7 +217,7 @@ impl Observer {
         let begin_size = history.find_base_size_min().unwrap_or(history.size());
         let mut writes = self.shards.iter().flat_map(ShardHistory::iter_index_writes);
         (begin_size..=history.size()).all(|size| has_edge(history.find_object(&key, size), edge))
-            && !writes.any(|(_, write)| matches!(write, IndexWrite::Complete { .. }))
+            && !writes.any(|(_, write)| matches!(write, IndexWrite::Complete { scope, .. } if is_in_scope(edge, *scope)))
     }
 
     /// Checks the records after the newest leaf of `shard`, unless a recovery has lost any leaves.
@@ -237,7 +245,7 @@ impl Observer {
                         || self.reaches_deletion(Some(document)),
                     "{write:?} has revived its document"
                 );
-                Ok(())
+                find_link(document, new).map_or(Ok(()), |edge| self.check_edge(&edge))
             }
             WriteBody::Index(write) => match &**write {
                 IndexWrite::PruneReverse { edges, .. } => {
@@ -246,8 +254,10 @@ impl Observer {
                         .filter(|it| !self.awaits_backfill(it))
                         .try_for_each(|it| self.check_edge(it))
                 }
-                IndexWrite::Complete { .. } => {
-                    self.list_edges().iter().try_for_each(|it| self.check_edge(it))
+                IndexWrite::Complete { scope, .. } => {
+                    let mut edges =
+                        self.list_edges().into_iter().filter(|it| is_in_scope(it, *scope));
+                    edges.try_for_each(|it| self.check_edge(&it))
                 }
                 _ => Ok(()),
             },
@@ -260,7 +270,9 @@ impl Observer {
         let logged = self.shards.iter().flat_map(|it| &it.leaves).flat_map(|leaf| &leaf.logged);
         let mut edges = BTreeSet::new();
         for LoggedWrite { write, effect, .. } in logged {
-            if let (WriteBody::Group { group, .. }, Some(effect)) = (&write.body, effect) {
+            if let (WriteBody::Document { document, .. }, Some(effect)) = (&write.body, effect) {
+                edges.extend(find_link(document, &effect.object));
+            } else if let (WriteBody::Group { group, .. }, Some(effect)) = (&write.body, effect) {
                 let members = effect.object.entries.values().map(|entry| entry.principal.clone());
                 edges.extend(members.map(|member| Edge::Member { group: group.clone(), member }));
             }
@@ -280,7 +292,7 @@ impl Observer {
         edges.retain(|edge| {
             let mut states =
                 self.iter_states(edge.compute_object_key(), started_at, Timestamp::NEVER);
-            states.any(|(state, ..)| has_edge(state, edge))
+            matches!(edge, Edge::Member { .. }) && states.any(|(state, ..)| has_edge(state, edge))
         });
         edges.insert(edge.clone());
         // Only a cycle survives the repeated removal of the edges whose member has no members.

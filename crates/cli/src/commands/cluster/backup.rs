@@ -22,8 +22,8 @@ use crate::values::{parse_duration, parse_node_id};
 
 const LOSS_WARNING: &str = "A restore loses later writes. Before you admit users, repeat every narrowing since then: revocations of access and of \
     credentials, lower roles, earlier expiries, blocks, trash, suspensions, deletions, moves and restrictions.";
-const BACKFILL_ADVICE: &str = "A restore leaves the index of each member's groups incomplete. Run `cluster upgrade` once the nodes are up; \
-    until then, a denial beside a group with many subgroups is slow or fails.";
+const BACKFILL_ADVICE: &str = "A restore leaves the indexes incomplete. Run `cluster upgrade` once the nodes are up; \
+    until then, listings are refused, and a denial beside a group with many subgroups is slow or fails.";
 const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are from different instants. Until those narrowings are \
     repeated, it may allow what the ledger never allowed.";
 const ROLLBACK_ADVICE: &str = "were rolled back, so the backup may lack their writes since the disk snapshot that they returned to. \
