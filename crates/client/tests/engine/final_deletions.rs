@@ -286,7 +286,8 @@ fn move_takes_two_leaves_for_each_record_at_any_depth_and_leaves_none_behind() {
     let [sibling, subfolder] = [1_000, 1_001].map(build_id);
     harness.ledger.write(build_move(&sibling, Some(&chain[2])));
     harness.ledger.write(build_move(&subfolder, Some(&sibling)));
-    let moves = [(Some(&chain[1]), 1), (Some(&sibling), 5), (Some(&subfolder), 3), (None, 25)];
+    // A new parent also gets the reverse record of its child.
+    let moves = [(Some(&chain[1]), 2), (Some(&sibling), 6), (Some(&subfolder), 4), (None, 25)];
     for (parent, expected_count) in moves {
         let leaf_count = count_leaves(&harness);
         run_writes(&mut harness, vec![build_move(&chain[0], parent)]).remove(0).unwrap();
