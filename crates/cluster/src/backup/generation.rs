@@ -15,14 +15,14 @@ use std::path::Path;
 
 use freshledger_client::{HostList, TrustedManifest};
 use freshledger_protocol::{
-    Cell, Command, DocumentChange, EpochStatement, FormatVersion, Head, IndexWrite,
-    MembershipCommand, Principal, RequestId, SigningKey, Write, WriteBody,
+    Cell, Command, DocumentChange, EpochStatement, Head, IndexWrite, MembershipCommand, Principal,
+    RequestId, SigningKey, Write, WriteBody,
 };
 use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
 use freshledger_wire::MembershipChange;
 
 use super::narrowings::{ParentCycle, build_narrowing, find_change};
-use super::reverse_index::list_child_writes;
+use super::reverse_index::select_moves;
 use super::store::LogPrefix;
 use super::{VerifiedBackup, map_in_parallel};
 use crate::ClusterError;
@@ -156,12 +156,8 @@ impl Generation<'_> {
                 .iter()
                 .chain(uncertain_parents)
                 .map(|it| cycle.build_move(it.document.clone()));
-            let mut moves = Vec::from_iter(cycle.list_writes().into_iter().chain(moves));
-            if version >= FormatVersion::V5 {
-                moves.extend(list_child_writes(&moves, shard, shard_count));
-            }
-            let moves = moves.into_iter();
-            writes.extend(moves.filter(|body| body.compute_shard(shard_count) == shard));
+            let moves = cycle.list_writes().into_iter().chain(moves).collect();
+            writes.extend(select_moves(moves, shard, shard_count, version));
         }
         writes.into_iter().try_for_each(|body| append_write(builder, body))?;
         for body in shards[shard.index()].cut.leaves.iter().filter_map(find_change) {

@@ -35,12 +35,21 @@ fn changes_index_state(leaf: &Leaf) -> bool {
     }
 }
 
-/// Lists the writes of the records that `moves` need on `shard`.
-pub(super) fn list_child_writes(
-    moves: &[WriteBody],
+/// Returns those of `moves` that are on `shard`, and the writes of the records that any needs there.
+pub(super) fn select_moves(
+    mut moves: Vec<WriteBody>,
     shard: ShardId,
     shard_count: u8,
+    version: FormatVersion,
 ) -> Vec<WriteBody> {
+    if version >= FormatVersion::V5 {
+        moves.extend(list_child_writes(&moves, shard, shard_count));
+    }
+    moves.retain(|body| body.compute_shard(shard_count) == shard);
+    moves
+}
+
+fn list_child_writes(moves: &[WriteBody], shard: ShardId, shard_count: u8) -> Vec<WriteBody> {
     let edges = moves.iter().filter_map(|body| match body.list_assignments().next()? {
         Assignment::Parent(Some(parent), _) => Some(Edge::Child {
             child: body.find_document()?.clone(),
