@@ -74,7 +74,7 @@ async fn audit_reports_a_child_without_its_record_until_a_reindex() {
 #[tokio::test(flavor = "multi_thread")]
 async fn audit_reports_a_grant_without_its_entry_until_a_reindex() {
     let cluster = start_old_cluster(5);
-    let config = ClientConfig::load(&cluster.path().join("clients/admin/client.toml")).unwrap();
+    let config = ClientConfig::load(cluster.path().join("clients/admin/client.toml")).unwrap();
     let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
     let admin = Client::open(&config, options).await.unwrap();
     admin.activate_format().await.unwrap();
