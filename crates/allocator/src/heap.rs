@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::ops::Deref;
 use std::ptr::NonNull;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering, fence};
 
 use parking_lot::Mutex;
 use rlsf::{GRANULARITY, Tlsf};
@@ -26,35 +26,65 @@ type Arena = Tlsf<'static, u16, u64, 16, 64>;
 
 static ARENAS: [Mutex<Arena>; ARENA_COUNT] = [const { Mutex::new(Arena::new()) }; _];
 
-/// Immutable bytes in the heap.
+/// A block starts with its reference count.
+const COUNT_LAYOUT: Layout = Layout::new::<AtomicU32>();
+
+/// Immutable bytes in the heap, which clones share.
 pub struct HeapBytes {
-    start: NonNull<u8>,
+    block: NonNull<AtomicU32>,
     length: u16,
     arena_index: u8,
 }
 
-// SAFETY: it owns its block, which never changes, and frees it under the arena's lock.
+// SAFETY: the bytes never change, the count is atomic, and the last owner frees the block under the
+// arena's lock.
 unsafe impl Send for HeapBytes {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for HeapBytes {}
 
 impl HeapBytes {
-    /// Copies `bytes` to the heap.
+    /// Copies the concatenation of `parts` to the heap.
     ///
     /// # Panics
-    /// If `bytes` has 64 KiB or more.
-    pub fn new(bytes: &[u8]) -> Self {
-        let length = u16::try_from(bytes.len()).expect("a heap buffer is below 64 KiB");
+    /// If they have 64 KiB or more.
+    pub fn new<const N: usize>(parts: [&[u8]; N]) -> Self {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        let length = u16::try_from(length).expect("a heap buffer is below 64 KiB");
+        let size = COUNT_LAYOUT.size() + usize::from(length);
+        let layout =
+            Layout::from_size_align(size, COUNT_LAYOUT.align()).expect("the size is small");
         let arena_index = select_arena();
-        let start = allocate_block(&ARENAS[arena_index], Layout::for_value(bytes));
-        // SAFETY: the new block holds `bytes.len()` bytes, and has no other user.
-        unsafe { start.as_ptr().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
-        Self { start, length, arena_index: arena_index as u8 }
+        let block = allocate_block(&ARENAS[arena_index], layout).cast::<AtomicU32>();
+        // SAFETY: the new block is aligned, holds the count and all parts, and has no other user.
+        unsafe {
+            block.write(AtomicU32::new(1));
+            let mut next = block.add(1).cast::<u8>().as_ptr();
+            for part in parts {
+                next.copy_from_nonoverlapping(part.as_ptr(), part.len());
+                next = next.add(part.len());
+            }
+        }
+        Self { block, length, arena_index: arena_index as u8 }
     }
 
     /// Returns the memory that it takes, with its header and padding.
     pub fn count_allocated_bytes(&self) -> usize {
-        (self.len() + GRANULARITY / 2).next_multiple_of(GRANULARITY)
+        (COUNT_LAYOUT.size() + self.len() + GRANULARITY / 2).next_multiple_of(GRANULARITY)
+    }
+
+    fn get_reference_count(&self) -> &AtomicU32 {
+        // SAFETY: `new` initialized the count, and the block stays allocated while it has an owner.
+        unsafe { self.block.as_ref() }
+    }
+}
+
+impl Clone for HeapBytes {
+    fn clone(&self) -> Self {
+        if self.get_reference_count().fetch_add(1, Ordering::Relaxed) > u32::MAX / 2 {
+            // An overflow would free the block too early.
+            std::process::abort();
+        }
+        Self { ..*self }
     }
 }
 
@@ -83,15 +113,22 @@ impl Deref for HeapBytes {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        // SAFETY: `new` initialized these bytes, and they stay allocated until `drop`.
-        unsafe { NonNull::slice_from_raw_parts(self.start, self.length.into()).as_ref() }
+        // SAFETY: `new` initialized these bytes, and they stay allocated while the block has an owner.
+        unsafe {
+            NonNull::slice_from_raw_parts(self.block.add(1).cast(), self.length.into()).as_ref()
+        }
     }
 }
 
 impl Drop for HeapBytes {
     fn drop(&mut self) {
-        // SAFETY: `new` allocated the block in this arena, with an alignment of 1.
-        unsafe { ARENAS[usize::from(self.arena_index)].lock().deallocate(self.start, 1) };
+        if self.get_reference_count().fetch_sub(1, Ordering::Release) > 1 {
+            return;
+        }
+        fence(Ordering::Acquire);
+        let mut arena = ARENAS[usize::from(self.arena_index)].lock();
+        // SAFETY: `new` allocated the block in this arena with this alignment, and no owner remains.
+        unsafe { arena.deallocate(self.block.cast(), COUNT_LAYOUT.align()) };
     }
 }
 
@@ -112,7 +149,7 @@ mod tests {
         let (mut live_bytes, mut new_bytes) = (old.iter().map(|it| it.1.len()).sum::<usize>(), 0);
         while new_bytes < LIVE_BYTES / THREAD_COUNT {
             let index = buffers.len();
-            buffers.push(HeapBytes::new(&vec![index as u8; length + index % 500]));
+            buffers.push(HeapBytes::new([&vec![index as u8; length + index % 500]]));
             new_bytes += buffers[index].len();
             while let Some((index, buffer)) =
                 old.pop_if(|_| live_bytes + new_bytes > LIVE_BYTES / THREAD_COUNT)
@@ -121,6 +158,13 @@ mod tests {
                 live_bytes -= buffer.len();
             }
         }
+    }
+
+    #[test]
+    fn clone_keeps_the_bytes_after_the_original_is_dropped() {
+        let clone = HeapBytes::new([b"first", b"second"]).clone();
+        let _others = Vec::from_iter((0..1_000).map(|_| HeapBytes::new([&[0; 11]])));
+        assert_eq!(&*clone, b"firstsecond");
     }
 
     #[test]

@@ -6,6 +6,7 @@
 
 #![expect(unsafe_code, reason = "`GlobalAlloc` is an unsafe trait")]
 
+mod append_vec;
 mod heap;
 mod size_class;
 mod thread_cache;
@@ -14,6 +15,7 @@ use std::alloc::{GlobalAlloc, Layout};
 
 use mimalloc::MiMalloc;
 
+pub use crate::append_vec::AppendVec;
 pub use crate::heap::HeapBytes;
 use crate::size_class::SizeClass;
 use crate::thread_cache::{pop_block, try_push_block};

@@ -8,4 +8,7 @@ pub mod log;
 mod sha256;
 pub mod state;
 
-pub use sha256::{Hash, append_padding, hash_concatenation, hash_padded};
+pub use sha256::{
+    Hash, INITIAL_STATE, append_padding, compute_padded_length, hash_concatenation, hash_padded,
+    write_padding,
+};

@@ -10,7 +10,8 @@ const BLOCK_BYTES: usize = 64;
 /// Padding adds the byte 0x80 and a 64-bit length.
 const PADDING_BYTES_MIN: usize = 9;
 
-const INITIAL_STATE: [u32; 8] = [
+/// The state before the first block.
+pub const INITIAL_STATE: [u32; 8] = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 ];
 
@@ -33,7 +34,7 @@ pub fn hash_concatenation<const N: usize>(parts: [&[u8]; N]) -> Hash {
 
 /// Returns the length of a message of `length` bytes with its padding.
 #[inline]
-pub(crate) fn compute_padded_length(length: usize) -> usize {
+pub fn compute_padded_length(length: usize) -> usize {
     (length + PADDING_BYTES_MIN).next_multiple_of(BLOCK_BYTES)
 }
 
@@ -49,7 +50,7 @@ pub fn append_padding(buffer: &mut Vec<u8>, start: usize) {
 
 /// Writes the padding of the first `length` bytes of `padded`, whose other bytes are zero.
 #[inline(always)]
-pub(crate) fn write_padding(padded: &mut [u8], length: usize) {
+pub fn write_padding(padded: &mut [u8], length: usize) {
     padded[length] = 0x80;
     *padded.last_chunk_mut().expect("a block holds a length") = (length as u64 * 8).to_be_bytes();
 }

@@ -286,7 +286,8 @@ impl CoreLoop {
             ShardEvent::Applied(entries) => {
                 entries.into_iter().for_each(|entry| self.node.handle_applied(entry))
             }
-            ShardEvent::CheckpointSaved(shard, position) => {
+            ShardEvent::CheckpointSaved(shard, position, version) => {
+                version.into_iter().for_each(|version| self.node.handle_pages_packed(version));
                 self.node.handle_checkpoint_saved(shard, position)
             }
             ShardEvent::PagesPacked(version) => self.node.handle_pages_packed(version),

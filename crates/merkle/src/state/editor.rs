@@ -1,49 +1,71 @@
 //! Copy-on-write changes to a tree, hashed once for each batch.
 
-use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::hashing::hash_branch;
 use super::node::Node;
-use super::page::Page;
-use super::prefix::{count_common_bits, get_bit};
+use super::page::ResidentPage;
+use super::persistence::list_pool_pages;
+use super::pool::{Edge, NodeId, Pool, PoolBranch, PoolNode};
+use super::prefetch::prefetch_for_edit;
+use super::prefix::{KEY_BITS, count_common_bits, get_bit};
+use super::read::{RangeScan, read_pool_value};
 use super::{
-    DirtyBytes, EMPTY_ROOT, Key, PAGE_BYTES, PageAccess, PageError, PageFormat, PageHandle,
-    StateTree, VALUE_BYTES_MAX,
+    DirtyBytes, KEY_MIN, Key, PageAccess, PageError, PageFormat, PageSummary, StateTree,
+    VALUE_BYTES_MAX,
 };
-use crate::Hash;
 
-/// Two pages that a removal leaves merge up to this size. The margin keeps alternating inserts and
-/// removals from splitting and merging every time.
-const MERGED_BYTES_MAX: usize = PAGE_BYTES * 3 / 4;
-/// Counting an item as at least this size bounds the items of a merged page that is not yet packed.
-const ITEM_BYTES_MIN: usize = 24;
+/// An edge of a new branch.
+#[derive(Clone, Copy)]
+struct Slot {
+    /// The index among the new branches.
+    branch: u32,
+    side: u8,
+    /// The number of leading key bits on which the descent to this edge depends.
+    depth: u16,
+}
+
+const ROOT_SLOT: Slot = Slot { branch: 0, side: 0, depth: 0 };
 
 /// A batch of changes. Reads see the changes made so far; dropping the editor discards them.
 ///
-/// Every method except `finish` may block on page reads. After an error a removal may be
-/// incomplete, so the editor must be dropped.
+/// An access costs less the more leading bits its key shares with the last changed key. So records
+/// that are inserted in key order build the tree from the bottom up.
+///
+/// Reads and changes may block on page reads. After an error a removal may be incomplete, so the
+/// editor must be dropped.
 pub struct Editor {
-    /// Its hashes are stale until `finish`.
-    tree: StateTree,
+    pool: Pool,
+    /// The first edges of the descent to `path_key`. It starts with [`ROOT_SLOT`].
+    path: Vec<Slot>,
+    path_key: Key,
+    record_count: u64,
+    dirty_bytes: Arc<DirtyBytes>,
 }
 
 impl Editor {
-    pub(super) fn new(tree: StateTree) -> Self {
-        Self { tree }
+    pub(super) fn new(tree: &StateTree) -> Self {
+        let mut path = Vec::with_capacity(64);
+        path.push(ROOT_SLOT);
+        Self {
+            pool: Pool::begin_version(tree.root_node.as_ref(), tree.root_hash, tree.pool_lengths),
+            path,
+            path_key: KEY_MIN,
+            record_count: tree.record_count,
+            dirty_bytes: Arc::clone(&tree.dirty_bytes),
+        }
     }
 
-    /// Loads what changes to `keys` will copy into the CPU cache, and overlaps the cache misses.
+    /// Loads what changes to `keys` will read into the CPU cache, and overlaps the cache misses.
     /// It reads no page, and returns whether all pages of `keys` are resident.
     pub fn prefetch_keys(&self, keys: impl IntoIterator<Item = Key>) -> bool {
-        self.tree.prefetch_for_edit(keys)
+        prefetch_for_edit(&self.pool, self.get_child(ROOT_SLOT), keys)
     }
 
     /// Returns the value of `key`.
     pub fn get(&self, key: &Key) -> Result<Option<Bytes>, PageError> {
-        self.tree.get(key)
+        self.read_value(key, Bytes::copy_from_slice)
     }
 
     /// Calls `reader` with the value of `key`, without copying it.
@@ -52,7 +74,8 @@ impl Editor {
         key: &Key,
         reader: impl FnOnce(&[u8]) -> T,
     ) -> Result<Option<T>, PageError> {
-        self.tree.read_value(key, PageAccess::Load, reader)
+        let slot = self.path[self.count_shared_slots(count_common_bits(key, &self.path_key)) - 1];
+        read_pool_value(&self.pool, self.get_child(slot), key, PageAccess::Load, reader)
     }
 
     /// Returns the first `limit` records of `first..=last`, in key order.
@@ -62,25 +85,30 @@ impl Editor {
         last: &Key,
         limit: usize,
     ) -> Result<Vec<(Key, Bytes)>, PageError> {
-        self.tree.scan(first, last, limit)
+        let mut records = Vec::new();
+        let visitor = |key: &Key, value: &[u8]| records.push((*key, Bytes::copy_from_slice(value)));
+        self.visit_range(first, last, limit, visitor)?;
+        Ok(records)
+    }
+
+    fn visit_range(
+        &self,
+        first: &Key,
+        last: &Key,
+        limit: usize,
+        visitor: impl FnMut(&Key, &[u8]),
+    ) -> Result<(), PageError> {
+        let bit_count =
+            count_common_bits(first, last).min(count_common_bits(first, &self.path_key));
+        let start = self.get_child(self.path[self.count_shared_slots(bit_count) - 1]);
+        RangeScan { first, last, remaining_count: limit, access: PageAccess::Load, visitor }
+            .scan_pool(&self.pool, start)
     }
 
     /// Unpacks the block of `key`, which the caller is about to change, so that no read of that block
     /// decodes it again. No record changes.
     pub fn unpack_block(&mut self, key: &Key) -> Result<(), PageError> {
-        let Some(mut node) = self.tree.root_node.as_mut() else { return Ok(()) };
-        while node.has_prefix_of(key) {
-            let Node::Branch(branch) = node else {
-                _ = make_draft(node)?.unpack_block_of(key);
-                limit_draft_size(node);
-                break;
-            };
-            let branch = Arc::make_mut(branch);
-            let side = get_bit(key, branch.prefix.bit_count());
-            branch.is_stale[side] = true;
-            node = &mut branch.children[side];
-        }
-        Ok(())
+        self.open_path(key).map(drop)
     }
 
     /// Inserts a record or replaces its value.
@@ -90,244 +118,261 @@ impl Editor {
     pub fn insert(&mut self, key: Key, value: &[u8]) -> Result<(), PageError> {
         let length = value.len();
         assert!(length <= VALUE_BYTES_MAX, "value has {length} bytes, limit is {VALUE_BYTES_MAX}");
-        let root = self.tree.root_node.get_or_insert_with(create_empty_node);
-        self.tree.record_count += u64::from(insert_record(root, 0, &key, value)?);
+        let (nearest, bit_count) = self.open_path(&key)?;
+        if bit_count == KEY_BITS {
+            let leaf = self.pool.replace_value(nearest, &key, value);
+            self.set_child(self.get_last_slot(), leaf);
+            return Ok(());
+        }
+        self.record_count += 1;
+        let leaf = self.pool.push_leaf(&key, value, false);
+        if nearest == NodeId::EMPTY {
+            self.set_child(ROOT_SLOT, leaf);
+            return Ok(());
+        }
+        self.path.truncate(self.count_shared_slots(bit_count));
+        let (slot, side) = (self.get_last_slot(), get_bit(&key, bit_count));
+        let mut edges = [self.get_branch_mut(slot).get_edge(slot.side.into()); 2];
+        edges[side] = Edge::new(leaf);
+        let key_line = leaf.as_leaf().expect("a leaf was pushed");
+        let branch = self.pool.push_branch(PoolBranch::new(bit_count, key_line, edges));
+        self.set_child(slot, branch);
+        let branch = self.find_new_branch(branch).expect("a branch was pushed");
+        self.path.push(Slot { branch, side: side as u8, depth: bit_count + 1 });
         Ok(())
     }
 
     /// Removes the record of `key`, and returns whether there was one.
     pub fn remove(&mut self, key: &Key) -> Result<bool, PageError> {
-        Ok(self.remove_range(key, key)? > 0)
+        // A removal that changes nothing must not copy a path or make a page dirty.
+        Ok(self.read_value(key, |_| ())?.is_some() && self.remove_expected(key, key)? > 0)
     }
 
     /// Removes the records of `first..=last` and returns their count. Only the pages at the two
     /// ends of the range are read.
     pub fn remove_range(&mut self, first: &Key, last: &Key) -> Result<u64, PageError> {
-        // A removal that changes nothing must not copy a path or make a page dirty.
         let mut has_record = false;
-        self.tree.visit_range(first, last, 1, PageAccess::Load, |_, _| has_record = true)?;
+        self.visit_range(first, last, 1, |_, _| has_record = true)?;
         if has_record { self.remove_expected(first, last) } else { Ok(0) }
     }
 
     /// Like [`Self::remove_range`], without the search that keeps an empty range from making a page dirty.
     pub fn remove_expected(&mut self, first: &Key, last: &Key) -> Result<u64, PageError> {
-        let Some(root) = self.tree.root_node.as_mut().filter(|_| first <= last) else {
-            return Ok(0);
+        let removed_count = match first.cmp(last) {
+            std::cmp::Ordering::Less => {
+                self.limit_pool_size();
+                self.path.truncate(1);
+                self.remove_records(ROOT_SLOT, first, last)?
+            }
+            std::cmp::Ordering::Equal if self.open_path(first)?.1 == KEY_BITS => {
+                self.set_child(self.get_last_slot(), NodeId::EMPTY);
+                if let [.., parent_slot, slot] = self.path[..] {
+                    self.remove_unary_branch(parent_slot, slot.branch);
+                    self.path.pop();
+                }
+                1
+            }
+            _ => 0,
         };
-        let removed_count =
-            remove_existing_records(root, first, last, count_common_bits(first, last))?;
-        self.tree.record_count -= removed_count;
-        self.tree.root_node.take_if(|root| is_empty(root));
+        self.record_count -= removed_count;
         Ok(removed_count)
     }
 
     /// Rewrites the [plain](PageFormat::Plain) pages that intersect `first..=last` as packed pages,
     /// and merges them with their siblings. No record or hash changes.
     pub fn pack_plain_pages(&mut self, first: &Key, last: &Key) -> Result<(), PageError> {
-        self.tree.root_node.as_mut().map_or(Ok(()), |root| pack_plain_pages(root, first, last))
-    }
-
-    /// Hashes every changed node once, and returns the new version.
-    pub fn finish(self) -> StateTree {
-        let mut tree = self.tree;
-        tree.root_hash =
-            tree.root_node.as_mut().map_or(EMPTY_ROOT, |root| finish_node(root, &tree.dirty_bytes));
-        tree
-    }
-}
-
-fn create_empty_node() -> Node {
-    Node::Draft(Box::default())
-}
-
-fn is_empty(node: &Node) -> bool {
-    matches!(node, Node::Draft(page) if page.item_count() == 0)
-}
-
-/// Returns the mutable contents of `node`, which must not be a branch.
-fn make_draft(node: &mut Node) -> Result<&mut Page, PageError> {
-    if let Node::Page(handle) = node {
-        let page = handle.read_page(PageAccess::Load, Page::copy_for_edit)?;
-        handle.subtract_dirty_bytes();
-        *node = Node::Draft(Box::new(page));
-    }
-    let Node::Draft(page) = node else { unreachable!("make_draft was called on a branch") };
-    Ok(page)
-}
-
-/// Returns whether `key` is new. `key` shares its first `depth` bits with all keys of `node`.
-fn insert_record(node: &mut Node, depth: u16, key: &Key, value: &[u8]) -> Result<bool, PageError> {
-    let Node::Branch(branch) = node else {
-        let is_new = make_draft(node)?.insert(key, value);
-        limit_draft_size(node);
-        return Ok(is_new);
-    };
-    let bit_count = branch.prefix.bit_count();
-    if bit_count == depth || branch.prefix.locate_key(key).is_eq() {
-        let side = get_bit(key, bit_count);
-        let branch = Arc::make_mut(branch);
-        branch.is_stale[side] = true;
-        return insert_record(&mut branch.children[side], bit_count + 1, key, value);
-    }
-    let mut page = Box::<Page>::default();
-    page.insert(key, value);
-    let mut children = [Node::Draft(page), Node::Branch(Arc::clone(branch))];
-    if branch.prefix.locate_key(key).is_gt() {
-        children.reverse();
-    }
-    *node = Node::new_branch(children);
-    Ok(true)
-}
-
-fn limit_draft_size(node: &mut Node) {
-    if matches!(node, Node::Draft(page) if page.needs_finish()) {
-        pack_draft(node);
-    }
-}
-
-/// Packs `node` if it is a draft, and splits it until each part fits in a slot. A page splits at its
-/// root branch, so an object spans pages only if it exceeds one by itself.
-fn pack_draft(node: &mut Node) {
-    let Node::Draft(page) = node else { return };
-    page.finish();
-    if !page.fits_in_slot() {
-        let right = Box::new(page.split_off_right());
-        let mut children = [Node::Draft(mem::take(page)), Node::Draft(right)];
-        children.iter_mut().for_each(pack_draft);
-        *node = Node::new_branch(children);
-    }
-}
-
-fn pack_plain_pages(node: &mut Node, first: &Key, last: &Key) -> Result<(), PageError> {
-    if !node.get_prefix().intersects_range(first, last) {
-        return Ok(());
-    }
-    if let Node::Branch(branch) = node {
-        let branch = Arc::make_mut(branch);
-        branch.is_stale = [true; 2];
-        branch.children.iter_mut().try_for_each(|child| pack_plain_pages(child, first, last))?;
-        if !branch.children.iter().any(is_plain_page)
-            && let Some(child) = take_only_child(&mut branch.children, PAGE_BYTES)?
+        let mut next_key = Some(*first);
+        while let Some(key) = next_key
+            && let Some(page) =
+                list_pool_pages(&self.pool, self.get_child(ROOT_SLOT), &key, 1).pop()
+            && page.summary().prefix.first_key() <= last
         {
-            *node = child;
-        }
-    } else if is_plain_page(node) {
-        make_draft(node)?;
-    }
-    pack_draft(node);
-    Ok(())
-}
-
-fn is_plain_page(node: &Node) -> bool {
-    matches!(node, Node::Page(handle) if handle.summary().format == PageFormat::Plain)
-}
-
-/// Like [`remove_records`], for a `node` that has a record in the range. The bounds share their
-/// first `common_bit_count` bits, so the branches above that depth need no key comparison.
-fn remove_existing_records(
-    node: &mut Node,
-    first: &Key,
-    last: &Key,
-    common_bit_count: u16,
-) -> Result<u64, PageError> {
-    match node {
-        Node::Branch(branch) if branch.prefix.bit_count() < common_bit_count => {
-            let branch = Arc::make_mut(branch);
-            let side = get_bit(first, branch.prefix.bit_count());
-            branch.is_stale[side] = true;
-            let removed_count =
-                remove_existing_records(&mut branch.children[side], first, last, common_bit_count)?;
-            if let Some(child) = take_only_child(&mut branch.children, MERGED_BYTES_MAX)? {
-                *node = child;
+            let PageSummary { prefix, format, .. } = page.summary();
+            if *format == PageFormat::Plain {
+                self.open_path(prefix.first_key())?;
+                let branches = self.pool.branches.tail_mut();
+                self.path.iter().for_each(|it| branches[it.branch as usize].is_above_pages = false);
             }
-            Ok(removed_count)
+            next_key = super::increment_key(&prefix.last_key());
         }
-        _ => remove_records(node, first, last),
+        Ok(())
     }
-}
 
-/// Returns the number of records removed. Leaves an empty draft if no record remains.
-fn remove_records(node: &mut Node, first: &Key, last: &Key) -> Result<u64, PageError> {
-    let prefix = node.get_prefix();
-    if first <= prefix.first_key() && prefix.last_key() <= *last {
-        return Ok(mem::replace(node, create_empty_node()).count_records());
+    /// Hashes every changed node once, and returns the new version, which is [packed](StateTree::pack).
+    pub fn finish(mut self) -> StateTree {
+        self.pack_pool()
     }
-    if !prefix.intersects_range(first, last) {
-        return Ok(0);
-    }
-    let Node::Branch(branch) = node else {
-        let removed_count = make_draft(node)?.remove_range(first, last);
-        limit_draft_size(node);
-        return Ok(removed_count as u64);
-    };
-    let branch = Arc::make_mut(branch);
-    let right_prefix = prefix.append_bit(1);
-    let is_affected = [first < right_prefix.first_key(), last >= right_prefix.first_key()];
-    let mut removed_count = 0;
-    for side in (0..2).filter(|&side| is_affected[side]) {
-        branch.is_stale[side] = true;
-        removed_count += remove_records(&mut branch.children[side], first, last)?;
-    }
-    if let Some(child) = take_only_child(&mut branch.children, MERGED_BYTES_MAX)? {
-        *node = child;
-    }
-    Ok(removed_count)
-}
 
-/// Merges `children` if they are pages of at most `merged_bytes_max` together. If one is then empty,
-/// returns the other, which replaces their branch.
-fn take_only_child(
-    children: &mut [Node; 2],
-    merged_bytes_max: usize,
-) -> Result<Option<Node>, PageError> {
-    if children.iter().all(|child| child.as_branch().is_none() && !is_empty(child))
-        && children.iter().map(compute_encoded_bytes_min).sum::<usize>() <= merged_bytes_max
-        && children.iter().map(estimate_encoded_bytes).sum::<usize>() <= merged_bytes_max
-    {
-        let [left, right] = children;
-        make_draft(left)?.append_sibling(&mem::take(make_draft(right)?));
+    /// Like [`Self::finish`], and leaves the changes unpacked, so that many versions share that work.
+    pub fn finish_unpacked(mut self) -> StateTree {
+        self.pool.finish_version();
+        let Self { pool, record_count, dirty_bytes, .. } = self;
+        let (root_hash, pool_lengths) = (pool.get_root_hash(), pool.get_lengths());
+        let root_node = (record_count > 0).then(|| Node::Pool(Arc::new(pool)));
+        StateTree { root_node, root_hash, record_count, dirty_bytes, pool_lengths }
     }
-    let empty_side = children.iter().position(is_empty);
-    Ok(empty_side.map(|side| mem::replace(&mut children[1 - side], create_empty_node())))
-}
 
-/// Returns a lower bound of [`estimate_encoded_bytes`] that reads no item.
-fn compute_encoded_bytes_min(node: &Node) -> usize {
-    match node {
-        Node::Draft(page) => page.compute_encoded_bytes_min(),
-        _ => estimate_encoded_bytes(node),
+    fn pack_pool(&mut self) -> StateTree {
+        self.pool.finish_version();
+        StateTree::from_pool(&self.pool, self.record_count, &self.dirty_bytes)
     }
-}
 
-fn estimate_encoded_bytes(node: &Node) -> usize {
-    match node {
-        Node::Page(handle) => usize::from(handle.summary().encoded_bytes),
-        Node::Draft(page) => page.count_encoded_bytes().max(page.item_count() * ITEM_BYTES_MIN),
-        Node::Branch(_) => unreachable!("a branch has no encoding"),
+    #[inline]
+    fn limit_pool_size(&mut self) {
+        if self.pool.is_full() {
+            std::hint::cold_path();
+            *self = self.pack_pool().edit();
+        }
     }
-}
 
-fn finish_node(node: &mut Node, dirty_bytes: &Arc<DirtyBytes>) -> Hash {
-    pack_draft(node);
-    match node {
-        Node::Branch(branch) => {
-            if branch.is_stale != [false; 2] {
-                let branch = Arc::get_mut(branch).expect("only the editor holds a stale branch");
-                for side in 0..2 {
-                    if mem::take(&mut branch.is_stale[side]) {
-                        branch.child_hashes[side] =
-                            finish_node(&mut branch.children[side], dirty_bytes);
-                    }
-                }
+    #[inline]
+    fn get_last_slot(&self) -> Slot {
+        self.path[self.path.len() - 1]
+    }
+
+    /// Returns the length of the part of `path` that depends only on the first `bit_count` key bits.
+    #[inline]
+    fn count_shared_slots(&self, bit_count: u16) -> usize {
+        1 + self.path.iter().rposition(|slot| slot.depth <= bit_count).unwrap_or(0)
+    }
+
+    #[inline]
+    fn get_child(&self, slot: Slot) -> NodeId {
+        let branches = &self.pool.branches;
+        branches[branches.tail_start() + slot.branch as usize].children[usize::from(slot.side & 1)]
+    }
+
+    #[inline]
+    fn get_branch_mut(&mut self, slot: Slot) -> &mut PoolBranch {
+        &mut self.pool.branches.tail_mut()[slot.branch as usize]
+    }
+
+    #[inline]
+    fn set_child(&mut self, slot: Slot, id: NodeId) {
+        self.get_branch_mut(slot).children[usize::from(slot.side & 1)] = id;
+    }
+
+    /// Returns the index of `id` among the new branches, if it is one.
+    #[inline]
+    fn find_new_branch(&self, id: NodeId) -> Option<u32> {
+        Some(id.as_branch()?.checked_sub(self.pool.branches.tail_start())? as u32)
+    }
+
+    /// Makes `path` the descent to `key`, and each branch on it new. Returns the node below it, which
+    /// is empty, a leaf, or does not have the prefix of `key`, and the number of bits that they share.
+    fn open_path(&mut self, key: &Key) -> Result<(NodeId, u16), PageError> {
+        self.limit_pool_size();
+        let shared_count = self.count_shared_slots(count_common_bits(key, &self.path_key));
+        self.path.truncate(shared_count);
+        self.path_key = *key;
+        let (mut id, mut result) = (self.get_child(self.get_last_slot()), Ok(()));
+        let key_line = loop {
+            if let Some(index) = id.as_branch() {
+                id = self.descend_branch(index, key);
+            } else if let Some(key_line) = id.as_leaf() {
+                break key_line;
+            } else if id == NodeId::EMPTY {
+                return Ok((id, 0));
+            } else if result.is_ok() && self.needs_expansion(id, key) {
+                result = self.pool.expand_node(id).map(|expanded| id = expanded);
+                self.set_child(self.get_last_slot(), id);
+            } else {
+                let prefix = self.pool.compute_prefix(self.pool.get_node(id));
+                break self.pool.push_key(prefix.first_key());
             }
-            hash_branch(&branch.prefix, &branch.child_hashes)
+        };
+        // The descent compared no prefix, so only the key that it reached is known to have them.
+        let branches = self.pool.branches.tail_mut();
+        self.path[shared_count..]
+            .iter()
+            .for_each(|it| branches[it.branch as usize].key_line = key_line);
+        result.map(|()| (id, count_common_bits(self.pool.get_key(key_line), key)))
+    }
+
+    /// Extends `path` through the branch at `index` or a new copy of it, and returns the next node.
+    #[inline]
+    fn descend_branch(&mut self, mut index: usize, key: &Key) -> NodeId {
+        let branch = &self.pool.branches[index];
+        let (side, depth) = (get_bit(key, branch.bit_count), branch.bit_count + 1);
+        let (child, first_index) = (branch.children[side], self.pool.branches.tail_start());
+        if index < first_index {
+            index = self.pool.branches.len();
+            let copy = self.pool.push_branch(*branch);
+            self.set_child(self.get_last_slot(), copy);
         }
-        Node::Page(handle) => handle.summary().hash,
-        Node::Draft(page) => {
-            let handle = PageHandle::new_dirty(mem::take(&mut **page), dirty_bytes);
-            let hash = handle.summary().hash;
-            *node = Node::Page(Arc::new(handle));
-            hash
+        self.path.push(Slot { branch: (index - first_index) as u32, side: side as u8, depth });
+        child
+    }
+
+    /// A key outside the prefix of a page joins that page, so that it does not get one of its own.
+    #[inline]
+    fn needs_expansion(&self, id: NodeId, key: &Key) -> bool {
+        match self.pool.get_node(id) {
+            PoolNode::Packed(Node::Branch(branch)) => branch.prefix.locate_key(key).is_eq(),
+            PoolNode::Subtree(page, subtree) if subtree.is_item() => {
+                page.compute_prefix(subtree).locate_key(key).is_eq()
+            }
+            _ => true,
         }
     }
+
+    /// Removes the records of `first..=last` below `slot`, and returns their count.
+    fn remove_records(&mut self, slot: Slot, first: &Key, last: &Key) -> Result<u64, PageError> {
+        let mut id = self.get_child(slot);
+        if id == NodeId::EMPTY {
+            return Ok(0);
+        }
+        let prefix = self.pool.compute_prefix(self.pool.get_node(id));
+        if first <= prefix.first_key() && prefix.last_key() <= *last {
+            self.set_child(slot, NodeId::EMPTY);
+            return Ok(self.pool.count_records(id));
+        }
+        if !prefix.intersects_range(first, last) {
+            return Ok(0);
+        }
+        let branch = loop {
+            if let Some(branch) = self.find_new_branch(id) {
+                break branch;
+            }
+            id = self.pool.expand_node(id)?;
+            self.set_child(slot, id);
+        };
+        let key_line = self.pool.push_key(prefix.first_key());
+        self.pool.branches.tail_mut()[branch as usize].key_line = key_line;
+        let middle = *prefix.append_bit(1).first_key();
+        let mut removed_count = 0;
+        for side in (0..2).filter(|&side| if side == 0 { *first < middle } else { *last >= middle })
+        {
+            removed_count += self.remove_records(Slot { branch, side, depth: 0 }, first, last)?;
+        }
+        self.remove_unary_branch(slot, branch);
+        Ok(removed_count)
+    }
+
+    /// If a child of the new `branch` below `slot` is empty, replaces the branch by its other child.
+    fn remove_unary_branch(&mut self, slot: Slot, branch: u32) {
+        let branch = &mut self.pool.branches.tail_mut()[branch as usize];
+        if let Some(side) = branch.children.iter().position(|child| *child == NodeId::EMPTY) {
+            let edge = branch.get_edge(1 - side);
+            branch.children = [NodeId::EMPTY; 2];
+            self.get_branch_mut(slot).set_edge(slot.side.into(), edge);
+        }
+    }
+}
+
+/// Builds one page of untrusted `records`. Returns `None` if there is none, a key is a duplicate, or
+/// they exceed any page.
+pub(super) fn build_page<'a>(
+    records: impl IntoIterator<Item = (&'a Key, &'a [u8])>,
+) -> Option<(ResidentPage, PageSummary)> {
+    let mut editor = StateTree::new().edit();
+    for (count, (key, value)) in (1..).zip(records) {
+        let is_valid = value.len() <= VALUE_BYTES_MAX && !editor.pool.is_full();
+        is_valid
+            .then(|| editor.insert(*key, value))?
+            .ok()
+            .filter(|()| editor.record_count == count)?;
+    }
+    editor.pool.finish_version();
+    editor.pool.pack_page()
 }

@@ -1,8 +1,8 @@
 //! The state tree: a persistent, paged, path-compressed binary Merkle trie.
 //!
 //! Branches near the root stay in memory. Each subtree that fits in [`PAGE_BYTES`] is one flat
-//! page of packed blocks, which a [`PageSource`] can store and evict. Roots and proofs depend only on the records,
-//! never on the page boundaries. `docs/reference/state-tree.md` defines the hashes and the proof
+//! page of packed blocks, which a [`PageSource`] can store and evict. Recent changes stay unpacked in a pool.
+//! Roots and proofs depend only on the records, never on that layout. `docs/reference/state-tree.md` defines the hashes and the proof
 //! bytes.
 
 mod block;
@@ -13,10 +13,12 @@ mod page;
 mod page_handle;
 mod partial;
 mod persistence;
+mod pool;
 mod prefetch;
 mod proof_writer;
 mod prove;
 mod queued_read;
+mod read;
 mod reclaim;
 mod tree;
 

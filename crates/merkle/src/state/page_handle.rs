@@ -6,8 +6,9 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 
-use super::cache_line::{prefetch_line, prefetch_slice};
-use super::page::{Page, ResidentPage};
+use super::cache_line::prefetch_line;
+use super::editor::build_page;
+use super::page::{ResidentPage, decode_blocks, decode_records};
 use super::{Key, PAGE_BYTES, PageFormat, Prefix};
 use crate::Hash;
 
@@ -112,17 +113,6 @@ pub struct PageSummary {
     pub format: PageFormat,
 }
 
-fn finish_page(page: &mut Page) -> PageSummary {
-    let hash = page.finish();
-    PageSummary {
-        hash,
-        prefix: page.compute_prefix(),
-        record_count: page.count_records() as u16,
-        encoded_bytes: page.count_encoded_bytes() as u16,
-        format: PageFormat::Packed,
-    }
-}
-
 struct StoredCopy {
     source: Arc<dyn PageSource>,
     /// Locked during each read, so that a relocation cannot free the slot meanwhile.
@@ -146,9 +136,11 @@ pub struct PageHandle {
 }
 
 impl PageHandle {
-    pub(super) fn new_dirty(mut page: Page, dirty_bytes: &Arc<DirtyBytes>) -> Self {
-        let summary = finish_page(&mut page);
-        let page = ResidentPage::new(&page);
+    pub(super) fn new_dirty(
+        page: ResidentPage,
+        summary: PageSummary,
+        dirty_bytes: &Arc<DirtyBytes>,
+    ) -> Self {
         dirty_bytes.0.fetch_add(page.resident_bytes() as u64, Relaxed);
         Self {
             counted_dirty_bytes: AtomicU32::new(page.resident_bytes() as u32),
@@ -220,12 +212,6 @@ impl PageHandle {
         prefetch_line(&self.summary.hash);
     }
 
-    /// Prefetches the summary and the whole page. Returns whether the page is resident.
-    pub(super) fn prefetch_contents(&self) -> bool {
-        prefetch_slice(self.summary.prefix.first_key());
-        self.resident.read().as_ref().map(Page::prefetch_contents).is_some()
-    }
-
     /// Calls [`PageSource::read_ahead`] unless the page is resident.
     pub fn read_ahead(&self) {
         if let Some(stored) = self.stored.get().filter(|_| self.resident.read().is_none()) {
@@ -249,10 +235,10 @@ impl PageHandle {
         }
         // `resident` is not locked during the read, so a cached-only reader never waits for the disk.
         let stored = self.stored.get().expect("a dirty page is always resident");
-        let page = ResidentPage::new(&match access {
+        let page = match access {
             PageAccess::CachedOnly => self.try_load_page(stored).ok_or(PageError::NotCached)?,
             PageAccess::Load => self.load_page(stored)?,
-        });
+        };
         let result = reader(&page);
         let resident_bytes = page.resident_bytes();
         let mut resident = self.resident.write();
@@ -266,21 +252,21 @@ impl PageHandle {
     }
 
     /// A damaged page also yields `None`; the blocking retry reports it.
-    fn try_load_page(&self, stored: &StoredCopy) -> Option<Page> {
+    fn try_load_page(&self, stored: &StoredCopy) -> Option<ResidentPage> {
         if self.is_read_queued.load(Relaxed) {
             return None;
         }
         let mut buffer = [0; PAGE_BYTES];
         let is_read = stored.source.try_read_page(&*stored.location.try_read()?, &mut buffer);
-        self.verify_page(is_read.then(|| Page::decode(self.summary.format, &buffer))??)
+        is_read.then(|| self.decode_page(&buffer))?
     }
 
-    fn load_page(self: &Arc<Self>, stored: &StoredCopy) -> Result<Page, PageError> {
+    fn load_page(self: &Arc<Self>, stored: &StoredCopy) -> Result<ResidentPage, PageError> {
         let result = self.read_stored_copy(stored);
         result.inspect_err(|_| stored.source.report_damage(self))
     }
 
-    fn read_stored_copy(&self, stored: &StoredCopy) -> Result<Page, PageError> {
+    fn read_stored_copy(&self, stored: &StoredCopy) -> Result<ResidentPage, PageError> {
         let slot = stored.location.read().slot;
         let mut buffer = [0; PAGE_BYTES];
         stored.source.read_page(&stored.location.read(), &mut buffer).map_err(
@@ -289,15 +275,24 @@ impl PageHandle {
                 _ => PageError::Io { slot, message: error.to_string() },
             },
         )?;
-        let page =
-            Page::decode(self.summary.format, &buffer).and_then(|page| self.verify_page(page));
-        page.ok_or(PageError::Corrupt { slot })
+        self.decode_page(&buffer).ok_or(PageError::Corrupt { slot })
+    }
+
+    fn decode_page(&self, encoded: &[u8; PAGE_BYTES]) -> Option<ResidentPage> {
+        self.verify_page(match self.summary.format {
+            PageFormat::Plain => {
+                build_page(decode_records(encoded)?.iter().map(|it| (&it.0, it.1)))?
+            }
+            PageFormat::Packed => decode_blocks(encoded)?,
+        })
     }
 
     /// The hashes of the blocks bind the page to its parent, and its checksum binds the records to
     /// those hashes. So a load hashes only the branches between the blocks.
-    fn verify_page(&self, mut page: Page) -> Option<Page> {
-        let mut summary = (page.item_count() > 0).then(|| finish_page(&mut page))?;
+    fn verify_page(
+        &self,
+        (page, mut summary): (ResidentPage, PageSummary),
+    ) -> Option<ResidentPage> {
         if self.summary.format == PageFormat::Plain {
             (summary.format, summary.encoded_bytes) =
                 (PageFormat::Plain, self.summary.encoded_bytes);
@@ -346,17 +341,15 @@ impl PageHandle {
         records: impl IntoIterator<Item = (&'a Key, &'a [u8])>,
         output: &mut Vec<u8>,
     ) -> bool {
-        let mut page = Page::default();
-        let inserted = records.into_iter().try_for_each(|(key, value)| page.try_insert(key, value));
-        inserted
-            .and_then(|()| self.verify_page(page))
+        build_page(records)
+            .and_then(|page| self.verify_page(page))
             .map(|page| page.encode(self.summary.format, output))
             .is_some()
     }
 
     /// Records that `source` now holds this dirty page at `location`, which makes it evictable.
     pub fn mark_stored(self: &Arc<Self>, source: Arc<dyn PageSource>, location: PageLocation) {
-        let resident_bytes = self.resident.read().as_ref().map_or(0, Page::resident_bytes);
+        let resident_bytes = self.resident.read().as_ref().map_or(0, ResidentPage::resident_bytes);
         let stored = StoredCopy { source: Arc::clone(&source), location: location.into() };
         assert!(self.stored.set(stored).is_ok(), "the page is already stored");
         self.subtract_dirty_bytes();
@@ -389,7 +382,8 @@ impl Drop for PageHandle {
     fn drop(&mut self) {
         self.subtract_dirty_bytes();
         if let Some(stored) = self.stored.get() {
-            let resident_bytes = self.resident.get_mut().as_ref().map_or(0, Page::resident_bytes);
+            let resident_bytes =
+                self.resident.get_mut().as_ref().map_or(0, ResidentPage::resident_bytes);
             stored.source.release_slot(stored.location.read().slot, resident_bytes);
         }
     }

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use super::node::Node;
-use super::prefix::{count_common_bits, get_bit};
+use super::hashing::hash_branch;
+use super::node::{Branch, Node};
+use super::pool::{NodeId, Pool, PoolNode};
+use super::prefix::get_bit;
 use super::reclaim::prefetch_node;
-use super::{Editor, Key, PageHandle, StateTree};
+use super::{EMPTY_ROOT, Key, PageHandle, Prefix, StateTree};
+use crate::Hash;
 
 /// The pages by which two versions differ, each list in key order.
 #[derive(Default)]
@@ -24,15 +27,24 @@ impl StateTree {
             left.summary().prefix.locate_key(right.summary().prefix.first_key()).is_gt()
         });
         is_ordered.then(|| {
-            let root_node = (!pages.is_empty()).then(|| build_subtree(pages));
+            let (root_node, root_hash) = (!pages.is_empty()).then(|| build_subtree(pages)).unzip();
             let record_count = root_node.as_ref().map_or(0, Node::count_records);
-            Editor::new(Self { root_node, record_count, ..Self::new() }).finish()
+            Self {
+                root_node,
+                root_hash: root_hash.unwrap_or(EMPTY_ROOT),
+                record_count,
+                ..Self::new()
+            }
         })
     }
 
     /// Compares this version's pages with those of `old`, which may be unrelated. Shared subtrees
     /// are skipped, so the time is proportional to the difference.
+    ///
+    /// # Panics
+    /// If either tree is not [packed](Self::is_packed).
     pub fn diff_pages(&self, old: &Self) -> PageDiff {
+        assert!(self.is_packed() && old.is_packed(), "only packed trees consist of pages");
         let mut diff = PageDiff::default();
         let mut old_stack = Vec::from_iter(&old.root_node);
         let mut new_stack = Vec::from_iter(&self.root_node);
@@ -56,28 +68,67 @@ impl StateTree {
         }
     }
 
-    /// Returns the first `limit` pages whose key range ends at or after `first`, in key order.
+    /// Returns the first `limit` pages whose key range ends at or after `first`, in key order. A page
+    /// with unpacked changes is no longer a part of the tree.
     pub fn list_pages(&self, first: &Key, limit: usize) -> Vec<Arc<PageHandle>> {
         let mut pages = Vec::new();
-        let mut stack = Vec::from_iter(&self.root_node);
-        while let Some(node) = stack.last().filter(|_| pages.len() < limit) {
-            if pages.is_empty() && node.get_prefix().locate_key(first).is_gt() {
-                stack.pop();
-            } else {
-                advance_traversal(&mut stack, &mut pages);
-            }
+        match &self.root_node {
+            Some(Node::Pool(pool)) => return list_pool_pages(pool, pool.root.id, first, limit),
+            root => root.iter().for_each(|root| append_pages(root, first, limit, &mut pages)),
         }
         pages
     }
 }
 
-fn build_subtree(pages: &[Arc<PageHandle>]) -> Node {
-    let [first, .., last] = pages else { return Node::Page(Arc::clone(&pages[0])) };
-    let bit_count =
-        count_common_bits(first.summary().prefix.first_key(), last.summary().prefix.first_key());
-    let middle =
-        pages.partition_point(|page| get_bit(page.summary().prefix.first_key(), bit_count) == 0);
-    Node::new_branch([build_subtree(&pages[..middle]), build_subtree(&pages[middle..])])
+/// Like [`StateTree::list_pages`], below `root` of `pool`.
+pub(super) fn list_pool_pages(
+    pool: &Pool,
+    root: NodeId,
+    first: &Key,
+    limit: usize,
+) -> Vec<Arc<PageHandle>> {
+    let (mut pages, mut stack) = (Vec::new(), vec![root]);
+    while let Some(id) = stack.pop().filter(|_| pages.len() < limit) {
+        match pool.get_node(id) {
+            node @ PoolNode::Branch(branch)
+                if pool.compute_prefix(node).locate_key(first).is_le() =>
+            {
+                stack.extend(branch.children.iter().rev());
+            }
+            PoolNode::Packed(node) => append_pages(node, first, limit, &mut pages),
+            _ => {}
+        }
+    }
+    pages
+}
+
+fn append_pages(root: &Node, first: &Key, limit: usize, pages: &mut Vec<Arc<PageHandle>>) {
+    let mut stack = vec![root];
+    while let Some(node) = stack.last().filter(|_| pages.len() < limit) {
+        if pages.is_empty() && node.get_prefix().locate_key(first).is_gt() {
+            stack.pop();
+        } else {
+            advance_traversal(&mut stack, pages);
+        }
+    }
+}
+
+/// Returns the root of `pages`, which must not be empty, and its hash.
+fn build_subtree(pages: &[Arc<PageHandle>]) -> (Node, Hash) {
+    let [first, .., last] = pages else {
+        return (Node::Page(Arc::clone(&pages[0])), pages[0].summary().hash);
+    };
+    let prefix = Prefix::from_common_bits(
+        first.summary().prefix.first_key(),
+        last.summary().prefix.first_key(),
+    );
+    let middle = pages.partition_point(|page| {
+        get_bit(page.summary().prefix.first_key(), prefix.bit_count()) == 0
+    });
+    let [left, right] = [&pages[..middle], &pages[middle..]].map(build_subtree);
+    let branch = Branch { child_hashes: [left.1, right.1], children: [left.0, right.0], prefix };
+    let hash = hash_branch(&prefix, &branch.child_hashes);
+    (Node::Branch(Arc::new(branch)), hash)
 }
 
 fn is_same_node(left: &Node, right: &Node) -> bool {
@@ -95,6 +146,6 @@ fn advance_traversal(stack: &mut Vec<&Node>, pages: &mut Vec<Arc<PageHandle>>) {
             stack.extend(branch.children.iter().rev().inspect(|it| prefetch_node(it)))
         }
         Node::Page(handle) => pages.push(Arc::clone(handle)),
-        Node::Draft(_) => unreachable!("a finished tree holds no draft"),
+        Node::Pool(_) => unreachable!("the traversal starts at packed nodes"),
     }
 }

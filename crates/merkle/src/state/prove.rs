@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::block::{Block, BlockHashes, read_hot_block};
 use super::node::Node;
 use super::page::{ResidentPage, Subtree};
+use super::pool::{NodeId, Pool, PoolBranch, PoolNode};
 use super::prefix::get_bit;
 use super::proof_writer::ProofWriter;
 use super::query::{ActiveSet, QueryTracker};
@@ -148,10 +149,65 @@ impl TrieNode for &Node {
         active: ActiveSet,
         _predicted: &Key,
     ) -> Result<(), PageError> {
-        let Node::Page(handle) = self else { unreachable!("a finished tree holds no draft") };
-        handle.read_page(prover.access, |page| {
-            prover.expand_node(PageNode { page, subtree: page.get_root() }, depth, active)
-        })?
+        match self {
+            Node::Branch(_) => unreachable!("a branch is not terminal"),
+            Node::Page(handle) => handle.read_page(prover.access, |page| {
+                prover.expand_node(PageNode { page, subtree: page.get_root() }, depth, active)
+            })?,
+            Node::Pool(pool) => {
+                prover.expand_node(PooledNode { pool, id: pool.root.id }, depth, active)
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct PooledNode<'a> {
+    pool: &'a Pool,
+    id: NodeId,
+}
+
+impl PooledNode<'_> {
+    #[inline]
+    fn as_branch(&self) -> Option<&PoolBranch> {
+        Some(&self.pool.branches[self.id.as_branch()?])
+    }
+}
+
+impl TrieNode for PooledNode<'_> {
+    #[inline]
+    fn get_branch_prefix(&self) -> Option<(&Key, u16)> {
+        self.as_branch().map(|branch| (self.pool.get_key(branch.key_line), branch.bit_count))
+    }
+
+    #[inline]
+    fn get_child(&self, side: usize) -> Self {
+        Self { id: self.as_branch().expect("only a branch has children").children[side], ..*self }
+    }
+
+    #[inline]
+    fn get_child_hash(&self, side: usize) -> Hash {
+        self.as_branch().expect("only a branch has children").child_hashes[side]
+    }
+
+    fn expand_terminal(
+        &self,
+        prover: &mut Prover<'_>,
+        depth: u16,
+        active: ActiveSet,
+        predicted: &Key,
+    ) -> Result<(), PageError> {
+        match self.pool.get_node(self.id) {
+            PoolNode::Empty | PoolNode::Branch(_) => unreachable!("the node is not terminal"),
+            PoolNode::Leaf(key, value) => {
+                prover.write_leaf((key, value), depth, active, predicted);
+                Ok(())
+            }
+            PoolNode::Subtree(page, subtree) => {
+                prover.expand_node(PageNode { page, subtree }, depth, active)
+            }
+            PoolNode::Packed(node) => prover.expand_node(node, depth, active),
+        }
     }
 }
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::node::Node;
 use super::{Key, PageHandle, StateTree};
 
 /// A read that is not yet submitted. Until it is started or dropped, a cached-only access does not
@@ -36,9 +35,8 @@ impl Drop for QueuedRead {
 impl StateTree {
     /// Appends to `reads` one for each page of `keys` that is not resident. It never blocks.
     pub fn queue_reads(&self, keys: impl IntoIterator<Item = Key>, reads: &mut Vec<QueuedRead>) {
-        for (node, _) in self.find_pages(keys, |_| {}) {
-            if let Node::Page(handle) = node
-                && handle.resident.try_read().is_some_and(|page| page.is_none())
+        for handle in self.find_pages(keys) {
+            if handle.resident.try_read().is_some_and(|page| page.is_none())
                 && !reads.last().is_some_and(|last| Arc::ptr_eq(&last.0, handle))
             {
                 handle.is_read_queued.store(true, Relaxed);

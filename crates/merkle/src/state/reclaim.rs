@@ -9,6 +9,8 @@ use std::sync::Arc;
 use super::StateTree;
 use super::cache_line::prefetch_line;
 use super::node::Node;
+use super::pool::Pool;
+use super::prefetch::prefetch_reference_count;
 
 /// Drops `trees`. This has the effect of dropping each, in less time.
 pub fn drop_trees(trees: impl IntoIterator<Item = StateTree>) {
@@ -27,7 +29,8 @@ pub fn drop_trees(trees: impl IntoIterator<Item = StateTree>) {
                 handle.prefetch_for_drop();
                 unused_pages.push(handle);
             }
-            Node::Page(_) | Node::Draft(_) => {}
+            Node::Page(_) => {}
+            Node::Pool(pool) => Arc::into_inner(pool).iter().for_each(Pool::prefetch_for_drop),
         }
     }
     for handle in &unused_pages {
@@ -35,14 +38,8 @@ pub fn drop_trees(trees: impl IntoIterator<Item = StateTree>) {
     }
 }
 
-/// Prefetches the reference count, which shares a line with the first field, and any children.
+/// Prefetches the reference count, and any children.
 pub(super) fn prefetch_node(node: &Node) {
-    match node {
-        Node::Branch(branch) => {
-            prefetch_line(&**branch);
-            prefetch_line(&branch.children);
-        }
-        Node::Page(handle) => prefetch_line(&**handle),
-        Node::Draft(_) => {}
-    }
+    prefetch_reference_count(node);
+    node.as_branch().into_iter().for_each(|branch| prefetch_line(&branch.children));
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::node::{Node, RangeScan};
-use super::prefix::get_bit;
+use super::node::Node;
+use super::pool::{Pool, PoolLengths};
+use super::read::{RangeScan, read_value};
 use super::{DirtyBytes, EMPTY_ROOT, Editor, Key, PageAccess, PageError};
 use crate::Hash;
 
@@ -18,13 +19,45 @@ pub struct StateTree {
     pub(super) root_hash: Hash,
     pub(super) record_count: u64,
     pub(super) dirty_bytes: Arc<DirtyBytes>,
+    pub(super) pool_lengths: PoolLengths,
 }
 
 impl StateTree {
     /// Creates a tree without records.
     pub fn new() -> Self {
-        let dirty_bytes = Arc::default();
-        Self { root_node: None, root_hash: EMPTY_ROOT, record_count: 0, dirty_bytes }
+        let (dirty_bytes, pool_lengths) = Default::default();
+        Self { root_node: None, root_hash: EMPTY_ROOT, record_count: 0, dirty_bytes, pool_lengths }
+    }
+
+    /// Packs the finished `pool`, which has `record_count` records.
+    pub(super) fn from_pool(pool: &Pool, record_count: u64, dirty_bytes: &Arc<DirtyBytes>) -> Self {
+        Self {
+            root_node: pool.pack_tree(dirty_bytes),
+            root_hash: pool.get_root_hash(),
+            record_count,
+            dirty_bytes: Arc::clone(dirty_bytes),
+            pool_lengths: pool.get_lengths(),
+        }
+    }
+
+    /// Returns whether all records are in pages. See [`Editor::finish_unpacked`].
+    pub fn is_packed(&self) -> bool {
+        !matches!(self.root_node, Some(Node::Pool(_)))
+    }
+
+    /// Returns whether so much is unpacked that [`Self::edit`] would pack it first.
+    pub fn is_pack_due(&self) -> bool {
+        matches!(&self.root_node, Some(Node::Pool(pool)) if pool.is_pack_due())
+    }
+
+    /// Returns an equal tree whose records are all in pages. Each call creates new pages for the
+    /// unpacked records, so later versions should descend from the result. It never blocks.
+    #[must_use]
+    pub fn pack(&self) -> Self {
+        match &self.root_node {
+            Some(Node::Pool(pool)) => Self::from_pool(pool, self.record_count, &self.dirty_bytes),
+            _ => self.clone(),
+        }
     }
 
     /// The root hash, a function of the records alone.
@@ -53,36 +86,8 @@ impl StateTree {
         key: &Key,
         access: PageAccess,
     ) -> Result<Option<Bytes>, PageError> {
-        self.read_value(key, access, Bytes::copy_from_slice)
-    }
-
-    pub(super) fn read_value<T>(
-        &self,
-        key: &Key,
-        access: PageAccess,
-        reader: impl FnOnce(&[u8]) -> T,
-    ) -> Result<Option<T>, PageError> {
-        let Some(mut node) = self.root_node.as_ref() else { return Ok(None) };
-        loop {
-            match node {
-                // A lookup of an absent kind of object ends near the root.
-                Node::Branch(branch)
-                    if branch.prefix.bit_count() >= 8 && branch.prefix.first_key()[0] != key[0] =>
-                {
-                    return Ok(None);
-                }
-                Node::Branch(branch) => {
-                    node = &branch.children[get_bit(key, branch.prefix.bit_count())]
-                }
-                Node::Page(handle) if handle.summary().prefix.locate_key(key).is_ne() => {
-                    return Ok(None);
-                }
-                Node::Page(handle) => {
-                    return handle.read_page(access, |page| page.read_value(key, reader));
-                }
-                Node::Draft(page) => return Ok(page.read_value(key, reader)),
-            }
-        }
+        let read_root = |root| read_value(root, key, access, Bytes::copy_from_slice);
+        self.root_node.as_ref().map_or(Ok(None), read_root)
     }
 
     /// Returns the first `limit` records of `first..=last`, in key order. May block on page reads.
@@ -107,13 +112,13 @@ impl StateTree {
         access: PageAccess,
         visitor: impl FnMut(&Key, &[u8]),
     ) -> Result<(), PageError> {
-        RangeScan { first, last, remaining_count: limit, access, visitor }
-            .scan_tree(self.root_node.as_ref())
+        let mut scan = RangeScan { first, last, remaining_count: limit, access, visitor };
+        self.root_node.as_ref().map_or(Ok(()), |root| scan.scan_tree(root))
     }
 
     /// Starts a new version. This one does not change.
     pub fn edit(&self) -> Editor {
-        Editor::new(self.clone())
+        if self.is_pack_due() { Editor::new(&self.pack()) } else { Editor::new(self) }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use freshledger_merkle::state::{
     EMPTY_ROOT, Editor, KEY_MAX, KEY_MIN, Key, PageAccess, PartialTree, Query, StateTree,
-    VALUE_BYTES_MAX, increment_key, verify_proof,
+    VALUE_BYTES_MAX, increment_key, prefetch_paths, verify_proof,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -18,6 +18,25 @@ enum Operation {
     RemoveRange(Key, Key),
     Scan(Query),
 }
+
+/// What follows a batch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    Unpacked,
+    /// The next batch starts from the previous version again.
+    Abandoned,
+    Packed,
+    Evicted,
+}
+
+const ENDINGS: [Ending; 6] = [
+    Ending::Unpacked,
+    Ending::Unpacked,
+    Ending::Abandoned,
+    Ending::Packed,
+    Ending::Evicted,
+    Ending::Evicted,
+];
 
 /// Realistic keys, keys that differ in any one bit, and runs of adjacent keys.
 fn generate_key() -> impl Strategy<Value = Key> {
@@ -61,13 +80,13 @@ fn generate_operation(value_length_max: usize) -> impl Strategy<Value = Operatio
     ]
 }
 
-fn generate_batches() -> impl Strategy<Value = Vec<(Vec<Operation>, Vec<Query>, bool)>> {
+fn generate_batches() -> impl Strategy<Value = Vec<(Vec<Operation>, Vec<Query>, Ending)>> {
     select(&[0, 60, 300, VALUE_BYTES_MAX][..]).prop_flat_map(|length| {
         let operations = prop_oneof![
             vec(generate_operation(length), 0..4),
             vec(generate_operation(length), 0..200)
         ];
-        vec((operations, vec(generate_query(), 0..6), any::<bool>()), 1..16)
+        vec((operations, vec(generate_query(), 0..6), select(&ENDINGS[..])), 1..16)
     })
 }
 
@@ -94,28 +113,55 @@ fn apply_operation(editor: &mut Editor, model: &mut Model, operation: Operation)
     }
 }
 
+/// A repair must rebuild the bytes of each page from its records alone.
+fn assert_pages_are_canonical(tree: &StateTree) {
+    for page in tree.list_pages(&KEY_MIN, usize::MAX) {
+        let (prefix, mut actual, mut expected) = (page.summary().prefix, Vec::new(), Vec::new());
+        let records = tree.scan(prefix.first_key(), &prefix.last_key(), usize::MAX).unwrap();
+        page.encode_or_read(&mut actual).unwrap();
+        assert!(page.encode_records(records.iter().map(|it| (&it.0, &it.1[..])), &mut expected));
+        assert_eq!(actual, expected);
+    }
+}
+
 proptest! {
     #[test]
     fn every_version_matches_the_model(batches in generate_batches()) {
         let source = MemorySource::new();
         let (mut tree, mut model) = (StateTree::new(), Model::new());
         let mut versions = Vec::new();
-        for (operations, queries, is_evicted) in batches {
-            let mut editor = tree.edit();
+        for (operations, queries, ending) in batches {
+            let (mut editor, previous) = (tree.edit(), (tree, model.clone()));
             for operation in operations {
                 apply_operation(&mut editor, &mut model, operation);
             }
-            tree = editor.finish();
-            if is_evicted {
+            tree = match ending {
+                Ending::Unpacked | Ending::Abandoned => editor.finish_unpacked(),
+                Ending::Packed => editor.finish_unpacked().pack(),
+                Ending::Evicted => editor.finish(),
+            };
+            if ending == Ending::Evicted {
                 source.store_and_evict_pages(&tree);
             }
             versions.push((tree.clone(), model.clone(), queries));
+            if ending == Ending::Abandoned {
+                (tree, model) = previous;
+            }
         }
         // Checking at the end also shows that later edits left older versions unchanged.
         for (tree, model, queries) in versions {
             prop_assert_eq!(tree.root(), compute_root(&model));
             prop_assert_eq!(tree.record_count(), model.len() as u64);
             let proof = assert_proven(&tree, &model, &queries);
+            prefetch_paths(queries.iter().map(|query| (&tree, query.first)));
+            for query in &queries {
+                let records = tree.scan(&query.first, &query.last, query.limit as usize).unwrap();
+                let actual = Vec::from_iter(records.iter().map(|(key, value)| (*key, &value[..])));
+                prop_assert_eq!(actual, evaluate_query(&model, query));
+                let value = tree.get(&query.first).unwrap();
+                prop_assert_eq!(value.as_deref(), model.get(&query.first).map(Vec::as_slice));
+            }
+            assert_pages_are_canonical(&tree.pack());
             // A tree with another history has other page boundaries, but the same proofs.
             prop_assert_eq!(proof, assert_proven(&build_tree(&model), &model, &queries));
         }
@@ -170,6 +216,24 @@ fn verified_chunks_rebuild_the_tree() {
         next_key = results[0].last().and_then(|record| increment_key(&record.key));
     }
     assert_eq!((copy.root(), copy.record_count()), (tree.root(), 10_000));
+}
+
+#[test]
+fn unpacked_changes_are_bounded_within_and_between_batches() {
+    let model = make_documents(8_000, 4);
+    for batch_length in [50, model.len()] {
+        let (mut tree, mut records) = (StateTree::new(), Vec::from_iter(&model));
+        records.sort_by_key(|(key, _)| key[32]);
+        for batch in records.chunks(batch_length) {
+            let mut editor = tree.edit();
+            batch.iter().for_each(|(key, value)| editor.insert(**key, value).unwrap());
+            tree = editor.finish_unpacked();
+        }
+        assert!(!tree.is_packed() && tree.dirty_bytes().get() > 0);
+        assert_eq!((tree.root(), tree.record_count()), (compute_root(&model), 40_000));
+        assert_proven(&tree, &model, &[Query { first: KEY_MIN, last: KEY_MAX, limit: u32::MAX }]);
+        assert_pages_are_canonical(&tree.pack());
+    }
 }
 
 #[test]

@@ -197,6 +197,22 @@ fn removals_merge_underfull_pages() {
 }
 
 #[test]
+fn unpacked_changes_are_read_and_packed_after_their_page_is_evicted() {
+    let mut model = make_documents(500, 4);
+    let (old_tree, source) = build_evicted_tree(&model);
+    let (mut editor, key) = (old_tree.edit(), make_key(DOCUMENT_KIND, 7, 0, 0));
+    editor.insert(key, b"new").unwrap();
+    model.insert(key, b"new".to_vec());
+    let tree = editor.finish_unpacked();
+    source.store_and_evict_pages(&old_tree);
+    assert_eq!(source.take_read_count(), 1);
+    assert_eq!(list_all_pages(&tree).len(), list_all_pages(&old_tree).len() - 1);
+    assert_proven(&tree, &model, &make_check_queries(7, 1));
+    let diff = tree.pack().diff_pages(&old_tree);
+    assert_eq!((diff.added.len(), diff.removed.len(), source.take_read_count()), (1, 1, 0));
+}
+
+#[test]
 fn slot_is_released_with_the_last_version_that_holds_it() {
     let (old_tree, source) = build_evicted_tree(&make_documents(500, 4));
     let slot_count = source.count_used_slots();

@@ -27,11 +27,21 @@ pub fn hash_branch(prefix: &Prefix, children: &[Hash; 2]) -> Hash {
 /// Returns [`hash_branch`] for the prefix of the first `bit_count` bits of `key`.
 #[inline]
 pub fn hash_branch_of_key(key: &Key, bit_count: u16, children: &[Hash; 2]) -> Hash {
+    hash_padded(write_branch_message(key, bit_count, children, &mut [0; _]))
+}
+
+/// Returns the padded message of [`hash_branch_of_key`] in `message`, whose bytes must be zero.
+#[inline(always)]
+pub fn write_branch_message<'a>(
+    key: &Key,
+    bit_count: u16,
+    children: &[Hash; 2],
+    message: &'a mut [u8; 192],
+) -> &'a [u8] {
     const PREFIX_OFFSET: usize = 3;
     let prefix_end = PREFIX_OFFSET + usize::from(bit_count.div_ceil(8)).min(KEY_BYTES);
     let length = prefix_end + size_of_val(children);
     // Each copy has a constant length. Later ones overwrite the key's bytes after the prefix.
-    let mut message = [0; 192];
     message[0] = BRANCH_TAG;
     message[1..PREFIX_OFFSET].copy_from_slice(&bit_count.to_le_bytes());
     message[PREFIX_OFFSET..][..KEY_BYTES].copy_from_slice(key);
@@ -40,5 +50,5 @@ pub fn hash_branch_of_key(key: &Key, bit_count: u16, children: &[Hash; 2]) -> Ha
     message[length..][..KEY_BYTES - size_of_val(children)].fill(0);
     let padded = &mut message[..compute_padded_length(length)];
     write_padding(padded, length);
-    hash_padded(padded)
+    padded
 }

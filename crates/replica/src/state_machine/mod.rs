@@ -135,6 +135,14 @@ impl StateMachine {
         Ok(())
     }
 
+    /// Replaces the newest version by an equal one whose state is [packed](StateTree::pack), unless it is.
+    pub fn pack_state(&mut self) {
+        if !self.version.state.is_packed() {
+            let state = self.version.state.pack();
+            self.version = Arc::new(ShardVersion { state, ..ShardVersion::clone(&self.version) });
+        }
+    }
+
     /// Returns the right edge of the newest version's log tree.
     pub fn frontier(&self) -> &Frontier {
         &self.frontier
@@ -148,7 +156,7 @@ impl StateMachine {
     /// Applies the next committed entry, and passes each new leaf's encoding and hash to
     /// `append_leaf`. A malformed or invalid command adds no leaf and has no result.
     ///
-    /// May block on page reads.
+    /// May block on page reads. The new version's state is not [packed](Self::pack_state).
     pub fn apply(
         &mut self,
         entry: &CommittedEntry,
@@ -243,7 +251,7 @@ impl StateMachine {
         self.version = Arc::new(if size == self.version.head.size {
             ShardVersion { position, ..ShardVersion::clone(&self.version) }
         } else {
-            let state = editor.finish();
+            let state = editor.finish_unpacked();
             let (log_root, state_root) = (self.frontier.root(), state.root());
             let head = Head { shard: self.config.shard, epoch, size, log_root, state_root };
             let frontier = Some(Arc::new(self.frontier.clone()));

@@ -63,6 +63,7 @@ impl StateMachine {
             }
         }
         self.finish_batch(batch, self.version.position);
+        self.pack_state();
         Ok(())
     }
 

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use freshledger_merkle::state::StateTree;
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
 use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::CommittedEntry;
@@ -184,6 +185,8 @@ fn apply_batch(context: &StorageContext, batch: &mut ApplyBatch) {
         }
     }
     let shards = shards.iter().map(|(shard, _)| &**shard);
+    // The results have left, so no write waits for this unless its shard already has more entries.
+    shards.clone().for_each(|shard| drop(shard.pack_state(StateTree::is_pack_due)));
     free_retired_versions(shards.clone());
     shards.for_each(|shard| checkpoints::limit_unsaved_changes(context, shard));
 }

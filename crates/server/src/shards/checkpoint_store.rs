@@ -147,7 +147,8 @@ impl CheckpointStore {
         let (cluster_id, position, head) = (self.cluster_id, version.position, version.head);
         assert!(self.log.size() >= head.size, "log size {} is below {head:?}", self.log.size());
         self.log.sync()?;
-        self.state.save_checkpoint(&version.state, &encode_metadata(cluster_id, position, head))?;
+        self.state
+            .save_checkpoint(&version.state.pack(), &encode_metadata(cluster_id, position, head))?;
         (self.saved_position, self.saved_size, self.has_failed) = (position, head.size, false);
         Ok(())
     }

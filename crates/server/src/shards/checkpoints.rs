@@ -10,8 +10,11 @@
 //! These limits bound a restart's work to about 2 million writes or 4 million changes, and 450,000
 //! page reads.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+
+use freshledger_replica::ShardVersion;
 
 use super::ShardEvent;
 use super::cancelled::Cancelled;
@@ -103,9 +106,9 @@ pub(super) fn save_checkpoint(context: &StorageContext, shard: &Shard) -> bool {
     // A checkpoint that fails stops the node, while one that waits only keeps the WAL longer.
     let (space, dirty_bytes) = (&context.disk_space, shard.get_dirty_bytes());
     let required_bytes = space.checkpoint_bytes.fetch_add(dirty_bytes, Relaxed) + dirty_bytes;
-    let report = |position| {
+    let report = |version: Arc<ShardVersion>| {
         context.counters.checkpoint_count.fetch_add(1, Relaxed);
-        context.send_event(ShardEvent::CheckpointSaved(shard.id, position));
+        context.send_event(ShardEvent::CheckpointSaved(shard.id, version.position, Some(version)));
     };
     let can_start = !context.shutdown.is_cancelled() && space.can_write(required_bytes);
     let result = if can_start { shard.save_checkpoint(report) } else { Ok(false) };

@@ -110,7 +110,8 @@ pub(crate) enum ShardEvent {
     /// Entries of one or more shards were applied.
     Applied(Vec<AppliedEntry>),
     /// The shard no longer needs the entries up to this position.
-    CheckpointSaved(ShardId, RaftPosition),
+    /// The saved version replaces an equal one, whose unpacked state an idle shard would keep.
+    CheckpointSaved(ShardId, RaftPosition, Option<Arc<ShardVersion>>),
     /// This version equals one that was reported before, and has packed pages.
     PagesPacked(Arc<ShardVersion>),
     /// A state page is corrupt. The shard applies no entry until it installs a snapshot.
@@ -482,7 +483,11 @@ impl Shards {
         self.request_checkpoints();
         if let Some(shard) = self.context.shards.iter().next() {
             let store = shard.store.lock();
-            self.context.send_event(ShardEvent::CheckpointSaved(shard.id, store.saved_position));
+            self.context.send_event(ShardEvent::CheckpointSaved(
+                shard.id,
+                store.saved_position,
+                None,
+            ));
         }
     }
 

@@ -9,12 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{HashReader, Subtree};
-use freshledger_merkle::state::{Key, drop_trees};
+use freshledger_merkle::state::{Key, StateTree, drop_trees};
 use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::state_machine::{
     KEY_COST_BYTES, RestoreError, StateMachine, StateMachineConfig,
 };
-use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
+use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, ShardVersion};
 use freshledger_storage::archive::Archive;
 use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::log::{Log, SEGMENT_LEAF_COUNT};
@@ -38,7 +38,7 @@ pub(super) enum ApplyError {
     Storage(ShardError),
 }
 
-/// `machine` and `store` are never locked together, so a checkpoint does not delay an entry.
+/// A checkpoint locks `machine` after `store`, and only to pack the state, so its I/O delays no entry.
 pub(super) struct Shard {
     pub(super) id: ShardId,
     /// Holds at least the leaves of `version`.
@@ -328,13 +328,13 @@ impl Shard {
     /// any later checkpoint starts, so it sees increasing positions.
     pub(super) fn save_checkpoint(
         &self,
-        report: impl FnOnce(RaftPosition),
+        report: impl FnOnce(Arc<ShardVersion>),
     ) -> Result<bool, ShardError> {
         let mut store = self.store.lock();
         self.unsaved_bytes.store(0, Relaxed);
         // Taken first, because a start cannot use a window that is newer than its checkpoint.
         let window = self.window_file.pending.lock().take();
-        let version = self.get_version();
+        let version = self.pack_state(|_| true);
         let is_new = version.position != store.saved_position;
         // Packing changes pages without an entry.
         if is_new || version.state.dirty_bytes().get() > 0 {
@@ -342,9 +342,19 @@ impl Shard {
         }
         window.inspect(|window| self.window_file.save_snapshot(window));
         if is_new {
-            report(version.position);
+            report(version);
         }
         Ok(is_new)
+    }
+
+    /// Packs the newest version if `is_required` accepts its state, and returns the newest version.
+    pub(super) fn pack_state(&self, is_required: impl Fn(&StateTree) -> bool) -> Arc<ShardVersion> {
+        let mut slot = self.machine.lock();
+        if let Some(machine) = slot.as_mut().filter(|it| is_required(&it.version().state)) {
+            machine.pack_state();
+            self.publish_version(machine.version());
+        }
+        self.get_version()
     }
 
     /// Packs the plain pages that intersect `first..=last`, and returns whether it could.
@@ -388,6 +398,7 @@ impl Shard {
         // Otherwise the packer could publish the previous machine's version after this one.
         drop(self.take_machine());
         self.failed_entries.lock().clear();
+        machine.pack_state();
         let version = machine.version().clone();
         let mut store = self.store.lock();
         store.save_version(&version)?;
@@ -401,6 +412,8 @@ impl Shard {
 
     fn publish_version(&self, version: &Arc<ShardVersion>) {
         let previous = std::mem::replace(&mut *self.version.lock(), version.clone());
-        self.retired_versions.lock().push(previous);
+        if !Arc::ptr_eq(&previous, version) {
+            self.retired_versions.lock().push(previous);
+        }
     }
 }

@@ -142,7 +142,7 @@ impl StateStore {
     /// change. The store retains `tree` until the next write or checkpoint.
     ///
     /// # Panics
-    /// If `tree` has a page that another store wrote.
+    /// If `tree` is not [packed](StateTree::pack), or has a page that another store wrote.
     pub fn write_dirty_pages(&mut self, tree: &StateTree) -> Result<(), StorageError> {
         self.write_added_pages(tree, &tree.diff_pages(&self.written_tree))
     }
@@ -182,7 +182,7 @@ impl StateStore {
     /// proportional to the pages that differ. `tree` need not descend from the last checkpoint.
     ///
     /// # Panics
-    /// If `tree` has a page that another store wrote.
+    /// If `tree` is not [packed](StateTree::pack), or has a page that another store wrote.
     pub fn save_checkpoint(
         &mut self,
         tree: &StateTree,

@@ -34,7 +34,11 @@ const VALUE_OFFSET: usize = 1 + KEY_BYTES;
 const MALFORMED_BLOCK: &str = "a block with a valid checksum is well-formed";
 
 pub(super) fn compute_weight(value: &[u8]) -> u8 {
-    (1 + value.len() / VALUE_BYTES_PER_WEIGHT) as u8
+    compute_weight_of_length(value.len())
+}
+
+pub(super) fn compute_weight_of_length(value_length: usize) -> u8 {
+    (1 + value_length / VALUE_BYTES_PER_WEIGHT) as u8
 }
 
 /// The stored form of a block.

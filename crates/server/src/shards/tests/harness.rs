@@ -124,7 +124,7 @@ impl Disk {
             node.apply_until(index);
             node.shards.request_checkpoints();
             assert!(
-                matches!(node.receive_event(), ShardEvent::CheckpointSaved(SHARD, position) if position.index == RaftIndex(index))
+                matches!(node.receive_event(), ShardEvent::CheckpointSaved(SHARD, position, _) if position.index == RaftIndex(index))
             );
         }
         node

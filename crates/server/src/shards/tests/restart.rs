@@ -123,7 +123,7 @@ fn apply_thread_bounds_the_replay_while_the_checkpoint_thread_is_blocked() {
     node.shards.apply(ShardId(1), (1..=600).map(RaftIndex).map(build_entry).collect());
     let saved_indexes =
         std::iter::repeat_with(|| node.receive_event()).filter_map(|event| match event {
-            ShardEvent::CheckpointSaved(_, position) => Some(position.index),
+            ShardEvent::CheckpointSaved(_, position, _) => Some(position.index),
             _ => None,
         });
     assert_eq!(Vec::from_iter(saved_indexes.take(2)), [257, 514].map(RaftIndex));
