@@ -56,6 +56,7 @@ pub struct Client {
     caller_check: Option<Arc<CallerCheck>>,
     has_first_attempt_expiry: bool,
     has_exact_ids: bool,
+    pub(crate) has_prepared_moves: bool,
     deletion_policy: DeletionPolicy,
     actor: Option<Arc<Principal>>,
     trace: Option<CallTrace>,
@@ -195,6 +196,7 @@ impl Client {
             caller_check: None,
             has_first_attempt_expiry: false,
             has_exact_ids: false,
+            has_prepared_moves: false,
             deletion_policy: DeletionPolicy::default(),
             actor: None,
             trace: None,
@@ -257,6 +259,14 @@ impl Client {
     /// such an id can be deleted only with this clone, because the ledger has no list of accounts.
     pub fn with_exact_ids(&self) -> Self {
         Self { has_exact_ids: true, ..self.clone() }
+    }
+
+    /// Returns a clone whose moves keep the caller's `ancestor_hints`, and are not tested for a cycle
+    /// or an overlong chain, below which every check denies. A batch's moves and deletions apply in any
+    /// order. It saves the reads of the new parents, for a bulk load that knows its whole tree.
+    /// See `journal/move-trips.md`.
+    pub fn with_prepared_moves(&self) -> Self {
+        Self { has_prepared_moves: true, ..self.clone() }
     }
 
     /// Returns a clone whose moves follow `deletion_policy`.

@@ -13,6 +13,7 @@ pub mod cluster_copy;
 mod config;
 mod credential;
 mod credential_reload;
+mod deletion_policy;
 mod duration;
 pub mod engine;
 mod error;
@@ -34,12 +35,13 @@ mod tokio_runtime;
 mod trace;
 
 pub use api::{
-    AncestorHeaders, Backfill, BackfillPosition, BudgetedClient, CheckBudget, DeletionPolicy,
-    GroupPage, LeafPage, ListingStream, ObjectSummary, Receipt, Restored, RevocationSummary,
-    TargetStatus, is_fence_principal, load_cursor, save_cursor, validate_account_id,
+    AncestorHeaders, Backfill, BackfillPosition, BudgetedClient, CheckBudget, GroupPage, LeafPage,
+    ListingStream, ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus,
+    is_fence_principal, load_cursor, save_cursor, validate_account_id,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
+pub use deletion_policy::DeletionPolicy;
 pub use duration::parse_duration;
 pub use error::{ConnectionFailure, Error, Unavailable};
 pub use expiry_text::{ParsedExpiry, parse_expiry};

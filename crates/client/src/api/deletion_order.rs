@@ -9,8 +9,9 @@ use freshledger_protocol::{Identifier, WriteBody};
 use freshledger_verifier::WriteRequest;
 use futures_util::future::join;
 
+use super::chain_reads::{AncestorHeaders, ChainReader};
 use super::move_guard::{find_deleted_document, find_guarded_move};
-use super::parents::{AncestorHeaders, find_move, list_possible_ancestors};
+use super::parents::{find_move, list_possible_ancestors};
 use super::write_batches::IndexedRequests;
 use super::write_pipeline::{IndexedResult, WritePipeline};
 use super::{Receipt, unwrap_results};
@@ -49,14 +50,14 @@ impl WritePipeline<'_> {
         let bodies = || requests.iter().enumerate().filter(|(_, it)| !it.has_identity());
         let deleted =
             BTreeSet::from_iter(bodies().filter_map(|(_, it)| find_deleted_document(it.body())));
-        if deleted.is_empty() {
+        if deleted.is_empty() || self.client.has_prepared_moves {
             return Conflicts::default();
         }
         let moves = bodies().filter_map(|(index, it)| Some((index, find_guarded_move(it.body())?)));
         let moves = Vec::from_iter(moves);
         let ids = moves.iter().flat_map(|(_, (id, parent))| [Some(*id), *parent]).flatten();
         let headers =
-            self.halve_timeout().read_whole_chains(ids.cloned().collect(), &BTreeMap::new()).await;
+            ChainReader::new(self.halve_timeout()).read_chains(ids.cloned().collect()).await;
         find_conflicts(&headers, &moves, &deleted)
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{Identifier, IndexWrite, ObjectKey, Read, Rejection};
 
-use super::parents::AncestorHeaders;
+use super::chain_reads::AncestorHeaders;
 use super::write_pipeline::WritePipeline;
 use crate::Error;
 

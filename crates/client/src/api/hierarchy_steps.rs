@@ -9,9 +9,7 @@ use freshledger_verifier::PendingWrite;
 use futures_util::future::{OptionFuture, join, join_all};
 
 use super::departures::WrittenDeparture;
-use super::move_guard::{
-    DeletionPolicy, GuardedMoves, MoveGuard, find_deleted_document, find_guarded_move,
-};
+use super::move_guard::{GuardedMoves, MoveGuard, find_deleted_document, find_guarded_move};
 use super::reverse_index::{KnownSizes, SharedRecords, adds_edge, changes_member};
 use super::write_base::Base;
 use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
@@ -29,7 +27,7 @@ const STALE_COUNT_MAX: u32 = 2;
 pub(super) struct HierarchySteps<'s> {
     shard: ShardId,
     shared: &'s SharedRecords,
-    move_guard: MoveGuard,
+    move_guard: MoveGuard<'s>,
     /// The error of each cell, by index, that a step has waited for in vain. No later step does.
     cell_errors: BTreeMap<usize, Error>,
     conflict_count: u32,
@@ -62,11 +60,15 @@ pub(super) struct Preparation {
 }
 
 impl<'s> HierarchySteps<'s> {
-    pub(super) fn new(shard: ShardId, policy: DeletionPolicy, shared: &'s SharedRecords) -> Self {
+    pub(super) fn new(
+        shard: ShardId,
+        move_guard: MoveGuard<'s>,
+        shared: &'s SharedRecords,
+    ) -> Self {
         Self {
             shard,
             shared,
-            move_guard: MoveGuard::new(policy),
+            move_guard,
             cell_errors: BTreeMap::new(),
             conflict_count: 0,
             stale_counts: BTreeMap::new(),
@@ -161,6 +163,7 @@ impl<'s> HierarchySteps<'s> {
 
     /// Must precede the attempt of `chunk`.
     pub(super) fn record_attempt(&mut self, sender: WritePipeline<'_>, chunk: &[PendingWrite]) {
+        self.move_guard.drop_known_chains();
         let has_removal = !self.left_links.is_empty()
             || chunk.iter().any(|pending| changes_member(pending.body(), false));
         self.known_sizes = has_removal.then(|| KnownSizes::new(sender.context.state));

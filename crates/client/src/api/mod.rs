@@ -2,6 +2,7 @@
 
 mod account_filter;
 mod backfill;
+mod chain_reads;
 mod check_budget;
 mod checks;
 mod deletion_order;
@@ -38,11 +39,10 @@ mod write_times;
 mod writes;
 
 pub use backfill::{Backfill, BackfillPosition, GroupPage};
+pub use chain_reads::AncestorHeaders;
 pub use check_budget::{BudgetedClient, CheckBudget};
 pub use heads::{load_cursor, save_cursor};
 pub use listings::ListingStream;
-pub use move_guard::DeletionPolicy;
-pub use parents::AncestorHeaders;
 pub use reads::LeafPage;
 pub use restore::Restored;
 pub(crate) use reverse_index::RemovedEdges;

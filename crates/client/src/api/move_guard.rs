@@ -10,26 +10,18 @@ use freshledger_protocol::{
 };
 use freshledger_verifier::PendingWrite;
 
+use super::chain_reads::{AncestorHeaders, ChainReader, KnownChains};
 use super::departures::Departure;
-use super::parents::{AncestorHeaders, find_move};
-use crate::Error;
+use super::parents::find_move;
 use crate::call::CallContext;
-
-/// Which moves a deleted ancestor prevents.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum DeletionPolicy {
-    /// Every move of a document that has a deleted ancestor, or would get one.
-    #[default]
-    RefuseAll,
-    /// Only a move that would revive its document. A move into a deleted folder deletes it.
-    RefuseRevival,
-    /// None. It needs an admin's credential, and is for the steps after a restore.
-    Override,
-}
+use crate::shard_growth::RECENT_BASE_AGE;
+use crate::{DeletionPolicy, Error};
 
 /// Guards the moves of one shard's queue.
-pub(super) struct MoveGuard {
+pub(super) struct MoveGuard<'k> {
     policy: DeletionPolicy,
+    /// For the first round of reads only. The queue's writes may change the chains.
+    known_chains: Option<&'k KnownChains>,
     /// The documents that an earlier round of reads has shown as deleted.
     deleted_documents: BTreeSet<Identifier>,
 }
@@ -55,9 +47,9 @@ enum MoveDecision {
     Unconfirmed,
 }
 
-impl MoveGuard {
-    pub(super) fn new(policy: DeletionPolicy) -> Self {
-        Self { policy, deleted_documents: BTreeSet::new() }
+impl<'k> MoveGuard<'k> {
+    pub(super) fn new(policy: DeletionPolicy, known_chains: Option<&'k KnownChains>) -> Self {
+        Self { policy, known_chains, deleted_documents: BTreeSet::new() }
     }
 
     /// Returns whether [`Self::guard_moves`] has anything to read for `chunk`.
@@ -77,9 +69,8 @@ impl MoveGuard {
         let mut errors = BTreeMap::new();
         loop {
             let list_moves = || chunk.iter().filter_map(|it| find_guarded_move(it.body()));
-            let ids = list_moves().flat_map(|(id, parent)| [Some(id), parent]).flatten();
             let (context, error_count) = (build_context(), cell_errors.len());
-            let headers = context.read_whole_chains(ids.cloned().collect(), cell_errors).await;
+            let headers = self.read_chains(context, list_moves().collect(), cell_errors).await;
             let documents = list_moves().filter_map(|(id, _)| headers[id].as_ref().ok());
             let size = documents.map(|header| header.size()).min();
             let (mut is_confirmed, mut departures) = (true, BTreeMap::new());
@@ -119,10 +110,43 @@ impl MoveGuard {
         }
     }
 
+    /// Forgets the known chains, because the queue is about to write.
+    pub(super) fn drop_known_chains(&mut self) {
+        self.known_chains = None;
+    }
+
+    /// Reads the chains that [`Self::decide_move`] needs for `moves`, each a document and its new parent.
+    async fn read_chains(
+        &mut self,
+        context: CallContext<'_>,
+        moves: Vec<(&Identifier, Option<&Identifier>)>,
+        cell_errors: &BTreeMap<usize, Error>,
+    ) -> AncestorHeaders {
+        let is_recent =
+            |it: &&KnownChains| context.runtime.get_time() < it.started_at + RECENT_BASE_AGE;
+        let known_headers = self.known_chains.take().filter(is_recent).map(|it| &it.headers);
+        let mut reader = ChainReader::new(context)
+            .with_cell_errors(cell_errors)
+            .with_known_headers(known_headers);
+        let may_delete = self.policy == DeletionPolicy::RefuseRevival;
+        let ids = moves.iter().flat_map(|&(id, parent)| [Some(id), parent.filter(|_| !may_delete)]);
+        let mut headers = reader.read_chains(ids.flatten().cloned().collect()).await;
+        if may_delete {
+            let moves = moves.iter().filter(|(id, _)| !is_top_level(&headers, id));
+            let parents = moves.filter_map(|(_, parent)| parent.cloned()).collect();
+            headers.append(&mut reader.read_chains(parents).await);
+        }
+        headers
+    }
+
     fn decide_move(&self, headers: &AncestorHeaders, body: &WriteBody) -> MoveDecision {
         let Some((document, parent)) = find_guarded_move(body) else {
             return MoveDecision::Permitted(None);
         };
+        let may_delete = self.policy == DeletionPolicy::RefuseRevival;
+        if may_delete && is_top_level(headers, document) {
+            return MoveDecision::Permitted(None);
+        }
         let find_root =
             |first: Option<_>| first.map_or(Ok(None), |it| find_deleted_root(headers, it));
         let (old_root, new_root) = match (find_root(Some(document)), find_root(parent)) {
@@ -135,7 +159,6 @@ impl MoveGuard {
         };
         // A chain is no snapshot. It proves the deletion only if its reads began after that.
         let is_proven = |root, subject| root == subject || self.deleted_documents.contains(root);
-        let may_delete = self.policy == DeletionPolicy::RefuseRevival;
         let (field, subject, root) = match (old_root, new_root.zip(parent)) {
             (None, new_root) if new_root.is_none() || may_delete => {
                 return MoveDecision::Permitted(Departure::new(headers, document, parent));
@@ -194,6 +217,11 @@ pub(super) fn find_deleted_document(body: &WriteBody) -> Option<&Identifier> {
     let WriteBody::Document { document, .. } = body else { return None };
     let is_deletion = |it| matches!(it, Assignment::Status(ObjectStatus::Deleted));
     body.list_assignments().any(is_deletion).then_some(document)
+}
+
+/// Returns whether `document` was read, and has no parent. No move can then revive it.
+fn is_top_level(headers: &AncestorHeaders, document: &Identifier) -> bool {
+    headers[document].as_ref().is_ok_and(|header| header.parent().is_none())
 }
 
 /// Returns the deleted document in the chain of `first`. It has no parent, so it is the last.

@@ -6,21 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::limits::{ANCESTORS_MAX, OLD_ANCESTORS_MAX};
 use freshledger_protocol::{
-    Assignment, EntryPosition, FormatVersion, Identifier, InputError, NewParent, ObjectKey, Read,
-    WriteBody,
+    Assignment, FormatVersion, Identifier, InputError, NewParent, ObjectKey, WriteBody,
 };
 use freshledger_verifier::{ProvenRead, WriteRequest};
-use futures_util::StreamExt;
 use futures_util::future::join;
-use futures_util::stream::FuturesUnordered;
 
+use super::chain_reads::{AncestorHeaders, ChainReader, KnownChains};
 use super::subgroups::adds_subgroup;
 use super::write_pipeline::WritePipeline;
-use crate::call::CallContext;
-use crate::{Client, Error};
-
-/// The header of each of some documents, and of all their ancestors.
-pub type AncestorHeaders = BTreeMap<Identifier, Result<ProvenRead, Error>>;
+use crate::{DeletionPolicy, Error};
 
 /// The parent of each document, or the error of its read.
 type Parents = BTreeMap<Identifier, Result<Option<Identifier>, Error>>;
@@ -28,13 +22,15 @@ type Parents = BTreeMap<Identifier, Result<Option<Identifier>, Error>>;
 /// The parents that a document keeps if some of its moves in a batch fail.
 type FormerParents = BTreeMap<Identifier, Vec<Identifier>>;
 
-/// The result of [`CallContext::validate_moves`].
+/// The result of [`WritePipeline::validate_hierarchy`].
 #[derive(Default)]
 pub(super) struct MoveValidation {
     /// The index and the error of each request that must not be sent.
     pub(super) errors: Vec<(usize, Error)>,
     /// The requests to validate again once the earlier moves have ended. The first move is never one.
     pub(super) deferred_indexes: BTreeSet<usize>,
+    /// What it has read, if there is a move.
+    pub(super) known_chains: Option<KnownChains>,
     /// The moves that give a document more ancestors than a check follows below format version 5.
     deep_indexes: Vec<usize>,
     /// The present parent of each document that was read, and the parent of each of its moves.
@@ -73,11 +69,8 @@ impl WritePipeline<'_> {
                 true => requests.to_vec(),
                 false => Vec::new(),
             };
-        let (mut validation, subgroup_errors) = join(
-            self.context.validate_moves(requests),
-            self.validate_subgroups(&subgroup_requests),
-        )
-        .await;
+        let (mut validation, subgroup_errors) =
+            join(self.validate_moves(requests), self.validate_subgroups(&subgroup_requests)).await;
         validation.errors.extend(format_errors.into_iter().chain(subgroup_errors));
         let Some(&first_index) = validation.deep_indexes.first() else { return validation };
         let shard = requests[first_index].body().compute_shard(self.context.state.shard_count);
@@ -89,6 +82,24 @@ impl WritePipeline<'_> {
             validation.errors.extend(validation.deep_indexes.iter().map(|it| (*it, error.clone())));
         }
         validation
+    }
+
+    /// Reads the chains of the new parents among `requests`, and validates the moves by them.
+    async fn validate_moves(self, requests: &mut [WriteRequest]) -> MoveValidation {
+        let moves = Vec::from_iter(requests.iter().filter_map(|request| find_move(request.body())));
+        if self.client.has_prepared_moves || moves.is_empty() {
+            return MoveValidation::default();
+        }
+        let mut ids = Vec::from_iter(moves.iter().filter_map(|(_, parent)| parent.cloned()));
+        // Its guard then needs no read. In a batch, a document on a stopped cell would delay the others.
+        if requests.len() == 1 && self.client.get_deletion_policy() != DeletionPolicy::Override {
+            ids.push(moves[0].0.clone());
+        }
+        let started_at = self.context.runtime.get_time();
+        let mut reader = ChainReader::new(self.context).with_ancestor_limit();
+        let headers = reader.read_chains(ids).await;
+        let validation = validate_moves(requests, &headers);
+        MoveValidation { known_chains: Some(KnownChains { headers, started_at }), ..validation }
     }
 
     /// Refuses subgroups, restrictions and blocks before `cluster upgrade`. A node's refusal would
@@ -115,134 +126,67 @@ pub(super) fn needs_hierarchies(body: &WriteBody) -> bool {
         && body.required_version() >= FormatVersion::V5
 }
 
-impl CallContext<'_> {
-    pub(super) fn find_cell_index(self, read: &Read) -> usize {
-        self.state.get_cell_index(self.compute_shard(read))
-    }
-
-    /// Reads the headers of `documents` and of all their ancestors, also in an overlong chain. A
-    /// document in a cell of `cell_errors` gets that error without a read.
-    pub(super) async fn read_whole_chains(
-        self,
-        documents: BTreeSet<Identifier>,
-        cell_errors: &BTreeMap<usize, Error>,
-    ) -> AncestorHeaders {
-        self.read_chains(documents, |object| Read::Header { object }, usize::MAX, cell_errors).await
-    }
-
-    /// Reads `documents` and up to `depth_max` levels of ancestors. Each cell's reads lead to the next
-    /// ones by themselves, so a stopped cell delays only the chains that pass through it.
-    async fn read_chains(
-        self,
-        documents: BTreeSet<Identifier>,
-        build_read: impl Fn(ObjectKey) -> Read,
-        depth_max: usize,
-        cell_errors: &BTreeMap<usize, Error>,
-    ) -> AncestorHeaders {
-        let (mut headers, mut depths) = (AncestorHeaders::new(), BTreeMap::new());
-        let mut unvisited = Vec::from_iter(documents.into_iter().map(|id| (id, 0)));
-        let mut pending_reads = FuturesUnordered::new();
-        loop {
-            let mut cell_reads = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-            while let Some((id, depth)) = unvisited.pop() {
-                if depth > depth_max || depths.get(&id).is_some_and(|known| *known <= depth) {
+/// Validates each move among `requests` as if the earlier ones were applied, and gives it its hints.
+/// One that would form a cycle if an earlier one failed is deferred.
+fn validate_moves(requests: &mut [WriteRequest], folders: &AncestorHeaders) -> MoveValidation {
+    let mut parents = Parents::from_iter(
+        folders
+            .iter()
+            .map(|(id, read)| (id.clone(), read.as_ref().map(clone_parent).map_err(Error::clone))),
+    );
+    let (mut validation, mut deferred_documents) = (MoveValidation::default(), BTreeSet::new());
+    // The documents with a deferred write that a later change of their entries must not overtake.
+    let (mut ordered_documents, mut former_parents) = (BTreeSet::new(), FormerParents::new());
+    for (index, request) in requests.iter().enumerate() {
+        let WriteBody::Document { document, .. } = request.body() else { continue };
+        let new_parent = find_move(request.body()).map(|(_, parent)| parent);
+        if !ordered_documents.contains(document)
+            && has_only(request, |it| matches!(it, Assignment::Entry(..)))
+        {
+            continue;
+        }
+        let chain = new_parent.flatten().into_iter().flat_map(|it| list_chain(&parents, it));
+        let mut is_deferred =
+            chain.take(ANCESTORS_MAX).chain([document]).any(|id| deferred_documents.contains(id));
+        if let Some(Some(parent)) = new_parent.filter(|_| !is_deferred) {
+            match validate_move(&parents, document, parent)
+                .and_then(|()| may_be_below(&parents, &former_parents, parent, document))
+            {
+                Ok(may_form_cycle) => is_deferred = may_form_cycle,
+                Err(error) => {
+                    validation.errors.push((index, error));
                     continue;
                 }
-                if depths.insert(id.clone(), depth).is_none() {
-                    let read = build_read(ObjectKey::for_document(&id));
-                    let cell_index = self.find_cell_index(&read);
-                    match cell_errors.get(&cell_index) {
-                        Some(error) => _ = headers.insert(id, Err(error.clone())),
-                        None => cell_reads.entry(cell_index).or_default().extend([(id, read)]),
-                    }
-                } else if let Some(Ok(read)) = headers.get(&id) {
-                    // A longer chain has reached it first, and may have ended too early for this one.
-                    unvisited.extend(clone_parent(read).map(|parent| (parent, depth + 1)));
-                }
-            }
-            for (ids, reads) in cell_reads.into_values() {
-                pending_reads.push(async move { (ids, self.read_many(&reads).await) });
-            }
-            let Some((ids, results)) = pending_reads.next().await else { return headers };
-            for (id, result) in ids.into_iter().zip(results) {
-                let parent = result.as_ref().ok().and_then(clone_parent);
-                unvisited.extend(parent.map(|parent| (parent, depths[&id] + 1)));
-                headers.insert(id, result);
             }
         }
-    }
-
-    /// Validates each move among `requests` as if the earlier ones were applied, and gives it its
-    /// hints. One that would form a cycle if an earlier one failed is deferred.
-    async fn validate_moves(self, requests: &mut [WriteRequest]) -> MoveValidation {
-        let new_parents = requests.iter().filter_map(|request| find_move(request.body())?.1);
-        let position = EntryPosition::HEADER;
-        let build_read = |object| Read::Access { object, position };
-        let new_parents = new_parents.cloned().collect();
-        let folders =
-            self.read_chains(new_parents, build_read, ANCESTORS_MAX, &BTreeMap::new()).await;
-        let mut parents =
-            Parents::from_iter(folders.iter().map(|(id, read)| {
-                (id.clone(), read.as_ref().map(clone_parent).map_err(Error::clone))
-            }));
-        let (mut validation, mut deferred_documents) = (MoveValidation::default(), BTreeSet::new());
-        // The documents with a deferred write that a later change of their entries must not overtake.
-        let (mut ordered_documents, mut former_parents) = (BTreeSet::new(), FormerParents::new());
-        for (index, request) in requests.iter().enumerate() {
-            let WriteBody::Document { document, .. } = request.body() else { continue };
-            let new_parent = find_move(request.body()).map(|(_, parent)| parent);
-            if !ordered_documents.contains(document)
-                && has_only(request, |it| matches!(it, Assignment::Entry(..)))
-            {
-                continue;
+        if is_deferred {
+            deferred_documents.insert(document);
+            if !has_only(request, |it| matches!(it, Assignment::Parent(..))) {
+                ordered_documents.insert(document);
             }
-            let chain = new_parent.flatten().into_iter().flat_map(|it| list_chain(&parents, it));
-            let mut is_deferred = chain
-                .take(ANCESTORS_MAX)
-                .chain([document])
-                .any(|id| deferred_documents.contains(id));
-            if let Some(Some(parent)) = new_parent.filter(|_| !is_deferred) {
-                match validate_move(&parents, document, parent)
-                    .and_then(|()| may_be_below(&parents, &former_parents, parent, document))
-                {
-                    Ok(may_form_cycle) => is_deferred = may_form_cycle,
-                    Err(error) => {
-                        validation.errors.push((index, error));
-                        continue;
-                    }
-                }
-            }
-            if is_deferred {
-                deferred_documents.insert(document);
-                if !has_only(request, |it| matches!(it, Assignment::Parent(..))) {
-                    ordered_documents.insert(document);
-                }
-                validation.deferred_indexes.insert(index);
-                continue;
-            }
-            let mut chain =
-                new_parent.flatten().into_iter().flat_map(|it| list_chain(&parents, it));
-            validation.deep_indexes.extend(chain.nth(OLD_ANCESTORS_MAX).map(|_| index));
-            drop(chain);
-            if let Some(parent) = new_parent
+            validation.deferred_indexes.insert(index);
+            continue;
+        }
+        let mut chain = new_parent.flatten().into_iter().flat_map(|it| list_chain(&parents, it));
+        validation.deep_indexes.extend(chain.nth(OLD_ANCESTORS_MAX).map(|_| index));
+        drop(chain);
+        if let Some(parent) = new_parent
                 // This move may fail, so a parent that could not be read stays unknown.
                 && !matches!(parents.get(document), Some(Err(_)))
                 && let Some(Ok(Some(former))) =
                     parents.insert(document.clone(), Ok(parent.cloned()))
-            {
-                former_parents.entry(document.clone()).or_default().push(former);
-            }
+        {
+            former_parents.entry(document.clone()).or_default().push(former);
         }
-        let present_parents = folders
-            .iter()
-            .filter_map(|(id, read)| Some((id, &read.as_ref().ok()?.parent()?.document)));
-        let moves = requests.iter().filter_map(|request| find_move(request.body()));
-        for (id, parent) in present_parents.chain(moves.filter_map(|(id, it)| Some((id, it?)))) {
-            validation.possible_parents.entry(id.clone()).or_default().push(parent.clone());
-        }
-        set_hints(requests, &parents, &folders);
-        validation
     }
+    let present_parents =
+        folders.iter().filter_map(|(id, read)| Some((id, &read.as_ref().ok()?.parent()?.document)));
+    let moves = requests.iter().filter_map(|request| find_move(request.body()));
+    for (id, parent) in present_parents.chain(moves.filter_map(|(id, it)| Some((id, it?)))) {
+        validation.possible_parents.entry(id.clone()).or_default().push(parent.clone());
+    }
+    set_hints(requests, &parents, folders);
+    validation
 }
 
 /// Gives each move among `requests` the ancestors and the groups of its new parent.
@@ -323,15 +267,4 @@ fn validate_move(
         return Err(InputError::new("parent", reason).into());
     }
     Ok(())
-}
-
-impl Client {
-    /// Reads the headers of `documents`, and then those of up to 100 levels of ancestors, each once.
-    ///
-    /// Together they are not a snapshot. [`Self::get_document_statuses`] proves an inherited status.
-    pub async fn read_ancestor_headers(&self, documents: &[Identifier]) -> AncestorHeaders {
-        let level = documents.iter().cloned().collect();
-        let build_read = |object| Read::Header { object };
-        self.begin_call().read_chains(level, build_read, ANCESTORS_MAX, &BTreeMap::new()).await
-    }
 }

@@ -64,7 +64,7 @@ impl<'a> WritePipeline<'a> {
             }
         }
         let (written, accounts, ordered) = join3(
-            self.write_to_shards(writes),
+            self.with_known_chains(moves.known_chains.as_ref()).write_to_shards(writes),
             self.change_accounts(account_writes),
             self.send_deferred(awaited_writes, deferred),
         )

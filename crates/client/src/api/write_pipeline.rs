@@ -17,8 +17,9 @@ use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::chain_reads::KnownChains;
 use super::hierarchy_steps::{HierarchySteps, Preparation};
-use super::move_guard::DeletionPolicy;
+use super::move_guard::MoveGuard;
 use super::parents::find_move;
 use super::parents::needs_hierarchies;
 use super::reverse_index::SharedRecords;
@@ -32,7 +33,7 @@ use crate::call::CallContext;
 use crate::clock_reading::ClockReading;
 use crate::job::{ShardResults, WriteKind};
 use crate::shard_growth::RECENT_BASE_AGE;
-use crate::{Client, Error};
+use crate::{Client, DeletionPolicy, Error};
 
 /// A first rejection usually means only that the cached base was old, so it causes no backoff.
 const IMMEDIATE_REISSUE_COUNT: u32 = 1;
@@ -52,6 +53,7 @@ pub(super) struct WritePipeline<'a> {
     /// The deadline of `context` on the wall clock.
     pub(super) wall_deadline: Option<SystemTime>,
     has_exact_ids: bool,
+    known_chains: Option<&'a KnownChains>,
 }
 
 impl<'a> WritePipeline<'a> {
@@ -59,12 +61,22 @@ impl<'a> WritePipeline<'a> {
         let context = client.begin_call();
         let timeout_at = ClockReading::new(context.runtime).to_wall_deadline(context.deadline);
         let wall_deadline = timeout_at.into_iter().chain(client.get_wall_deadline()).min();
-        Self { context, client, wall_deadline, has_exact_ids: client.has_exact_ids() }
+        Self {
+            context,
+            client,
+            wall_deadline,
+            has_exact_ids: client.has_exact_ids(),
+            known_chains: None,
+        }
     }
 
     /// Returns a pipeline for ids that come from the ledger, and so cannot be mistyped.
     pub(super) fn with_exact_ids(self) -> Self {
         Self { has_exact_ids: true, ..self }
+    }
+
+    pub(super) fn with_known_chains(self, known_chains: Option<&'a KnownChains>) -> Self {
+        Self { known_chains, ..self }
     }
 
     pub(super) fn with_context(self, context: CallContext<'a>) -> Self {
@@ -102,19 +114,18 @@ impl<'a> WritePipeline<'a> {
             // Boxed, so that this rare path does not enlarge the future of every write.
             Box::pin(self.context.check_stray_ids(stray_ids)).await?;
         }
-        if (find_move(request.body()).is_some() || needs_hierarchies(request.body()))
-            && let Some((_, error)) =
-                Box::pin(self.validate_hierarchy(std::slice::from_mut(&mut request)))
-                    .await
-                    .errors
-                    .pop()
-        {
-            return Err(error);
+        let mut known_chains = None;
+        if find_move(request.body()).is_some() || needs_hierarchies(request.body()) {
+            let requests = std::slice::from_mut(&mut request);
+            let mut validation = Box::pin(self.validate_hierarchy(requests)).await;
+            validation.errors.pop().map_or(Ok(()), |(_, error)| Err(error))?;
+            known_chains = validation.known_chains;
         }
+        let sender = self.with_known_chains(known_chains.as_ref());
         let write = self.begin_write(0, request);
         let results = match is_account_write(write.body()) {
             true => Box::pin(self.change_accounts(vec![(shard, write)])).await,
-            false => self.write_to_shard(shard, [write].into()).await,
+            false => sender.write_to_shard(shard, [write].into()).await,
         };
         unwrap_single(results).1
     }
@@ -188,7 +199,8 @@ impl<'a> WritePipeline<'a> {
         let mut base_age_max = self.context.compute_first_base_age_max(shard, queue.len());
         let ledger_deadline_ms = self.find_ledger_deadline(shard);
         let [first_reading, mut received_at] = [self.read_clocks(); 2];
-        let mut steps = HierarchySteps::new(shard, self.client.get_deletion_policy(), shared);
+        let move_guard = MoveGuard::new(self.client.get_deletion_policy(), self.known_chains);
+        let mut steps = HierarchySteps::new(shard, move_guard, shared);
         while !queue.is_empty() {
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
