@@ -12,7 +12,7 @@ import signal
 import subprocess
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from deployment import (
@@ -25,7 +25,7 @@ from deployment import (
 )
 from rendezvous import RendezvousClient, RendezvousServer
 
-LOAD_TIMEOUT_SECONDS = 3600
+LOAD_TIMEOUT_SECONDS = 6 * 3600
 # Time for the start time to reach every load machine.
 START_DELAY_SECONDS = 1.5
 WARMUP_SECONDS = 7
@@ -35,6 +35,7 @@ COLD_START_SECONDS = 10
 @dataclass(frozen=True)
 class Scenario:
     client_count: int = 12_000
+    fleet_client_count: int = 12_000
     arrival_seconds: int = 30
     check_rate: int = 250_000
     write_rate: int = 30_000
@@ -42,12 +43,22 @@ class Scenario:
     # These nodes are in the first cell, which has three live members.
     slow_node_ids: tuple[int, ...] = ()
     is_cold: bool = False
+    # Multiplies the clients and the rates.
+    share: float = 1.0
 
 
 SCENARIOS = {
     "headline": Scenario(has_floor=True),
     "one-slow": Scenario(slow_node_ids=(1,)),
     "two-slow": Scenario(slow_node_ids=(1, 3)),
+    # It is meant for `init --dataset hierarchy`, which also selects the large restores.
+    "second-target": Scenario(
+        client_count=30_000,
+        fleet_client_count=30_000,
+        check_rate=1_000_000,
+        has_floor=True,
+        slow_node_ids=(1, 3),
+    ),
     "instant": Scenario(arrival_seconds=0, has_floor=True),
     "instant-alone": Scenario(arrival_seconds=0, check_rate=0, write_rate=0, has_floor=True),
     "no-writes": Scenario(client_count=4_000, arrival_seconds=10, write_rate=0),
@@ -58,7 +69,8 @@ SCENARIOS = {
 STEPS_HELP = f"""install: start the S3 servers and all nodes, after which you cut off zone a;
 load: write the records; use=DIRECTORY: take other programs; follow it with restart;
 restart: restart the live nodes, and wait until their caches are warm; stop: end all processes;
-a scenario: {", ".join(SCENARIOS)}. `cold` restarts the nodes too"""
+a scenario: {", ".join(SCENARIOS)}. `cold` restarts the nodes too;
+SCENARIO@SHARE: the scenario with that share of its clients and rates"""
 
 
 class Host:
@@ -115,7 +127,7 @@ class Host:
                 server.wait_until_warm()
             self.wait_for_hosts("warm", 400)
         else:
-            self.run_scenario(SCENARIOS[step])
+            self.run_scenario(parse_scenario(step))
 
     def install_processes(self) -> None:
         for node, daemon in self.archives.items():
@@ -198,11 +210,12 @@ class Host:
 
     def start_generator(self, scenario: Scenario, output: Path) -> subprocess.Popen[str]:
         """Returns once the generator has prepared its clients, or has failed."""
-        deployment, scale = self.deployment, self.deployment.scale
+        deployment, scale = self.deployment, self.deployment.scale * scenario.share
         client_count = max(int(scenario.client_count * scale), len(deployment.load_machines))
         command = self.build_command("herd")
         command += f"""--clients={client_count} --arrival-window={scenario.arrival_seconds}s
-            --fleet-clients={int(12_000 * scale)} --check-rate={int(scenario.check_rate * scale)}
+            --fleet-clients={int(scenario.fleet_client_count * scale)}
+            --check-rate={int(scenario.check_rate * scale)}
             --write-rate={int(scenario.write_rate * scale)} --warmup={WARMUP_SECONDS}s""".split()
         command += ["--wait-for-start", f"--output={output}"]
         command += [] if scenario.has_floor else ["--no-floor"]
@@ -257,10 +270,17 @@ def parse_path(text: str) -> Path:
     return Path(text).resolve()
 
 
+def parse_scenario(step: str) -> Scenario:
+    name, _, share = step.partition("@")
+    if name not in SCENARIOS or not 0 < float(share or 1) <= 100:
+        raise argparse.ArgumentTypeError(f"unknown step {step!r}")
+    return replace(SCENARIOS[name], share=float(share or 1))
+
+
 def parse_step(text: str) -> str:
-    if text in ["install", "load", "restart", "stop", *SCENARIOS] or text.startswith("use="):
-        return text
-    raise argparse.ArgumentTypeError(f"unknown step {text!r}")
+    if text not in ["install", "load", "restart", "stop"] and not text.startswith("use="):
+        parse_scenario(text)
+    return text
 
 
 def parse_options() -> argparse.Namespace:

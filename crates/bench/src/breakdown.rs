@@ -86,6 +86,17 @@ impl CallTotals {
         self.waits.iter_mut().zip(&other.waits).for_each(|(total, waits)| total.merge(waits));
     }
 
+    fn compute_p99_trip_count(&self) -> u32 {
+        let mut excluded_count = self.trip_counts.values().sum::<u64>() / 100;
+        for (trip_count, call_count) in self.trip_counts.iter().rev() {
+            let Some(remaining) = excluded_count.checked_sub(*call_count) else {
+                return *trip_count;
+            };
+            excluded_count = remaining;
+        }
+        0
+    }
+
     fn to_figures(&self) -> CallFigures {
         let call_count = (self.latencies.count_completed() + self.latencies.failed_count) as f64;
         let [unsent_wait, response_wait, finish_wait] =
@@ -97,6 +108,7 @@ impl CallTotals {
             retries_per_call: self.retry_count / call_count,
             response_bytes_per_call: self.response_bytes / call_count,
             trip_counts: self.trip_counts.clone(),
+            p99_trip_count: self.compute_p99_trip_count(),
             unsent_wait,
             response_wait,
             finish_wait,
@@ -114,6 +126,7 @@ pub(crate) struct CallFigures {
     retries_per_call: f64,
     pub(crate) response_bytes_per_call: f64,
     pub(crate) trip_counts: BTreeMap<u32, u64>,
+    pub(crate) p99_trip_count: u32,
     pub(crate) unsent_wait: LatencyFigures,
     pub(crate) response_wait: LatencyFigures,
     pub(crate) finish_wait: LatencyFigures,

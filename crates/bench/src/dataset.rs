@@ -10,7 +10,8 @@
 //!   1% are trashed and 1% deleted.
 //! - `--dataset hierarchy` puts 90% of the documents in folders, 3 deep on average and up to 20, whose
 //!   grants count toward `--records`. One folder in 3 has a group grant, [groups nest](crate::nested_groups),
-//!   and 5% of the accounts are deleted. It has at most 100 million users.
+//!   and 5% of the accounts are deleted. Of the documents and folders, 2% inherit no roles, and 2% of
+//!   those with several grantees block one. It has at most 100 million users.
 
 use clap::{Args, ValueEnum, value_parser};
 use freshledger_protocol::{Identifier, Principal, Role};
@@ -37,6 +38,9 @@ const HIERARCHY_DELETED_ACCOUNT_PERIOD: u64 = 20;
 const HIERARCHY_USER_COUNT_MAX: u64 = 100_000_000;
 /// One folder in this many has a group grant in a hierarchy.
 const GROUP_FOLDER_PERIOD: u64 = 3;
+/// One document or folder in this many is restricted in a hierarchy, and one may have a block.
+const RESTRICTION_PERIOD: u64 = 50;
+const BLOCK_PERIOD: u64 = 50;
 /// The grants of a hierarchy's documents and folders, for 100 of its documents.
 const HIERARCHY_GRANTS_PER_100_DOCUMENTS: u64 = 438;
 
@@ -109,6 +113,8 @@ enum Domain {
     AccountStatus,
     Parent,
     GroupLevel,
+    Restriction,
+    Block,
 }
 
 /// The finalizer of SplitMix64, a bijection.
@@ -169,6 +175,10 @@ pub(crate) struct Document {
     pub(crate) removal: Option<Decision>,
     /// The index of the folder that contains the document.
     pub(crate) parent: Option<u64>,
+    /// Whether it inherits no roles from `parent`.
+    pub(crate) is_restricted: bool,
+    /// A grantee who is blocked on it.
+    pub(crate) blocked_user: Option<u64>,
 }
 
 impl Document {
@@ -291,8 +301,15 @@ impl Dataset {
         };
         let member_group =
             has_group.then(|| self.hash_index(Domain::Group, index) % self.group_count);
+        let grantees = self.build_user_range(Domain::FirstGrantee, index, grant_count);
+        let parent = self.folders.find_parent(index, self.hash_index(Domain::Parent, index));
+        let is_selected = |domain, period| {
+            self.is_hierarchy()
+                && self.hash_index(domain, index).is_multiple_of(period)
+                && !self.folders.is_popular(index)
+        };
         Document {
-            grantees: self.build_user_range(Domain::FirstGrantee, index, grant_count),
+            grantees,
             group: member_group.map(|group| self.choose_grantee_group(index, group)),
             member_group,
             removal: match self.hash_index(Domain::Status, index) % 100 {
@@ -303,7 +320,10 @@ impl Dataset {
                 1 => Some(Decision::Deleted),
                 _ => None,
             },
-            parent: self.folders.find_parent(index, self.hash_index(Domain::Parent, index)),
+            parent,
+            is_restricted: parent.is_some() && is_selected(Domain::Restriction, RESTRICTION_PERIOD),
+            blocked_user: (grant_count > 1 && is_selected(Domain::Block, BLOCK_PERIOD))
+                .then(|| grantees.get_user(grant_count - 1)),
         }
     }
 
@@ -317,6 +337,18 @@ impl Dataset {
     /// Lists `document` and its ancestors, nearest first.
     pub(crate) fn list_chain(&self, document: &Document) -> impl Iterator<Item = Document> {
         std::iter::successors(Some(*document), |child| Some(self.get_document(child.parent?)))
+    }
+
+    /// Lists the index `first` and those of its ancestors, nearest first, each with its records.
+    pub(crate) fn list_indexed_chain(&self, first: u64) -> impl Iterator<Item = (u64, Document)> {
+        let get_level = |index| (index, self.get_document(index));
+        std::iter::successors(Some(get_level(first)), move |(_, child)| child.parent.map(get_level))
+    }
+
+    /// Counts `document` and the ancestors whose roles it inherits.
+    pub(crate) fn count_granting_levels(&self, document: &Document) -> usize {
+        let is_inheriting = |level: &Document| level.parent.is_some() && !level.is_restricted;
+        1 + self.list_chain(document).take_while(is_inheriting).count()
     }
 
     /// Returns `Trashed` or `Deleted`, if that is the decision on `document` for every user.
@@ -356,10 +388,13 @@ impl Dataset {
         if let Some(removal) = self.find_removal(document) {
             return removal;
         }
-        if user == self.get_deleted_user(user / self.deleted_account_period) {
+        if user == self.get_deleted_user(user / self.deleted_account_period)
+            || self.list_chain(document).any(|level| level.blocked_user == Some(user))
+        {
             return Decision::Denied;
         }
-        let roles = self.list_chain(document).filter_map(|level| {
+        let levels = self.list_chain(document).take(self.count_granting_levels(document));
+        let roles = levels.filter_map(|level| {
             let membership = level.group.filter(|group| self.has_member(*group, user));
             level.find_direct_role(user).max(membership.map(|_| Role::Commenter))
         });
@@ -413,6 +448,11 @@ mod tests {
         let members = (0..dataset.group_count).map(|group| dataset.get_members(group).count);
         let record_count: u64 = grants.chain(members).sum();
         assert!((1_960_000..2_040_000).contains(&record_count), "{record_count}");
+        let count_matches = |predicate: fn(Document) -> bool| {
+            (0..100_000).filter(|index| predicate(dataset.get_document(*index))).count()
+        };
+        assert!((1_600..2_000).contains(&count_matches(|it| it.is_restricted)));
+        assert!((700..1_000).contains(&count_matches(|it| it.blocked_user.is_some())));
         assert_eq!(dataset.count_deleted_accounts() * 20, dataset.user_count);
         assert!((0..10).all(|index| dataset.find_removal(&dataset.get_document(index)).is_none()));
     }

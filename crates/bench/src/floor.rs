@@ -5,8 +5,8 @@
 //! and the node's round with two peers. A call of the fleet takes the last two.
 //!
 //! A response has only what a client cannot know: the sibling hashes above each distinct document
-//! in a balanced tree, its record, the hashes that link each shard's old head to the new one, and
-//! three signatures. Accounts, groups and folders count as free. `journal/where-the-time-goes.md`
+//! and ancestor in a balanced tree, its record, the hashes that link each shard's old head to the new one, and
+//! three signatures. Accounts and groups count as free. `journal/where-the-time-goes.md`
 //! compares these sizes with the real ones.
 
 use std::time::Duration;
@@ -17,7 +17,7 @@ use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::dataset::mix_bits;
+use crate::dataset::{Dataset, mix_bits};
 use crate::plan::Plan;
 use crate::probe::{Exchange, Link};
 use crate::system::{Answers, CallError, Session, System, Traffic};
@@ -73,12 +73,18 @@ impl ByteModel {
 pub(crate) struct FloorSystem {
     target: FloorTarget,
     model: ByteModel,
+    dataset: Dataset,
 }
 
 impl FloorSystem {
     pub(crate) fn new(target: FloorTarget, plan: &Plan) -> Self {
-        let document_count = plan.dataset.to_dataset().document_count as f64;
-        Self { model: ByteModel { document_count, shard_count: target.shard_count }, target }
+        let dataset = plan.dataset.to_dataset();
+        let document_count = (dataset.document_count + dataset.folders.count_folders()) as f64;
+        Self {
+            model: ByteModel { document_count, shard_count: target.shard_count },
+            dataset,
+            target,
+        }
     }
 }
 
@@ -96,7 +102,12 @@ impl System for FloorSystem {
             Link::spawn(address.clone(), Duration::ZERO)
         };
         let links = self.target.cells.iter().map(spawn_link).collect();
-        FloorSession { links, model: self.model, traffic: Default::default() }
+        FloorSession {
+            links,
+            model: self.model,
+            dataset: self.dataset,
+            traffic: Default::default(),
+        }
     }
 
     async fn restore_client(
@@ -114,6 +125,7 @@ pub(crate) struct FloorSession {
     /// One for each cell. Shard `s` belongs to cell `s` modulo their number.
     links: Vec<Link>,
     model: ByteModel,
+    dataset: Dataset,
     traffic: parking_lot::Mutex<Traffic>,
 }
 
@@ -132,6 +144,11 @@ impl FloorSession {
         is_restore: bool,
     ) -> Result<Answers, CallError> {
         let mut documents = Vec::from_iter(checks.iter().map(|check| check.document));
+        if self.dataset.folders.count_folders() > 0 {
+            let chains = checks.iter().filter(|check| check.document < self.dataset.document_count);
+            let levels = chains.flat_map(|check| self.dataset.list_indexed_chain(check.document));
+            documents.extend(levels.map(|(index, _)| index));
+        }
         documents.sort_unstable();
         documents.dedup();
         let mut read_counts = vec![0; self.model.shard_count.into()];

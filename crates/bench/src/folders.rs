@@ -90,6 +90,16 @@ impl FolderTree {
         self.list_levels().find(|level| level.contains(&index)).map(|level| index - level.start)
     }
 
+    /// Returns whether `index` is a most popular document, or may be an ancestor of one.
+    pub(crate) fn is_popular(&self, index: u64) -> bool {
+        self.find_level_offset(index).unwrap_or(index) < self.popular_count
+    }
+
+    /// Returns the number of folders.
+    pub(crate) fn count_folders(&self) -> u64 {
+        self.level_bounds[self.level_count] - self.level_bounds[0]
+    }
+
     /// Returns whether `index` is an ancestor of a most popular document, or one of the two folders in
     /// three that are never removed. So a chain has about one folder that may be.
     pub(crate) fn is_always_active(&self, index: u64) -> bool {

@@ -170,7 +170,7 @@ impl Benchmark {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Args, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Args, Serialize, Deserialize)]
 pub(crate) struct KeyOptions {
     /// Zipf exponent of the documents' popularity; 0 is uniform
     #[arg(long, default_value_t = 0.9, value_parser = parse_number::<4>)]
@@ -181,6 +181,10 @@ pub(crate) struct KeyOptions {
     /// Share of writes redirected to one shard
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
     pub(crate) hot_shard_share: f64,
+    /// Share of writes redirected to the largest group, and to the most popular document's top folder
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
+    #[serde(default)]
+    pub(crate) hot_object_share: f64,
     /// Share of checks redirected to a document with a group grant, whose members then ask
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
     pub(crate) group_share: f64,

@@ -164,8 +164,8 @@ fn write_call_types(formatter: &mut Formatter<'_>, run: &RunFigures) -> fmt::Res
             CallType::Write => "each write call",
         };
         let counts = format!(
-            "{:.2} requests, {:.0} bytes, at most {trip_count_max} trips",
-            all.requests_per_call, all.response_bytes_per_call
+            "{:.2} requests, {:.0} bytes, {} trips at p99 and at most {trip_count_max}",
+            all.requests_per_call, all.response_bytes_per_call, all.p99_trip_count
         );
         write_row(formatter, label, counts)?;
         let [unsent, response, finish] =

@@ -22,6 +22,7 @@ use rand::seq::IndexedRandom;
 use rand_distr::Zipf;
 
 use crate::dataset::{Dataset, Document, GROUP_DOCUMENT_PERIOD};
+use crate::nested_groups::LARGEST_GROUP;
 use crate::plan::KeyOptions;
 
 const DENIAL_SHARE: f64 = 0.2;
@@ -129,6 +130,8 @@ pub(crate) struct Workload {
     scope: CheckScope,
     popularity: Zipf<f64>,
     hot_shard_documents: Vec<u64>,
+    /// An active document with a grant to the largest group, if `hot_object_share` needs one.
+    largest_group_document: Option<u64>,
     acknowledged: Mutex<AcknowledgedWrites>,
 }
 
@@ -147,6 +150,11 @@ impl Workload {
             .filter(|document| compute_shard(*document) == hot_shard)
             .take(if options.hot_shard_share > 0.0 { HOT_SHARD_DOCUMENTS_MAX } else { 0 })
             .collect();
+        let search_count = if options.hot_object_share > 0.0 { dataset.document_count } else { 0 };
+        let largest_group_document = (0..search_count).find(|index| {
+            let document = dataset.get_document(*index);
+            document.group == Some(LARGEST_GROUP) && dataset.find_removal(&document).is_none()
+        });
         let popularity = Zipf::new(dataset.document_count as f64, options.zipf)
             .expect("the option parser limits the exponent");
         Self {
@@ -155,6 +163,7 @@ impl Workload {
             scope,
             popularity,
             hot_shard_documents,
+            largest_group_document,
             acknowledged: Mutex::default(),
         }
     }
@@ -204,10 +213,11 @@ impl Workload {
         Check { document: index, user, expected, probed_grant: None }
     }
 
-    /// Returns `first` or one of its ancestors.
+    /// Returns `first` or one of the ancestors whose roles it inherits.
     fn sample_from_chain(&self, first: u64, rng: &mut SmallRng) -> u64 {
-        let chain = std::iter::successors(Some(first), |it| self.dataset.get_document(*it).parent);
-        *Vec::from_iter(chain).choose(rng).expect("the chain includes `first`")
+        let level_count = self.dataset.count_granting_levels(&self.dataset.get_document(first));
+        let level = self.dataset.list_indexed_chain(first).nth(rng.random_range(0..level_count));
+        level.expect("the chain has `level_count` documents").0
     }
 
     fn sample_probe(&self, rng: &mut SmallRng) -> Option<Check> {
@@ -231,6 +241,9 @@ impl Workload {
             return Change { grant, role: None };
         }
         drop(acknowledged);
+        if self.largest_group_document.is_some() && rng.random_bool(self.options.hot_object_share) {
+            return self.sample_hot_object_change(rng);
+        }
         if !self.dataset.is_hierarchy() || self.scope == CheckScope::DirectGrant {
             let document = self.sample_active_document(rng);
             return self.build_grant(document, document, rng);
@@ -244,6 +257,16 @@ impl Workload {
             let document = self.sample_active_document(rng);
             self.build_grant(document, self.sample_from_chain(document, rng), rng)
         })
+    }
+
+    /// Adds a member to the largest group, or a grant to the most popular document's top folder.
+    fn sample_hot_object_change(&self, rng: &mut SmallRng) -> Change {
+        if let Some(document) = self.largest_group_document.filter(|_| rng.random()) {
+            let record = AccessRecord::Membership(LARGEST_GROUP);
+            return Change::new(document, sample_new_index(), record, Role::Commenter);
+        }
+        let top_folder = self.dataset.list_indexed_chain(0).last().map_or(0, |(index, _)| index);
+        self.build_grant(0, top_folder, rng)
     }
 
     fn sample_active_document(&self, rng: &mut SmallRng) -> u64 {
@@ -305,6 +328,7 @@ mod tests {
         zipf: 0.9,
         hot_document_share: 0.0,
         hot_shard_share: 0.0,
+        hot_object_share: 0.0,
         group_share: 0.0,
         probe_share: 0.0,
     };
@@ -386,6 +410,20 @@ mod tests {
         let member_count =
             records.iter().filter(|it| matches!(it, AccessRecord::Membership(_))).count();
         assert!(move_count.abs_diff(1_000) < 100 && member_count.abs_diff(1_000) < 100);
+    }
+
+    #[test]
+    fn top_folder_and_largest_group_take_their_share_of_writes() {
+        let (dataset, mut rng) = (Dataset::for_hierarchy(1, 400_000), SmallRng::seed_from_u64(1));
+        let options = KeyOptions { zipf: 0.0, hot_object_share: 0.5, ..OPTIONS };
+        let workload = Workload::new(dataset, options, CheckScope::Decision, 64);
+        let records =
+            Vec::from_iter((0..10_000).map(|_| workload.sample_change(&mut rng).grant.record));
+        let (top_folder, _) = dataset.list_indexed_chain(0).last().unwrap();
+        for expected in [AccessRecord::Grant(top_folder), AccessRecord::Membership(LARGEST_GROUP)] {
+            let count = records.iter().filter(|record| **record == expected).count();
+            assert!((2_300..2_800).contains(&count), "{expected:?}: {count}");
+        }
     }
 
     #[test]

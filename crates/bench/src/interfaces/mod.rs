@@ -23,6 +23,7 @@ use self::agent::AgentProcess;
 use self::command_line::CommandLine;
 use self::workload::{Call, SCENARIOS, Scenario, TIMEOUT, Workload};
 use crate::agent_process::find_program;
+use crate::dataset::DatasetKind;
 use crate::latencies::Latencies;
 
 #[derive(Debug, Args)]
@@ -33,6 +34,9 @@ pub(crate) struct InterfaceOptions {
     /// Run only the features whose name contains this text
     #[arg(long, default_value = "")]
     feature: String,
+    /// The data that the checks read; a hierarchy has a million records
+    #[arg(long, value_name = "SHAPE", value_enum, default_value_t)]
+    dataset: DatasetKind,
     /// The length of one run; a run makes at least one call
     #[arg(long, default_value = "500ms", value_parser = freshledger_client::parse_duration)]
     duration: Duration,
@@ -46,7 +50,7 @@ pub(crate) struct InterfaceOptions {
 
 /// One caller of an interface.
 trait Caller: Send + 'static {
-    /// Performs `call`, parses its result, and returns the count that [`Call::get_expected_count`] defines.
+    /// Performs `call`, parses its result, and returns the count that [`Workload::build_call`] predicts.
     fn send_call(&mut self, call: &Call) -> impl Future<Output = Result<usize>> + Send;
 }
 
@@ -76,7 +80,7 @@ pub(crate) async fn compare_interfaces(options: &InterfaceOptions) -> Result<Com
     let config_path = cluster.client_config_path();
     let client_options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
     let client = Client::open(&ClientConfig::load(&config_path)?, client_options).await?;
-    let workload = Arc::new(Workload::load(&client).await?);
+    let workload = Arc::new(Workload::load(&client, &config_path, options.dataset).await?);
     let agent = AgentProcess::start(&program, &config_path)?;
     let command_line = CommandLine { program, config_path };
 
@@ -126,11 +130,10 @@ impl Runner {
     async fn repeat_calls(self, mut caller: impl Caller, start: Instant) -> Result<Latencies> {
         let mut latencies = Latencies::default();
         loop {
-            let call = self.workload.build_call(self.scenario);
+            let (call, expected) = self.workload.build_call(self.scenario);
             let call_start = Instant::now();
             let count = caller.send_call(&call).await?;
             latencies.record_call(Some(call_start.elapsed()));
-            let expected = call.get_expected_count(self.scenario);
             ensure!(count == expected, "{:?} returned {count}, expected {expected}", self.scenario);
             if start.elapsed() >= self.duration {
                 return Ok(latencies);

@@ -1,5 +1,6 @@
 //! The scenarios, their data set and their expected results.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,12 +8,19 @@ use anyhow::Result;
 use freshledger_client::{Client, SavedHeads, WriteRequest};
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{DocumentChange, Identifier, Principal, Role, WriteBody};
+use rand::rngs::SmallRng;
 use serde::Serialize;
+
+use crate::dataset::{Dataset, DatasetKind, DatasetOptions};
+use crate::ledger::{format_checks, load_part};
+use crate::plan::{KeyOptions, Part};
+use crate::workload::CheckScope;
 
 pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 const DOCUMENT_COUNT: usize = 200_000;
 /// Every document whose index is a multiple of this is deleted. Each other one has one viewer.
 const DELETED_STRIDE: usize = 10;
+const HIERARCHY_RECORD_COUNT: u64 = 1_000_000;
 const SMALL_COUNT: usize = 10;
 const LARGE_ACL_COUNT: usize = 50_000;
 const LARGE_HISTORY_COUNT: usize = 10_000;
@@ -85,7 +93,7 @@ pub(super) enum Call {
 
 impl Call {
     /// Returns the digest of a check's decisions, or else the number of results.
-    pub(super) fn get_expected_count(&self, scenario: Scenario) -> usize {
+    fn get_expected_count(&self, scenario: Scenario) -> usize {
         match self {
             Self::Check(checks) | Self::Authzen(checks) => {
                 sum_allowed_positions(checks.iter().map(|(document, _)| !is_deleted(document)))
@@ -114,10 +122,35 @@ pub(super) struct Cursor {
 pub(super) struct Workload {
     recent_cursor: Arc<Cursor>,
     old_cursor: Arc<Cursor>,
+    /// The source of the checks with `--dataset hierarchy`.
+    hierarchy: Option<(Dataset, crate::workload::Workload)>,
 }
 
 impl Workload {
-    pub(super) async fn load(client: &Client) -> Result<Self> {
+    pub(super) async fn load(
+        client: &Client,
+        config_path: &Path,
+        kind: DatasetKind,
+    ) -> Result<Self> {
+        let mut hierarchy = None;
+        if kind == DatasetKind::Hierarchy {
+            let options = DatasetOptions {
+                kind,
+                record_count: HIERARCHY_RECORD_COUNT,
+                seed: 1,
+                folder_share: 0.0,
+            };
+            let path = config_path.to_owned();
+            tokio::task::spawn_blocking(move || load_part(&path, options, Part::WHOLE)).await??;
+            let (dataset, shard_count) = (options.to_dataset(), client.manifest().shard_count);
+            let checks = crate::workload::Workload::new(
+                dataset,
+                KeyOptions::default(),
+                CheckScope::Decision,
+                shard_count,
+            );
+            hierarchy = Some((dataset, checks));
+        }
         for count in [SMALL_COUNT, LARGE_ACL_COUNT] {
             let grants = Vec::from_iter((0..count).map(build_grant));
             let to_write = |chunk: &[_]| build_write(build_named_id("acl", count), chunk.to_vec());
@@ -137,10 +170,25 @@ impl Workload {
         send_writes(client, (SMALL_COUNT..DOCUMENT_COUNT).map(build_document)).await?;
         let recent_cursor = fetch_cursor(client).await?;
         send_writes(client, (0..SMALL_COUNT).map(build_document)).await?;
-        Ok(Self { recent_cursor, old_cursor })
+        Ok(Self { recent_cursor, old_cursor, hierarchy })
     }
 
-    pub(super) fn build_call(&self, Scenario { feature, item_count, .. }: Scenario) -> Call {
+    /// Returns a call, with the digest of its decisions or else the number of its results.
+    pub(super) fn build_call(&self, scenario: Scenario) -> (Call, usize) {
+        let mut call = self.build_flat_call(scenario);
+        let mut expected = call.get_expected_count(scenario);
+        if let (Call::Check(pairs) | Call::Authzen(pairs), Some((dataset, workload))) =
+            (&mut call, &self.hierarchy)
+        {
+            let mut rng: SmallRng = rand::make_rng();
+            let checks = Vec::from_iter(pairs.iter().map(|_| workload.sample_check(&mut rng)));
+            expected = sum_allowed_positions(checks.iter().map(|it| it.expected.role().is_some()));
+            *pairs = format_checks(dataset, &checks);
+        }
+        (call, expected)
+    }
+
+    fn build_flat_call(&self, Scenario { feature, item_count, .. }: Scenario) -> Call {
         let draw_pairs = |indexes: std::ops::Range<usize>| {
             let drawn = (0..item_count).map(|_| rand::random_range(indexes.clone()));
             drawn.map(|index| (build_id(index), Principal::User(build_id(index)))).collect()

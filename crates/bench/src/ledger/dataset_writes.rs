@@ -1,6 +1,8 @@
 //! The writes that load the data set, each a function of its index.
 
-use freshledger_protocol::{DocumentChange, GroupChange, Principal, Role, WriteBody};
+use freshledger_protocol::{
+    DocumentChange, GroupChange, Identifier, NewParent, ObjectKey, Principal, Role, WriteBody,
+};
 use freshledger_verifier::Decision;
 
 use crate::dataset::{Dataset, TAIL_COUNT_MAX};
@@ -10,9 +12,9 @@ use crate::nested_groups::LARGEST_GROUP;
 const WRITE_MEMBER_COUNT_MAX: u64 = TAIL_COUNT_MAX + 100;
 
 impl Dataset {
-    /// Returns the number of writes that load the data set, apart from its folders and subgroups.
+    /// Returns the number of writes that load the data set, apart from its subgroups.
     pub(super) fn count_objects(&self) -> u64 {
-        self.count_principal_objects() + self.document_count
+        self.count_principal_objects() + self.document_count + self.folders.count_folders()
     }
 
     /// Counts the writes of groups and deleted accounts, whose indexes precede the documents'.
@@ -61,7 +63,7 @@ impl Dataset {
     }
 
     /// Returns the write that creates the document or folder at `index`.
-    pub(super) fn build_document_write(&self, index: u64) -> WriteBody {
+    fn build_document_write(&self, index: u64) -> WriteBody {
         let document = self.get_document(index);
         let build_grant = |(user, role)| DocumentChange::Grant(self.format_user(user), role);
         let mut changes: Vec<_> = document.list_grants().map(build_grant).collect();
@@ -69,13 +71,29 @@ impl Dataset {
             let group = Principal::Group(self.format_group(group));
             DocumentChange::Grant(group, Role::Commenter)
         }));
-        let build_move = |parent| DocumentChange::for_parent(Some(self.format_document(parent)));
-        changes.extend(document.parent.map(build_move));
+        changes.extend(document.blocked_user.map(|it| DocumentChange::Block(self.format_user(it))));
+        changes.extend(document.parent.map(|parent| match document.is_restricted {
+            true => DocumentChange::SetRestrictedParent(self.build_new_parent(parent)),
+            false => DocumentChange::SetParent(self.build_new_parent(parent)),
+        }));
         changes.extend(document.removal.map(|removal| match removal {
             Decision::Trashed => DocumentChange::Trash,
             _ => DocumentChange::Delete,
         }));
         WriteBody::Document { document: self.format_document(index), changes }
+    }
+
+    /// Returns the folder at `index` with its hints, so that the load needs no order and no reads.
+    fn build_new_parent(&self, index: u64) -> Box<NewParent> {
+        let levels = self.list_indexed_chain(index);
+        let chain =
+            Vec::from_iter(levels.map(|(index, it)| (self.format_document(index), it.group)));
+        let find_group = |id: &Identifier| {
+            let group = chain.iter().find(|(other, _)| other == id)?.1?;
+            Some(ObjectKey::for_group(&self.format_group(group)))
+        };
+        let ancestor_hints = NewParent::build_hints(chain.iter().map(|(id, _)| id), find_group);
+        Box::new(NewParent { document: self.format_document(index), ancestor_hints })
     }
 }
 

@@ -1,13 +1,12 @@
 //! Writes the data set through the certified write path.
 
 use std::fmt;
-use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use freshledger_client::{Client, ClientOptions, ClientParts, DeletionPolicy, Error};
-use freshledger_protocol::{DocumentChange, ObjectKey, Principal, Rejection, WriteBody};
+use freshledger_protocol::{DocumentChange, ObjectKey, Rejection, WriteBody};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -85,7 +84,6 @@ pub(crate) fn load_part(
     let (parts, dataset) = (load_client_parts(config_path)?, options.to_dataset());
     let start = Instant::now();
     let runtime = tokio::runtime::Runtime::new()?;
-    runtime.block_on(load_folders(&parts, dataset, part)).context("cannot load the folders")?;
     let record_count = runtime.block_on(async {
         let mut loaders = JoinSet::new();
         for part in part.split_into(CLIENT_COUNT) {
@@ -110,46 +108,6 @@ pub(crate) fn load_part(
         seconds,
         records_per_second: record_count as f64 / seconds,
     })
-}
-
-/// Creates every missing folder from the top level down, because a move records the ancestors that
-/// its client finds. So no part waits for another, and concurrent parts begin at different folders.
-async fn load_folders(parts: &ClientParts, dataset: Dataset, part: Part) -> Result<()> {
-    for level in dataset.folders.list_levels().rev().filter(|level| !level.is_empty()) {
-        let Range { start, end } = level;
-        let first = start + (end - start) * part.index / part.count;
-        let mut loaders = JoinSet::new();
-        for client_index in 0..CLIENT_COUNT as usize {
-            let client = create_client(parts.clone())?;
-            let indexes = (first..end).chain(start..first).skip(client_index);
-            loaders.spawn(async move {
-                stream::iter(indexes.step_by(CLIENT_COUNT as usize))
-                    .chunks(WRITES_PER_BATCH)
-                    .map(|indexes| write_missing_folders(&client, dataset, indexes))
-                    .buffer_unordered(BATCHES_PER_CLIENT)
-                    .try_collect::<()>()
-                    .await
-            });
-        }
-        loaders.join_all().await.into_iter().collect::<Result<(), _>>()?;
-    }
-    Ok(())
-}
-
-async fn write_missing_folders(
-    client: &Client,
-    dataset: Dataset,
-    indexes: Vec<u64>,
-) -> Result<(), Error> {
-    let build_check = |index: &u64| (dataset.format_document(*index), Principal::Anyone);
-    let results = client.check_many(&Vec::from_iter(indexes.iter().map(build_check))).await;
-    let mut bodies = Vec::new();
-    for (index, result) in indexes.into_iter().zip(results) {
-        if result?.version.is_none() {
-            bodies.push(dataset.build_document_write(index));
-        }
-    }
-    write_batch(client, bodies).await.map(drop)
 }
 
 /// Returns the number of records written.
@@ -189,8 +147,8 @@ pub(super) async fn write_all(
 }
 
 async fn write_batch(client: &Client, bodies: Vec<WriteBody>) -> Result<u64, Error> {
-    // The data set has documents in deleted folders, and the folders are written first.
-    let client = client.with_deletion_policy(DeletionPolicy::RefuseRevival);
+    // The data set has documents in deleted folders.
+    let client = client.with_deletion_policy(DeletionPolicy::RefuseRevival).with_prepared_moves();
     let record_count: usize = bodies.iter().map(count_records).sum();
     for result in client.write_many(bodies.into_iter().map(Into::into).collect()).await {
         match result {

@@ -44,6 +44,7 @@ pub(crate) use self::cluster::{LedgerCluster, find_endpoints};
 pub(crate) use self::load::{ensure_dataset, load_part};
 pub(crate) use self::reconcile::{ReconcileOptions, run_reconcile};
 pub(crate) use self::session::LedgerSystem;
+pub(crate) use self::session::format_checks;
 
 /// Reads a client's credential and manifest. Its head file is neither read nor written.
 fn load_client_parts(config_path: &Path) -> Result<ClientParts> {

@@ -129,7 +129,7 @@ fn format_key(dataset: &Dataset, document: u64, user: u64) -> (Identifier, Princ
     (dataset.format_document(document), dataset.format_user(user))
 }
 
-pub(super) fn format_checks(dataset: &Dataset, checks: &[Check]) -> Vec<(Identifier, Principal)> {
+pub(crate) fn format_checks(dataset: &Dataset, checks: &[Check]) -> Vec<(Identifier, Principal)> {
     checks.iter().map(|check| format_key(dataset, check.document, check.user)).collect()
 }
 
