@@ -18,7 +18,7 @@ use super::{
     ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, Dictionary, HeadEncoding,
     OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
-use freshledger_protocol::call::{CallPart, ShardProof};
+use freshledger_protocol::call::{CallPart, CheckItem, ShardProof};
 use freshledger_protocol::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardAnswer, ShardRequest};
 use freshledger_protocol::{
@@ -98,10 +98,21 @@ impl ResponseDecoder {
         payload: &[u8],
         find_request: impl FnOnce(u64) -> Option<&'a CertifiedRequest>,
     ) -> Result<ResponseFrame, DecodeError> {
+        self.decode_frame_with_checks(payload, find_request, |_| None)
+    }
+
+    /// Like [`Self::decode_frame`], on a connection that sends calls. `find_checks` returns the checks of
+    /// the call with the frame's id. Without them, a part may lack its proofs.
+    pub fn decode_frame_with_checks<'a>(
+        &mut self,
+        payload: &[u8],
+        find_request: impl FnOnce(u64) -> Option<&'a CertifiedRequest>,
+        find_checks: impl FnOnce(u64) -> Option<&'a [CheckItem]>,
+    ) -> Result<ResponseFrame, DecodeError> {
         let reader = &mut Reader(payload);
         let (id, tag) = match reader.read_value()? {
             (id, STATE_PROOFS_TAG) => return self.read_state_proofs(reader, id),
-            (id, CALL_PART_TAG) => return self.read_call_part(reader, id),
+            (id, CALL_PART_TAG) => return self.read_call_part(reader, id, find_checks(id)),
             (id, tag @ (COMPACT_TAG | RELATIVE_TAG)) => (id, tag),
             _ => return decode(payload),
         };
@@ -150,26 +161,37 @@ impl ResponseDecoder {
         Ok(response)
     }
 
-    fn read_call_part(
+    fn read_call_part<'a>(
         &mut self,
-        reader: &mut Reader,
+        reader: &mut Reader<'a>,
         id: u64,
+        checks: Option<&'a [CheckItem]>,
     ) -> Result<ResponseFrame, DecodeError> {
-        let (credit, (round, decided, refused)) =
-            (Some(reader.read_varint()?), reader.read_value()?);
+        let (credit, (round, refused)) = (Some(reader.read_varint()?), reader.read_value()?);
+        let decided = (0..reader.read_varint::<u32>()?).map(|_| reader.read_varint());
+        let decided = decided.collect::<Result<_, _>>()?;
         let context = &mut FrameContext {
             is_relative: false,
             requests: &[],
             proof_bytes_max: RESPONSE_BYTES_MAX,
         };
         let heads = (0..reader.read_varint::<u8>()?).map(|_| self.read_certified(reader, context));
-        let (heads, mut read_reader) = (heads.collect::<Result<_, _>>()?, ReadReader::default());
-        let mut part = CallPart { round, heads, proofs: Vec::new(), decided, refused };
+        let (heads, mut ids) = (heads.collect::<Result<_, _>>()?, Vec::new());
+        let mut part = CallPart { round, heads, decided, refused, ..CallPart::default() };
         for _ in 0..reader.read_varint::<u8>()? {
-            let (shard, reads) = (reader.read_value()?, read_reader.read_reads(reader)?);
-            let state_proof = read_state_proof(reader, &mut self.cache, context.proof_bytes_max)?;
-            context.proof_bytes_max = context.proof_bytes_max.saturating_sub(state_proof.len());
-            part.proofs.push(ShardProof { shard, reads, state_proof, hints: Default::default() });
+            let (shard, bytes_max) = (reader.read_value()?, context.proof_bytes_max);
+            let state_proof =
+                read_state_proof(reader, &mut self.cache, bytes_max, |id| ids.push(id))?;
+            context.proof_bytes_max = bytes_max.saturating_sub(state_proof.len());
+            let (reads, hints) = Default::default();
+            part.proofs.push(ShardProof { shard, reads, state_proof, hints });
+        }
+        let mut read_reader = ReadReader::new(checks, ids);
+        for proof in &mut part.proofs {
+            proof.reads = read_reader.read_reads(reader)?;
+        }
+        if read_reader.lacks_checks {
+            part.proofs.clear();
         }
         decode::<()>(reader.0)?;
         Ok(ResponseFrame { id, response: Response::CallPart(Box::new(part)), credit })
@@ -184,7 +206,7 @@ impl ResponseDecoder {
         let (mut proofs, mut bytes_max) = (Vec::new(), RESPONSE_BYTES_MAX);
         for _ in 0..proof_count {
             let shard = reader.read_value()?;
-            let proof = read_state_proof(reader, &mut self.cache, bytes_max)?;
+            let proof = read_state_proof(reader, &mut self.cache, bytes_max, drop)?;
             bytes_max = bytes_max.saturating_sub(proof.len());
             proofs.push((shard, proof));
         }
@@ -225,7 +247,8 @@ impl ResponseDecoder {
     ) -> Result<ShardAnswer, DecodeError> {
         let shard = reader.read_value()?;
         let mut answer = self.read_head(reader, shard)?;
-        answer.state_proof = read_state_proof(reader, &mut self.cache, context.proof_bytes_max)?;
+        answer.state_proof =
+            read_state_proof(reader, &mut self.cache, context.proof_bytes_max, drop)?;
         let request = context.requests.iter().find(|request| request.shard == shard);
         if let Some(request) = request.filter(|_| answer.head.state_root == OMITTED_ROOT) {
             let mut queries = Vec::with_capacity(2 * request.reads.len());

@@ -92,17 +92,21 @@ impl ResponseEncoder {
     }
 
     fn write_call_part(&mut self, writer: &mut Writer, part: &CallPart) {
-        let CallPart { round, heads, proofs, decided, refused } = part;
-        writer.write_value(&(round, decided, refused));
+        let CallPart { round, heads, proofs, decided, refused, hints } = part;
+        writer.write_value(&(round, refused));
+        writer.write_varint(decided.len() as u64);
+        decided.iter().for_each(|index| writer.write_varint(*index));
         writer.write_varint(heads.len() as u64);
         heads.iter().for_each(|response| self.write_certified(writer, response));
         writer.write_varint(proofs.len() as u64);
-        let mut read_writer = ReadWriter::default();
-        for ShardProof { shard, reads, state_proof, hints } in proofs {
+        let mut ids = Vec::new();
+        for ShardProof { shard, state_proof, hints, .. } in proofs {
             writer.write_value(shard);
-            read_writer.write_reads(writer, reads);
-            write_state_proof(writer, state_proof, &hints.state_proof_parts, Some(&mut self.cache));
+            let (parts, cache) = (&hints.state_proof_parts, Some(&mut self.cache));
+            write_state_proof(writer, state_proof, parts, cache, |id| ids.push(id));
         }
+        let mut read_writer = ReadWriter::new(&hints.check_digests, &ids);
+        proofs.iter().for_each(|proof| read_writer.write_reads(writer, &proof.reads));
     }
 
     /// Shortens the records of a follow-up that proves a parent. Other follow-ups are too small to gain.
@@ -120,7 +124,7 @@ impl ResponseEncoder {
         writer.write_varint(proofs.len() as u64);
         for ((shard, proof), parts) in pairs {
             writer.write_value(shard);
-            write_state_proof(&mut writer, proof, parts, None);
+            write_state_proof(&mut writer, proof, parts, None, drop);
         }
         Some(writer.0)
     }
@@ -148,7 +152,7 @@ impl ResponseEncoder {
         writer.write_value(&head.shard);
         self.write_head(writer, answer);
         let parts = &answer.hints.state_proof_parts;
-        write_state_proof(writer, &answer.state_proof, parts, Some(&mut self.cache));
+        write_state_proof(writer, &answer.state_proof, parts, Some(&mut self.cache), drop);
         let has_leaves =
             !(write_leaf_indexes.is_empty() && leaves.is_empty() && leaves_proof.is_empty());
         writer.write_value(&has_leaves);

@@ -6,8 +6,9 @@ use freshledger_proof::state::ProofPart;
 
 use super::cache::{ReceivedCache, SentCache};
 use super::primitives::{Reader, Writer};
+use super::reads::RecordId;
 use super::record::{read_entry, read_header, write_entry, write_header};
-use freshledger_protocol::{DecodeError, Entry, Header, decode};
+use freshledger_protocol::{DecodeError, Entry, Header, Principal, decode};
 use freshledger_protocol::{EXTENSION_BIT, PARENT_FLAG};
 
 const KIND_BITS: u32 = 3;
@@ -36,12 +37,24 @@ fn write_literal(writer: &mut Writer, literal: &[u8], kind: u64) {
     writer.0.extend_from_slice(literal);
 }
 
-/// Writes `proof`. Any of `parts` that does not match it is ignored.
+/// Returns the group that `entry` names.
+fn extract_group(entry: Entry) -> Option<RecordId> {
+    let Principal::Group(group) = entry.principal else { return None };
+    Some(RecordId::Group(group))
+}
+
+fn extract_parent(header: Header) -> Option<RecordId> {
+    Some(RecordId::Parent(header.parent?.document))
+}
+
+/// Writes `proof`, and passes the ids of its records to `visit_id`. Any of `parts` that does not match it
+/// is ignored.
 pub(super) fn write_state_proof(
     writer: &mut Writer,
     proof: &[u8],
     parts: &[ProofPart],
     mut cache: Option<&mut SentCache>,
+    mut visit_id: impl FnMut(RecordId),
 ) {
     let mut start = 0;
     for part in parts {
@@ -54,6 +67,7 @@ pub(super) fn write_state_proof(
                 has_literal_key,
                 &proof[offset..],
                 cache.as_deref_mut(),
+                &mut visit_id,
             ),
             (_, Some(cache)) => (proof[offset..].first_chunk())
                 .map(|hash| write_cached(writer, literal, hash, hash, cache)),
@@ -100,13 +114,14 @@ fn write_value(
     has_literal_key: bool,
     input: &[u8],
     cache: Option<&mut SentCache>,
+    visit_id: impl FnMut(RecordId),
 ) -> Option<usize> {
     let value = parse_value(input)?;
     let bytes = &input[..size_of::<u16>() + value.len()];
     if value.len() < CACHED_VALUE_BYTES_MIN {
         return None;
     }
-    match write_record(writer, literal, has_literal_key, value) {
+    match write_record(writer, literal, has_literal_key, value, visit_id) {
         Some(()) => Some(bytes.len()),
         None => cache.map(|cache| write_cached(writer, literal, bytes, &hash_leaf(bytes), cache)),
     }
@@ -160,12 +175,14 @@ fn write_record(
     literal: &[u8],
     has_literal_key: bool,
     value: &[u8],
+    visit_id: impl FnMut(RecordId),
 ) -> Option<()> {
     if may_be_header(value)
         && let Ok(header) = decode::<Header>(value)
     {
         write_literal(writer, literal, KIND_HEADER);
         write_header(writer, &header);
+        extract_parent(header).into_iter().for_each(visit_id);
     } else {
         let entry = may_be_entry(value).then(|| decode::<Entry>(value).ok())??;
         // A literal key ends with this digest.
@@ -174,6 +191,7 @@ fn write_record(
         let digest_bytes = pairs.take_while(|(left, right)| left == right).count();
         write_literal(writer, &literal[..literal.len() - digest_bytes], KIND_ENTRY);
         write_entry(writer, &entry, digest_bytes);
+        extract_group(entry).into_iter().for_each(visit_id);
     }
     Some(())
 }
@@ -183,6 +201,7 @@ pub(super) fn read_state_proof(
     reader: &mut Reader,
     cache: &mut ReceivedCache,
     bytes_max: usize,
+    mut visit_id: impl FnMut(RecordId),
 ) -> Result<Vec<u8>, DecodeError> {
     let mut proof = Vec::with_capacity(PROOF_CAPACITY_BYTES);
     while proof.len() <= bytes_max {
@@ -204,7 +223,11 @@ pub(super) fn read_state_proof(
                 proof.extend_from_slice(bytes);
             }
             KIND_CACHED => proof.extend_from_slice(cache.get_bytes(reader.read_varint()?)?),
-            KIND_HEADER => append_value(&mut proof, &read_header(reader)?),
+            KIND_HEADER => {
+                let header = read_header(reader)?;
+                append_value(&mut proof, &header);
+                extract_parent(header).into_iter().for_each(&mut visit_id);
+            }
             KIND_ENTRY => {
                 let (entry, digest_bytes) = read_entry(reader)?;
                 if digest_bytes > 0 {
@@ -212,6 +235,7 @@ pub(super) fn read_state_proof(
                     proof.extend_from_slice(&digest[digest.len() - digest_bytes..]);
                 }
                 append_value(&mut proof, &entry);
+                extract_group(entry).into_iter().for_each(&mut visit_id);
             }
             kind => return Err(DecodeError::new(format!("unknown segment kind {kind}"))),
         }

@@ -97,6 +97,17 @@ pub struct CheckItem {
     pub sufficient_role: Option<Role>,
 }
 
+/// The digests of a check's object, of its principal, and of that principal's account.
+pub type CheckDigests = [Hash; 3];
+
+impl CheckItem {
+    /// Returns the digests that the reads of this check repeat.
+    pub fn compute_digests(&self) -> CheckDigests {
+        let digest = self.principal.compute_digest();
+        [self.object.digest, digest, ObjectKey::for_principal_digest(&digest).digest]
+    }
+}
+
 /// One response to a [`Call`], with the results of at most one round.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CallPart {
@@ -113,6 +124,9 @@ pub struct CallPart {
     pub decided: Vec<u32>,
     /// The items that have failed.
     pub refused: Vec<(Vec<u32>, Refusal)>,
+    /// The gateway's input to the compact encoding.
+    #[borsh(skip)]
+    pub hints: EncodingHints,
 }
 
 /// Reads that a gateway has chosen, with their proof.

@@ -25,6 +25,8 @@ pub struct EncodingHints {
     pub ancestor_chains: Vec<Vec<ObjectKey>>,
     /// The answer's part of a `Response::Links`.
     pub links: Vec<crate::call::LogLink>,
+    /// The index and the digests of each check that a part decides.
+    pub check_digests: Vec<(u32, crate::call::CheckDigests)>,
 }
 
 impl PartialEq for EncodingHints {

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::ProofPart;
-use freshledger_protocol::call::{Call, CallPart, LogLink};
+use freshledger_protocol::call::{Call, CallKind, CallPart, CheckItem, LogLink};
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, LinkRequest, Refusal};
 use freshledger_protocol::{
     ChainLink, ChainPosition, Hash, HeadEvidence, NodeId, Nonce, ObjectKey, Read, ShardId,
@@ -54,6 +54,12 @@ impl RequestFrame {
     /// Returns the request, if it is a [`Request::Certified`].
     pub fn as_certified(&self) -> Option<&CertifiedRequest> {
         if let Request::Certified(request) = &self.request { Some(request) } else { None }
+    }
+
+    /// Returns the checks of the request, if it is a [`Request::Call`] of checks.
+    pub fn as_checks(&self) -> Option<&[CheckItem]> {
+        let Request::Call(call) = &self.request else { return None };
+        if let CallKind::Checks(checks, _) = &call.kind { Some(checks) } else { None }
     }
 }
 

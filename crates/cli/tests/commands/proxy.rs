@@ -110,7 +110,11 @@ async fn relay_connection(shared: Arc<Shared>, stream: TcpStream) -> anyhow::Res
     let mut decoder = ResponseDecoder::new(shared.shard_count, Default::default());
     let decode_response = |payload: &[u8]| {
         let requests = requests.lock().unwrap();
-        decoder.decode_frame(payload, |id| requests.get(&id)?.as_certified())
+        decoder.decode_frame_with_checks(
+            payload,
+            |id| requests.get(&id)?.as_certified(),
+            |id| requests.get(&id)?.as_checks(),
+        )
     };
     tokio::select! {
         result = relay_frames(client_reader, node_writer, decode, edit_request) => result,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshledger_protocol::call::{Call, CallKind, CallPart};
+use freshledger_protocol::call::{Call, CallKind, CallPart, CheckItem};
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
 use freshledger_protocol::{NodeId, Nonce, ShardId, ShardMask};
 use freshledger_verifier::{CertifiedState, PendingCall};
@@ -17,6 +17,8 @@ use crate::job::Work;
 /// A call, as long as any of its parts is being verified.
 pub(super) struct SentCall {
     pub(super) pending: PendingCall,
+    /// The encoding of its parts refers to them.
+    pub(super) checks: Vec<CheckItem>,
     /// The heads that the tracker has accepted for its checks, oldest first.
     pub(super) states: Mutex<Vec<CertifiedState>>,
 }
@@ -73,10 +75,10 @@ pub(super) fn build_call(
         known_sizes: stated.replace_sizes(pending.get_known_sizes()),
         kind: match checks.is_empty() {
             true => CallKind::Shards(pending.get_shard_requests().to_vec()),
-            false => CallKind::Checks(checks, mask),
+            false => CallKind::Checks(checks.clone(), mask),
         },
     };
-    (call, Arc::new(SentCall { pending, states: Mutex::default() }))
+    (call, Arc::new(SentCall { pending, checks, states: Mutex::default() }))
 }
 
 impl CellClient {

@@ -226,7 +226,9 @@ impl Engine {
         let (context, cell) = (&mut self.context, &mut self.cells[index]);
         context.statistics.response_bytes += payload.len() as u64;
         let find_request = |id| cell.requests.find_certified(node, id);
-        let frame = (cell.pool.find_connection(node)?.decoder.decode_frame(payload, find_request))
+        let find_checks = |id| cell.requests.find_checks(node, id);
+        let decoder = &mut cell.pool.find_connection(node)?.decoder;
+        let frame = (decoder.decode_frame_with_checks(payload, find_request, find_checks))
             .map_err(|error| {
                 cell.handle_verify_error(
                     context,

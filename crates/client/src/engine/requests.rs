@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::call::CheckItem;
 use freshledger_protocol::wire::CertifiedRequest;
 use freshledger_protocol::{NodeId, Nonce, ShardId, ShardMask, encode};
 use freshledger_verifier::PendingRequest;
@@ -137,6 +138,10 @@ impl SentRequests {
             Work::Relay(relay) => relay.find_certified(),
             _ => Some(request.pending.as_ref()?.request()),
         }
+    }
+
+    pub(super) fn find_checks(&self, node: NodeId, id: u64) -> Option<&[CheckItem]> {
+        Some(&self.requests.get(&(node, id))?.call.as_ref()?.checks)
     }
 
     pub(super) fn send_batch(

@@ -204,7 +204,7 @@ impl Relay {
                 frame = node.reader.read_frame() => {
                     let Some(payload) = frame? else { return Ok(()) };
                     let frame =
-                        decoder.decode_frame(payload, |id| requests.get(&id)?.as_certified())?;
+                        decoder.decode_frame_with_checks(payload, |id| requests.get(&id)?.as_certified(), |id| requests.get(&id)?.as_checks())?;
                     // The client does not know the id of a duplicate.
                     let Some(key) = request_keys.get(&frame.id) else { continue };
                     if let Some(payload) = self.build_payload(key, payload, frame, &mut encoder) {

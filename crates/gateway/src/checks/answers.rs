@@ -4,7 +4,7 @@
 //! connection gets a head, it gets each lower head that one of its calls may still need.
 
 use freshledger_protocol::call::CallPart;
-use freshledger_protocol::wire::{CertifiedResponse, Refusal, ShardAnswer};
+use freshledger_protocol::wire::{CertifiedResponse, EncodingHints, Refusal, ShardAnswer};
 use freshledger_protocol::{Head, ShardMask};
 use std::sync::Arc;
 
@@ -69,13 +69,14 @@ impl CheckRound {
         let (sent_shards, shard_count) =
             (self.members[member_index].sent_shards, context.get_shard_count());
         let (mut decided, mut reads, mut failed) = (Vec::new(), Vec::new(), Vec::new());
-        let mut all_anchored_shards = ShardMask::EMPTY;
+        let (mut all_anchored_shards, mut hints) = (ShardMask::EMPTY, EncodingHints::default());
         for (item, evidence) in items {
             if !(evidence.shards - sent_shards).is_empty() {
                 failed.push(item);
                 continue;
             }
             decided.push(item.index);
+            hints.check_digests.extend(item.find_check_digests().map(|it| (item.index, it)));
             reads.extend(
                 evidence.reads.iter().map(|read| (read.object().compute_shard(shard_count), *read)),
             );
@@ -88,8 +89,14 @@ impl CheckRound {
         });
         if !heads.is_empty() || !decided.is_empty() {
             let round = Some(self.tree.prove_nonce(member_index, all_anchored_shards));
-            let part =
-                CallPart { round, heads, proofs: proofs.collect(), decided, refused: Vec::new() };
+            let part = CallPart {
+                round,
+                heads,
+                proofs: proofs.collect(),
+                decided,
+                refused: Vec::new(),
+                hints,
+            };
             context.downstream.deliver_part(call, part);
         }
         failed

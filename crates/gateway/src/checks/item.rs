@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use freshledger_planner::list_proof_reads;
+use freshledger_protocol::call::CheckDigests;
 use freshledger_protocol::{Read, ShardId, ShardMask, UnixTime};
 use freshledger_verifier::{Conclusion, Query, evaluate_check};
 
@@ -59,6 +60,13 @@ impl Item {
             Subject::Head(shard) => (Vec::new(), (*shard).into()),
         };
         Self { call, index, subject, reads, shards, attempt_count: 0, had_early_read: false }
+    }
+
+    /// Returns the digests of a check that has an account.
+    pub(super) fn find_check_digests(&self) -> Option<CheckDigests> {
+        let Subject::Check(query) = &self.subject else { return None };
+        let (object, position) = (query.get_subject_read().object(), query.get_position());
+        Some([object.digest, position.digest, query.get_account()?.digest])
     }
 
     /// Evaluates the item at the time `now`, and replaces its reads.

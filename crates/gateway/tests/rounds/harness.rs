@@ -244,8 +244,13 @@ impl Harness {
         let (tracker, encoder, decoder) = self.clients.get_mut(&connection.0).unwrap();
         let frame =
             ResponseFrame { id: 1, response: Response::CallPart(part.clone()), credit: Some(1) };
-        assert_eq!(decoder.decode_frame(&encoder.encode_frame(&frame), |_| None).unwrap(), frame);
         let call = &mut self.calls[call.0 as usize];
+        let (payload, checks) =
+            (encoder.encode_frame(&frame), Vec::from_iter(call.queries.iter().map(Query::to_item)));
+        assert_eq!(
+            decoder.decode_frame_with_checks(&payload, |_| None, |_| Some(&checks)).unwrap(),
+            frame
+        );
         let verified = call
             .pending
             .verify_part((*part).clone(), &self.signatures, || self.cells.manifest.clone())

@@ -77,6 +77,7 @@ pub fn prove_shard(
         leaves,
         leaves_proof: log::prove_leaves(reader, &leaf_indexes, head.size)?,
         hints: EncodingHints {
+            check_digests: Vec::new(),
             frontier: version.frontier.clone(),
             state_proof_parts,
             write_locations,
