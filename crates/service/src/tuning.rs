@@ -24,6 +24,8 @@ pub const WINDOW_MAX_DEFAULT: usize = 32 << 20;
 pub(crate) const WINDOW_STEP_DIVISOR: usize = 8;
 /// The delay that admitted requests may add to each other and to the peers' traffic.
 pub(crate) const QUEUE_DELAY_MAX: Duration = Duration::from_millis(50);
+/// A delay counts as a standing queue once it has exceeded its limit in this many consecutive ticks.
+pub(crate) const STANDING_QUEUE_TICK_COUNT: u32 = 5;
 /// A link with a short queue loses packets before [`QUEUE_DELAY_MAX`]. A loss below this delay has
 /// another cause.
 pub(crate) const QUEUE_DELAY_WITH_LOSS_MAX: Duration = Duration::from_millis(20);

@@ -4,12 +4,15 @@
 //! plus the wait of certified requests or of sockets for a CPU. The window moves those queues into the
 //! node's own, where classes have their shares and peer traffic does not wait. A whole round's latency
 //! would also rise with one slow peer or a slow disk, for which a smaller window does nothing.
+//!
+//! Only a standing queue shrinks it: one that lasts through several ticks. A host that withholds CPU
+//! time causes bursts of delay at any size. See `journal/headline-after-the-redesign.md`.
 
 use std::time::Duration;
 
 use crate::tuning::{
     BASE_LATENCY_STEP, LOSS_SEGMENT_COUNT, QUEUE_DELAY_MAX, QUEUE_DELAY_WITH_LOSS_MAX,
-    WINDOW_INITIAL, WINDOW_MIN, WINDOW_STEP_DIVISOR,
+    STANDING_QUEUE_TICK_COUNT, WINDOW_INITIAL, WINDOW_MIN, WINDOW_STEP_DIVISOR,
 };
 
 /// The TCP segments that the node's host has sent so far.
@@ -47,6 +50,8 @@ pub(crate) struct Window {
     size_max: usize,
     /// The latency without a queue.
     base_latency: Duration,
+    /// The consecutive ticks whose delay exceeded its limit.
+    delayed_tick_count: u32,
     /// The waits for proofs since the last tick.
     latencies: Vec<Duration>,
     /// The newest wait of a task that a socket or a timer has woken.
@@ -62,6 +67,7 @@ impl Window {
             size_min: WINDOW_MIN,
             size_max,
             base_latency: Duration::ZERO,
+            delayed_tick_count: 0,
             latencies: Vec::new(),
             wakeup_delay: Duration::ZERO,
         }
@@ -94,10 +100,14 @@ impl Window {
         self.base_latency = self.base_latency.min(latency);
         let delay_max = if has_loss { QUEUE_DELAY_WITH_LOSS_MAX } else { QUEUE_DELAY_MAX };
         let step = self.size / WINDOW_STEP_DIVISOR;
-        let size = match (was_full, latency - self.base_latency > delay_max) {
-            (true, true) => self.size - 2 * step,
+        let is_delayed = latency - self.base_latency > delay_max;
+        self.delayed_tick_count =
+            if is_delayed { self.delayed_tick_count.saturating_add(1) } else { 0 };
+        let is_standing = self.delayed_tick_count >= STANDING_QUEUE_TICK_COUNT;
+        let size = match (was_full, is_delayed) {
+            (true, true) if is_standing => self.size - 2 * step,
+            (_, true) => self.size,
             (true, false) => self.size + step,
-            (false, true) => self.size,
             (false, false) => WINDOW_INITIAL.clamp(self.size - step, self.size + step),
         };
         self.size = size.max(self.size_min).min(self.size_max);
@@ -151,6 +161,19 @@ mod tests {
             (0..100).for_each(|_| window.adapt_size(false, false, Duration::from_millis(10)));
             run_overload(&mut window, measure);
             assert_eq!(run_overload(&mut window, measure).0 << 10, WINDOW_MAX_DEFAULT);
+        }
+    }
+
+    #[test]
+    fn bursts_of_delay_that_the_window_does_not_cause_leave_it_open() {
+        // Like the round trips of a node that has lost half of its cores.
+        let round_trips_ms = [333, 246, 79, 82, 19, 37, 127, 105, 31, 14, 71, 120, 89, 23];
+        let mut window = Window::new(WINDOW_MAX_DEFAULT);
+        (0..100).for_each(|_| window.adapt_size(false, false, Duration::from_millis(10)));
+        for (tick, round_trip_ms) in (0..1_000).zip(round_trips_ms.into_iter().cycle()) {
+            window.record_latency(Duration::ZERO);
+            window.adapt_size(true, false, Duration::from_millis(round_trip_ms));
+            assert!(window.size >= WINDOW_INITIAL, "{} bytes in tick {tick}", window.size);
         }
     }
 
