@@ -413,9 +413,11 @@ mod tests {
             let mut harness = Harness::new();
             harness.admission.set_quorum_delay(Duration::from_millis(300));
             assert_eq!(harness.add_requests(Class::Read, 10_000, 1_000).len(), 31 * 320);
-            harness.admission.record_latency(Duration::ZERO);
             let round_trip = Duration::from_millis(round_trip_ms);
-            harness.admission.handle_tick(SegmentCounts::default(), round_trip);
+            for _ in 0..crate::tuning::STANDING_QUEUE_TICK_COUNT {
+                harness.admission.record_latency(Duration::ZERO);
+                harness.admission.handle_tick(SegmentCounts::default(), round_trip);
+            }
             let has_shrunk = harness.admission.get_window_size() < 31 * WINDOW;
             assert_eq!(has_shrunk, is_queue, "a round trip of {round_trip_ms} ms");
         }

@@ -119,7 +119,7 @@ mod tests {
     use super::*;
     use crate::WINDOW_MAX_DEFAULT;
 
-    /// Keeps the window full for 30 s. `measure` maps its size in KiB to a latency in milliseconds
+    /// Keeps the window full for 30 s after its first reaction. `measure` maps its size in KiB to a latency in milliseconds
     /// and a loss. Returns the range of the sizes of the last 10 s, in KiB.
     fn run_overload(window: &mut Window, measure: fn(u64) -> (u64, bool)) -> (usize, usize) {
         let run_tick = |_| {
@@ -128,7 +128,9 @@ mod tests {
             window.adapt_size(true, has_loss, Duration::from_millis(latency_ms));
             window.size >> 10
         };
-        let sizes: Vec<_> = (0..300).map(run_tick).collect();
+        let delay_tick_count = STANDING_QUEUE_TICK_COUNT as usize - 1;
+        let ticks = 0..delay_tick_count + 300;
+        let sizes: Vec<_> = ticks.map(run_tick).skip(delay_tick_count).collect();
         (*sizes[200..].iter().min().unwrap(), *sizes[200..].iter().max().unwrap())
     }
 
