@@ -69,7 +69,8 @@ pub fn extend_frontier(
         let proof_index = proof.len();
         for subtree in Subtree::split_range(range) {
             let hash = read_hash()?;
-            frontier.append_subtree(subtree.level, hash, |_, _| {});
+            frontier
+                .append_subtree(subtree.level, hash, |_, left, right| hash_children(left, right));
             proof.push(hash);
         }
         proof[proof_index] = fold_hashes(&proof[proof_index..]);

@@ -112,7 +112,7 @@ impl Node {
     fn apply_writes(&mut self, index: usize, bodies: Vec<WriteBody>) -> Duration {
         let machine = &mut self.machines[index];
         let (base_size, old_state) = (machine.version().head.size, machine.version().state.clone());
-        let mut commands = vec![encode(&Command::Upgrade(FormatVersion::V3))];
+        let mut commands = vec![encode(&Command::Upgrade(FormatVersion::NEWEST))];
         commands.extend(bodies.into_iter().map(|body| {
             let request_id = RequestId(self.random.random());
             let write = Write { request_id, base_size, if_version: None, body, actor: None };

@@ -2,10 +2,12 @@
 //!
 //! Provers read the hashes of complete subtrees through a [`HashReader`].
 
+mod batch;
 mod memory;
 mod prover;
 mod reader;
 
+pub use batch::{LeafBatch, LogAppender};
 pub use freshledger_proof::log::*;
 pub use memory::{MemoryLog, MemoryTree};
 pub use prover::{

@@ -8,7 +8,7 @@ use super::node::Node;
 use super::page::ResidentPage;
 use super::persistence::list_pool_pages;
 use super::pool::{Edge, NodeId, Pool, PoolBranch, PoolNode};
-use super::prefetch::prefetch_for_edit;
+use super::prefetch::{find_pool_pages, prefetch_for_edit};
 use super::prefix::{KEY_BITS, count_common_bits, get_bit};
 use super::read::{RangeScan, read_pool_value};
 use super::{
@@ -63,6 +63,11 @@ impl Editor {
         prefetch_for_edit(&self.pool, self.get_child(ROOT_SLOT), keys)
     }
 
+    /// See [`StateTree::read_ahead_pages`].
+    pub fn read_ahead_pages(&self, keys: impl IntoIterator<Item = Key>) {
+        find_pool_pages(&self.pool, self.get_child(ROOT_SLOT), keys).for_each(|it| it.read_ahead());
+    }
+
     /// Returns the value of `key`.
     pub fn get(&self, key: &Key) -> Result<Option<Bytes>, PageError> {
         self.read_value(key, Bytes::copy_from_slice)
@@ -91,7 +96,8 @@ impl Editor {
         Ok(records)
     }
 
-    fn visit_range(
+    /// Passes the records of [`Self::scan`] to `visitor`.
+    pub fn visit_range(
         &self,
         first: &Key,
         last: &Key,

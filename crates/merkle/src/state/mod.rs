@@ -7,6 +7,7 @@
 
 mod block;
 mod cache_line;
+mod change_buffer;
 mod editor;
 mod node;
 mod page;
@@ -22,6 +23,7 @@ mod read;
 mod reclaim;
 mod tree;
 
+pub use change_buffer::ChangeBuffer;
 pub use editor::Editor;
 pub use freshledger_proof::state::{
     EMPTY_ROOT, KEY_BYTES, KEY_MAX, KEY_MIN, Key, Prefix, ProofError, ProofPart, ProvenRecords,

@@ -95,13 +95,25 @@ impl StateTree {
         &self,
         keys: impl IntoIterator<Item = Key>,
     ) -> impl Iterator<Item = &Arc<PageHandle>> {
-        let mut lanes = Vec::from_iter(list_lanes(keys.into_iter().map(|key| (self, key))));
-        descend_to_pages(&mut lanes, Purpose::Proof);
-        lanes.into_iter().filter_map(|(position, _)| match position {
-            Position::Packed(Node::Page(handle)) => Some(handle),
-            _ => None,
-        })
+        find_lane_pages(list_lanes(keys.into_iter().map(|key| (self, key))).collect())
     }
+}
+
+/// Like [`StateTree::find_pages`], below `root` of `pool`.
+pub(super) fn find_pool_pages(
+    pool: &Pool,
+    root: NodeId,
+    keys: impl IntoIterator<Item = Key>,
+) -> impl Iterator<Item = &Arc<PageHandle>> {
+    find_lane_pages(keys.into_iter().map(|key| (Position::Pooled(pool, root), key)).collect())
+}
+
+fn find_lane_pages(mut lanes: Vec<Lane<'_>>) -> impl Iterator<Item = &Arc<PageHandle>> {
+    lanes.chunks_mut(LANE_COUNT).for_each(|lanes| descend_to_pages(lanes, Purpose::Proof));
+    lanes.into_iter().filter_map(|(position, _)| match position {
+        Position::Packed(Node::Page(handle)) => Some(handle),
+        _ => None,
+    })
 }
 
 /// Returns whether all pages of `lanes` are resident.

@@ -21,27 +21,20 @@ impl Frontier {
 
     /// Appends a leaf.
     pub fn append(&mut self, leaf_hash: Hash) {
-        self.append_and_visit(leaf_hash, |_, _| {});
+        self.append_subtree(0, leaf_hash, |_, left, right| hash_children(left, right));
     }
 
-    /// Appends a leaf, and calls `visit` for it and for each subtree it completes, lowest first.
-    pub fn append_and_visit(&mut self, leaf_hash: Hash, visit: impl FnMut(Subtree, &Hash)) {
-        self.append_subtree(0, leaf_hash, visit);
-    }
-
-    /// Appends a complete subtree of `level`, whose leaf count must divide the size.
+    /// Appends a complete subtree of `level`, whose leaf count must divide the size. `hash_parent`
+    /// gets each subtree that this completes, lowest first, and the hashes of its children.
     pub fn append_subtree(
         &mut self,
         level: u32,
         mut hash: Hash,
-        mut visit: impl FnMut(Subtree, &Hash),
+        mut hash_parent: impl FnMut(Subtree, &Hash, &Hash) -> Hash,
     ) {
-        let index = self.size >> level;
-        visit(Subtree { level, index }, &hash);
-        for level in level + 1..=level + index.trailing_ones() {
+        for level in level + 1..=level + (self.size >> level).trailing_ones() {
             let left = self.hashes.pop().expect("each set bit of size has a hash");
-            hash = hash_children(&left, &hash);
-            visit(Subtree { level, index: self.size >> level }, &hash);
+            hash = hash_parent(Subtree { level, index: self.size >> level }, &left, &hash);
         }
         self.hashes.push(hash);
         self.size += 1 << level;

@@ -25,8 +25,10 @@ pub const EMPTY_ROOT: Hash = [
     0x27, 0xae, 0x41, 0xe4, 0x64, 0x9b, 0x93, 0x4c, 0xa4, 0x95, 0x99, 0x1b, 0x78, 0x52, 0xb8, 0x55,
 ];
 
-const LEAF_PREFIX: u8 = 0;
-const CHILDREN_PREFIX: u8 = 1;
+/// Starts the message of [`hash_leaf`].
+pub const LEAF_PREFIX: u8 = 0;
+/// Starts the message of [`hash_children`].
+pub const CHILDREN_PREFIX: u8 = 1;
 
 /// Returns `SHA-256(0x00 || leaf)`.
 pub fn hash_leaf(leaf: &[u8]) -> Hash {

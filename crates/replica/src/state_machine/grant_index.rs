@@ -1,18 +1,21 @@
 //! Keeps each entry of the [grant index](GranteePrefix) equal to the grants that it stands for.
 
+use borsh::BorshSerialize;
 use freshledger_merkle::state::{Key, PageError};
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
-    Assignment, Entry, EntryPosition, FormatVersion, GranteePrefix, Identifier, IndexedGrant,
-    ObjectKey, ObjectStatus, WriteBody, decode,
+    Entry, EntryPosition, FormatVersion, GranteePrefix, Identifier, IndexedGrant, ObjectKey,
+    ObjectStatus, WriteBody, decode,
 };
 
 use super::Batch;
-use super::plan::{Plan, write_record};
+use super::plan::Plan;
 
 /// The entries that a deletion removes, which bounds its time. The others remain as candidates that fail
 /// their checks. State roots depend on it.
 const DELETED_ENTRIES_MAX: usize = WRITE_CHANGES_MAX;
+/// Bounds the memory of a batch of large writes. No result depends on it.
+const BUFFERED_CHANGES_MAX: usize = 16_384;
 
 impl Batch {
     /// Stores the changed entries of `plan`, the write of `body` at `leaf_index`, and their index entries.
@@ -54,36 +57,26 @@ impl Batch {
                 continue;
             }
             let [first, last] = [first, last].map(|position| object.to_entry_key(&position));
-            let grants = self.editor.scan(&first, &last, usize::MAX)?;
-            let roles = grants.iter().filter_map(|(_, value)| {
-                decode::<Entry>(value).expect("the state machine wrote this grant").role
-            });
+            let mut role = None;
+            self.editor.visit_range(&first, &last, usize::MAX, |_, value| {
+                role = role
+                    .max(decode::<Entry>(value).expect("the state machine wrote this grant").role);
+            })?;
             let position =
                 position.get_or_insert_with(|| EntryPosition::FIRST.with_target(document));
             let key = prefix.to_key(position);
-            match roles.max().map(|role| IndexedGrant { document: document.clone(), role }) {
-                Some(grant) => write_record(&mut self.editor, key, &grant.into_entry())?,
-                None => _ = self.editor.remove_expected(&key, &key)?,
+            match role.map(|role| IndexedGrant { document: document.clone(), role }.into_entry()) {
+                Some(entry) => self.index_changes.push_insertion(key, |output| {
+                    entry.serialize(output).expect("writing to a Vec cannot fail");
+                }),
+                None => self.index_changes.push_removal(key),
             }
+        }
+        if self.index_changes.count_changes() >= BUFFERED_CHANGES_MAX {
+            self.index_changes.drain_changes(&mut self.editor)?;
         }
         Ok(())
     }
-}
-
-/// Lists the keys of the entries that `body` may change, unless it deletes them.
-pub(super) fn list_index_keys(body: &WriteBody) -> impl Iterator<Item = Key> {
-    let position = match body {
-        WriteBody::Document { document, .. } => Some(EntryPosition::FIRST.with_target(document)),
-        _ => None,
-    };
-    position.into_iter().flat_map(|position| {
-        body.list_assignments().filter_map(move |assignment| match assignment {
-            Assignment::Entry(grantee, _) => {
-                Some(GranteePrefix::for_principal(grantee).to_key(&position))
-            }
-            _ => None,
-        })
-    })
 }
 
 fn decode_prefix(grant_key: &Key) -> GranteePrefix {

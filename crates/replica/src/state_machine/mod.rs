@@ -25,11 +25,11 @@ use std::sync::Arc;
 pub use self::filter_bucket::Bucket;
 use borsh::BorshSerialize;
 use freshledger_merkle::Hash;
-use freshledger_merkle::log::{self, Frontier};
-use freshledger_merkle::state::{Editor, Key, PageError, StateTree};
+use freshledger_merkle::log::{self, Frontier, LeafBatch, LogAppender};
+use freshledger_merkle::state::{ChangeBuffer, Editor, Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    AppliedResets, Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId,
+    AppliedResets, Command, CredentialId, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId,
 };
 use freshledger_wire::Roster;
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
@@ -58,10 +58,8 @@ pub struct StateMachineConfig {
 pub struct StateMachine {
     config: StateMachineConfig,
     version: Arc<ShardVersion>,
-    frontier: Frontier,
+    log: LogAppender,
     window: Window,
-    /// The encoding of the newest leaf. The buffer is reused.
-    leaf_bytes: Vec<u8>,
     /// Whether a write's page was not resident since the last [`Self::read_ahead_pages`].
     has_missed_page: bool,
 }
@@ -69,6 +67,10 @@ pub struct StateMachine {
 /// The changes since the last version. The state tree is hashed once, when the batch ends.
 struct Batch {
     editor: Editor,
+    /// The changes to the grant index that `editor` does not have yet. No rule reads that index.
+    index_changes: ChangeBuffer,
+    /// A credential that was not revoked when it was last read, if no write has changed one since.
+    valid_credential: Option<CredentialId>,
     epoch: Epoch,
     is_activated: bool,
     resets: Arc<AppliedResets>,
@@ -111,9 +113,8 @@ impl StateMachine {
                 resets: Arc::default(),
                 roster: Arc::default(),
             }),
-            frontier: Frontier::default(),
+            log: LogAppender::default(),
             window: Window::new(config.window, 0),
-            leaf_bytes: Vec::new(),
             has_missed_page: false,
             config,
         }
@@ -145,7 +146,7 @@ impl StateMachine {
 
     /// Returns the right edge of the newest version's log tree.
     pub fn frontier(&self) -> &Frontier {
-        &self.frontier
+        self.log.frontier()
     }
 
     /// Returns a running count of the keys in the executed writes, which measures their work.
@@ -162,28 +163,39 @@ impl StateMachine {
         entry: &CommittedEntry,
         mut append_leaf: impl FnMut(&[u8], Hash),
     ) -> Result<AppliedEntry, PageError> {
+        let (applied, leaves) = self.apply_entry(entry)?;
+        leaves.list_leaves().for_each(|(leaf, hash)| append_leaf(&leaf, hash));
+        Ok(applied)
+    }
+
+    /// Like [`Self::apply`], and returns the new leaves.
+    pub fn apply_entry(
+        &mut self,
+        entry: &CommittedEntry,
+    ) -> Result<(AppliedEntry, LeafBatch), PageError> {
         let mut batch = self.begin_batch();
         if let Some((timestamp_ms, commands)) = EntryData::split_commands(&entry.data) {
             batch.results.reserve_exact(commands.len());
+            self.log.reserve_leaves(commands.len(), entry.data.len());
             let mut decoded = Vec::with_capacity(commands.len().min(PREFETCH_COUNT));
             for chunk in commands.chunks(PREFETCH_COUNT) {
                 decoded.extend(decode_commands(chunk));
                 self.prefetch_commands(&batch, &decoded);
                 for command in decoded.drain(..) {
-                    if let Some(hash) = self.execute_command(&mut batch, command, timestamp_ms)? {
-                        append_leaf(&self.leaf_bytes, hash);
-                    }
+                    self.execute_command(&mut batch, command, timestamp_ms)?;
                 }
             }
         }
-        Ok(self.finish_batch(batch, entry.position))
+        self.finish_batch(batch, entry.position)
     }
 
     fn begin_batch(&self) -> Batch {
         let ShardVersion { head, state, is_activated, resets, roster, .. } = &*self.version;
-        assert_eq!(self.frontier.size(), head.size, "the state machine was used after an error");
+        assert_eq!(self.log.size(), head.size, "the state machine was used after an error");
         Batch {
             editor: state.edit(),
+            index_changes: ChangeBuffer::default(),
+            valid_credential: None,
             epoch: head.epoch,
             is_activated: *is_activated,
             resets: Arc::clone(resets),
@@ -195,16 +207,16 @@ impl StateMachine {
         }
     }
 
-    /// If `command` adds a leaf, returns its hash and leaves its encoding in `self.leaf_bytes`.
+    /// Returns whether `command` adds a leaf.
     fn execute_command(
         &mut self,
         batch: &mut Batch,
-        KeyedCommand { object, command }: KeyedCommand,
+        KeyedCommand { keys, command }: KeyedCommand,
         timestamp_ms: u64,
-    ) -> Result<Option<Hash>, PageError> {
+    ) -> Result<bool, PageError> {
         let content = match command {
             Command::Write(credential, write) => {
-                self.execute_write(batch, credential, object, write, timestamp_ms)?
+                self.execute_write(batch, credential, &keys, write, timestamp_ms)?
             }
             Command::Epoch(manifest) => self.execute_epoch(batch, manifest)?,
             Command::Activation(epoch, signatures) => {
@@ -222,8 +234,8 @@ impl StateMachine {
                 None
             }
         };
-        let Some(content) = content else { return Ok(None) };
-        if self.frontier.size() == 0 {
+        let Some(content) = content else { return Ok(false) };
+        if self.log.size() == 0 {
             batch.initialize_index(self.config.shard)?;
             // A checker can prove that no principal has changed, even if no leaf is an object's write.
             if batch.format_version >= FormatVersion::V5 {
@@ -234,29 +246,32 @@ impl StateMachine {
             batch.retire_filter()?;
         }
         let leaf = Leaf { format_version: batch.format_version, timestamp_ms, content };
-        self.leaf_bytes.clear();
-        leaf.serialize(&mut self.leaf_bytes).expect("writing to a Vec cannot fail");
-        let hash = log::hash_leaf(&self.leaf_bytes);
-        self.window.record_leaf(self.frontier.size(), &leaf);
-        self.window.record_leaf_bytes(self.leaf_bytes.len());
-        self.frontier.append(hash);
-        self.window.advance_size(self.frontier.size());
-        Ok(Some(hash))
+        self.window.record_leaf(self.log.size(), &leaf);
+        self.log.push_leaf(|output| leaf.serialize(output).expect("writing to a Vec cannot fail"));
+        self.window.record_leaf_bytes(self.log.get_last_leaf().map_or(0, <[u8]>::len));
+        self.window.advance_size(self.log.size());
+        Ok(true)
     }
 
-    fn finish_batch(&mut self, batch: Batch, position: RaftPosition) -> AppliedEntry {
+    fn finish_batch(
+        &mut self,
+        mut batch: Batch,
+        position: RaftPosition,
+    ) -> Result<(AppliedEntry, LeafBatch), PageError> {
+        batch.index_changes.drain_changes(&mut batch.editor)?;
+        let leaves = self.log.take_batch();
         let Batch { editor, epoch, is_activated, resets, roster, format_version, results, .. } =
             batch;
-        let size = self.frontier.size();
+        let size = self.log.size();
         self.version = Arc::new(if size == self.version.head.size {
             ShardVersion { position, ..ShardVersion::clone(&self.version) }
         } else {
             let state = editor.finish_unpacked();
-            let (log_root, state_root) = (self.frontier.root(), state.root());
+            let (log_root, state_root) = (self.frontier().root(), state.root());
             let head = Head { shard: self.config.shard, epoch, size, log_root, state_root };
-            let frontier = Some(Arc::new(self.frontier.clone()));
+            let frontier = Some(Arc::new(self.frontier().clone()));
             ShardVersion { position, head, frontier, state, is_activated, resets, roster }
         });
-        AppliedEntry { version: Arc::clone(&self.version), format_version, results }
+        Ok((AppliedEntry { version: Arc::clone(&self.version), format_version, results }, leaves))
     }
 }

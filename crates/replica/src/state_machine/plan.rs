@@ -48,6 +48,25 @@ fn exceeds_access(access: Option<Access>, other: Option<Access>) -> bool {
     access.is_some_and(|access| other.is_none_or(|other| access.exceeds(other)))
 }
 
+/// The keys that a write names, each of which is hashed only once.
+pub(super) struct WriteKeys {
+    pub(super) object: ObjectKey,
+    /// The position of each assignment of an entry, in their order.
+    pub(super) positions: SmallVec<[EntryPosition; 1]>,
+}
+
+impl WriteKeys {
+    pub(super) fn new(body: &WriteBody) -> Self {
+        let mut positions = SmallVec::new();
+        for assignment in body.list_assignments() {
+            if let Assignment::Entry(principal, _) = assignment {
+                positions.push(EntryPosition::for_principal(principal));
+            }
+        }
+        Self { object: body.compute_object_key(), positions }
+    }
+}
+
 /// The final value that a write gives each key it names.
 #[derive(Default)]
 pub(super) struct Assignments<'a> {
@@ -62,7 +81,8 @@ pub(super) struct Assignments<'a> {
 }
 
 impl<'a> Assignments<'a> {
-    pub(super) fn new(body: &'a WriteBody) -> Self {
+    /// `positions` are the [`WriteKeys::positions`] of `body`.
+    pub(super) fn new(body: &'a WriteBody, mut positions: &[EntryPosition]) -> Self {
         let mut assignments = Self::default();
         if let WriteBody::Index(write) = body {
             assignments.confirmed_position = match &**write {
@@ -78,7 +98,7 @@ impl<'a> Assignments<'a> {
         for assignment in body.list_assignments().rev() {
             match assignment {
                 Assignment::Entry(principal, access) => {
-                    let position = EntryPosition::for_principal(principal);
+                    let position = *positions.split_off_last().expect("each entry has a position");
                     assignments.entries.push(EntryAssignment { position, principal, access });
                 }
                 Assignment::Status(status) => _ = assignments.status.get_or_insert(status),

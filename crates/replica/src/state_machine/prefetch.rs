@@ -1,40 +1,36 @@
 //! Overlaps the CPU cache misses and the disk reads of consecutive writes. It changes no result.
 
-use freshledger_merkle::state::Key;
-use freshledger_protocol::{Command, ObjectKey, decode};
+use std::sync::LazyLock;
 
-use super::grant_index::list_index_keys;
+use freshledger_merkle::state::Key;
+use freshledger_protocol::{Command, EntryPosition, ObjectKey, decode};
+
+use super::plan::WriteKeys;
 use super::{Batch, StateMachine};
 use crate::{CommittedEntry, EntryData};
 
 /// The commands that are prefetched together. Their pages must fit in a core's own caches.
 pub(super) const PREFETCH_COUNT: usize = 16;
-/// The pages of the grant index that are prefetched for one write.
-const PREFETCHED_INDEX_KEYS_MAX: usize = 4;
 
-/// A command with the key of the object that it changes, which is hashed only once.
+/// A command with the keys that it changes.
 pub(super) struct KeyedCommand {
-    pub(super) object: ObjectKey,
+    pub(super) keys: WriteKeys,
     pub(super) command: Command,
 }
 
-impl KeyedCommand {
-    /// Lists a key on each page that the command is likely to change.
-    fn list_keys(&self) -> impl Iterator<Item = Key> {
-        let body =
-            if let Command::Write(_, write) = &self.command { Some(&write.body) } else { None };
-        let index_keys = body.into_iter().flat_map(list_index_keys).take(PREFETCHED_INDEX_KEYS_MAX);
-        [self.object.to_header_key()].into_iter().chain(index_keys)
-    }
+/// Lists the keys of the header and of the first entry. Further entries are usually next to them.
+fn list_first_keys(WriteKeys { object, positions }: &WriteKeys) -> impl Iterator<Item = Key> {
+    [&EntryPosition::HEADER].into_iter().chain(positions.first()).map(|it| object.to_entry_key(it))
 }
 
 impl From<Command> for KeyedCommand {
     fn from(command: Command) -> Self {
-        let object = match &command {
-            Command::Write(_, write) => write.body.compute_object_key(),
-            _ => ObjectKey::for_membership(),
+        static MEMBERSHIP: LazyLock<ObjectKey> = LazyLock::new(ObjectKey::for_membership);
+        let keys = match &command {
+            Command::Write(_, write) => WriteKeys::new(&write.body),
+            _ => WriteKeys { object: *MEMBERSHIP, positions: Default::default() },
         };
-        Self { object, command }
+        Self { keys, command }
     }
 }
 
@@ -53,18 +49,20 @@ impl StateMachine {
         }
         for (_, commands) in entries.iter().filter_map(|it| EntryData::split_commands(&it.data)) {
             let commands = Vec::from_iter(decode_commands(&commands));
-            self.version.state.read_ahead_pages(commands.iter().flat_map(KeyedCommand::list_keys));
+            self.version
+                .state
+                .read_ahead_pages(commands.iter().flat_map(|it| list_first_keys(&it.keys)));
         }
     }
 
     pub(super) fn prefetch_commands(&mut self, batch: &Batch, commands: &[KeyedCommand]) {
-        let keys = commands.iter().flat_map(KeyedCommand::list_keys);
+        let writes = commands.iter().filter_map(|keyed| match &keyed.command {
+            Command::Write(_, write) => Some((&write.request_id, &keyed.keys)),
+            _ => None,
+        });
+        writes.clone().for_each(|(id, keys)| self.window.prefetch_buckets(id, keys));
+        let keys = writes.clone().flat_map(|(_, keys)| list_first_keys(keys));
         self.has_missed_page |= !batch.editor.prefetch_keys(keys);
-        for KeyedCommand { command, .. } in commands {
-            if let Command::Write(_, write) = command {
-                // The table has no prefetch, but the CPU overlaps consecutive lookups.
-                std::hint::black_box(self.window.find_request(&write.request_id));
-            }
-        }
+        writes.for_each(|(id, _)| self.window.prefetch_request(id));
     }
 }

@@ -9,6 +9,7 @@ use std::hash::{BuildHasher, Hash};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::DefaultHashBuilder;
+use prefetch_index::prefetch_index;
 
 #[derive(BorshSerialize)]
 struct Item<K> {
@@ -42,6 +43,18 @@ impl<K: Copy + Eq + Hash> RecentKeys<K> {
 
     fn compute_bucket(&self, key: &K) -> usize {
         self.hasher.hash_one(key) as usize & (self.buckets.len() - 1)
+    }
+
+    pub(super) fn prefetch_bucket(&self, key: &K) {
+        prefetch_index(&self.buckets, self.compute_bucket(key));
+    }
+
+    /// Prefetches the first item that a lookup of `key` reads.
+    pub(super) fn prefetch_newest_item(&self, key: &K) {
+        let offset = self.buckets[self.compute_bucket(key)].wrapping_sub(self.first_sequence);
+        if let Some(item) = self.queue.get(offset as usize) {
+            prefetch_index(std::slice::from_ref(item), 0);
+        }
     }
 
     /// Returns the newest leaf index of `key` in a log of `size` leaves, if it is at least `index_min`.

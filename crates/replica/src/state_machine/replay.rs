@@ -40,7 +40,7 @@ impl StateMachine {
     pub fn replay_leaves(&mut self, leaves: &[impl AsRef<[u8]>]) -> Result<(), ReplayError> {
         let mut batch = self.begin_batch();
         for bytes in leaves.iter().map(AsRef::as_ref) {
-            let index = self.frontier.size();
+            let index = self.log.size();
             let leaf: Leaf = decode(bytes).map_err(|_| ReplayError::Malformed { index })?;
             batch.raise_format_version(leaf.format_version);
             // No leaf records `Command::IgnoreSendTimes`, whose only effect is this outcome.
@@ -56,13 +56,14 @@ impl StateMachine {
                     Command::Activation(epoch, signatures)
                 }
             };
-            self.execute_command(&mut batch, command.into(), leaf.timestamp_ms)?
-                .ok_or(ReplayError::NotApplicable { index })?;
-            if self.leaf_bytes != bytes {
+            if !self.execute_command(&mut batch, command.into(), leaf.timestamp_ms)? {
+                return Err(ReplayError::NotApplicable { index });
+            }
+            if self.log.get_last_leaf() != Some(bytes) {
                 return Err(ReplayError::Mismatch { index });
             }
         }
-        self.finish_batch(batch, self.version.position);
+        self.finish_batch(batch, self.version.position)?;
         self.pack_state();
         Ok(())
     }

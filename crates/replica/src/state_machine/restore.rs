@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
-use freshledger_merkle::log::{self, Frontier, LeafReader, ReadError};
+use freshledger_merkle::log::{self, Frontier, LeafReader, LogAppender, ReadError};
 use freshledger_protocol::{Head, Leaf, LeafContent, decode};
 
-use super::plan::Assignments;
+use super::plan::{Assignments, WriteKeys};
 use super::window::Window;
 use super::{StateMachine, StateMachineConfig};
 use crate::ShardVersion;
@@ -94,8 +94,8 @@ impl StateMachine {
                 let leaf: Leaf = decode(&bytes).map_err(|_| RestoreError::MalformedLeaf(index))?;
                 window.record_leaf(index, &leaf);
                 if let LeafContent::Write { write, outcome, .. } = leaf.content {
-                    let object = write.body.compute_object_key();
-                    let assignments = Assignments::new(&write.body);
+                    let WriteKeys { object, positions } = WriteKeys::new(&write.body);
+                    let assignments = Assignments::new(&write.body, &positions);
                     let positions = assignments.list_positions(leaf.format_version);
                     window.record_write(index, write.request_id, outcome, &object, positions);
                 }
@@ -112,13 +112,6 @@ impl StateMachine {
         if let Some((field, _)) = comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
             return Err(RestoreError::HeadMismatch(field));
         }
-        Ok(Self {
-            config,
-            version,
-            frontier,
-            window,
-            leaf_bytes: Vec::new(),
-            has_missed_page: true,
-        })
+        Ok(Self { config, version, log: LogAppender::new(frontier), window, has_missed_page: true })
     }
 }

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{EntryPosition, FormatVersion, Leaf, ObjectKey, Outcome, RequestId};
 
-use super::plan::NARROWING_POSITION;
+use super::plan::{NARROWING_POSITION, WriteKeys};
 use super::recent_keys::RecentKeys;
 use super::timeline::Timeline;
 
@@ -114,6 +114,19 @@ impl Window {
             self.version_1_size = leaf_index + 1;
         }
         self.timeline.record_leaf(leaf_index, leaf.timestamp_ms);
+    }
+
+    /// Prefetches the buckets that a write with `request_id` and `keys` accesses.
+    pub(super) fn prefetch_buckets(&self, request_id: &RequestId, keys: &WriteKeys) {
+        self.requests.prefetch_bucket(request_id);
+        for position in keys.positions.iter().chain([&NARROWING_POSITION]) {
+            self.keys.prefetch_bucket(&compute_fingerprint(&keys.object, position));
+        }
+    }
+
+    /// Prefetches what [`Self::find_request`] reads after its bucket.
+    pub(super) fn prefetch_request(&self, request_id: &RequestId) {
+        self.requests.prefetch_newest_item(request_id);
     }
 
     /// Returns the index of the leaf in the window that holds `request_id`.

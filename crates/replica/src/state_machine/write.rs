@@ -7,7 +7,7 @@ use freshledger_protocol::{
 };
 
 use super::account_filter::lacks_permit;
-use super::plan::{Assignments, Plan, extend_header, read_record, write_record};
+use super::plan::{Assignments, Plan, WriteKeys, extend_header, read_record, write_record};
 use super::{Batch, StateMachine};
 use crate::{BrokenVariant, WriteResult};
 
@@ -17,10 +17,11 @@ impl StateMachine {
         &mut self,
         batch: &mut Batch,
         credential: CredentialId,
-        object: ObjectKey,
+        keys: &WriteKeys,
         write: Write,
         timestamp_ms: u64,
     ) -> Result<Option<LeafContent>, PageError> {
+        let object = keys.object;
         let shard = match write.body {
             WriteBody::RevokeCredential { shard, .. } | WriteBody::ActivateFormat { shard, .. } => {
                 shard
@@ -33,7 +34,7 @@ impl StateMachine {
         {
             return Ok(None);
         }
-        let (request_id, size) = (write.request_id, self.frontier.size());
+        let (request_id, size) = (write.request_id, self.log.size());
         let first_copy_index = self.window.find_request(&request_id);
         let age = size.checked_sub(write.base_size);
         if first_copy_index.is_some()
@@ -55,31 +56,37 @@ impl StateMachine {
                 self.window.record_write(size, request_id, outcome, &object, std::iter::empty());
                 (outcome, None)
             }
-            _ => self.change_object(batch, credential, object, &write, timestamp_ms)?,
+            _ => self.change_object(batch, credential, keys, &write, timestamp_ms)?,
         };
         Ok(Some(LeafContent::Write { credential, write, outcome, previous_leaf_index }))
     }
 
-    /// Executes `write` as the next leaf. Returns its outcome, and the previous leaf of `object`.
+    /// Executes `write` as the next leaf. Returns its outcome, and the previous leaf of its object.
     fn change_object(
         &mut self,
         batch: &mut Batch,
         credential: CredentialId,
-        object: ObjectKey,
+        keys: &WriteKeys,
         write: &Write,
         timestamp_ms: u64,
     ) -> Result<(Outcome, Option<u64>), PageError> {
-        let size = self.frontier.size();
+        let (size, object) = (self.log.size(), keys.object);
+        let is_revoked = batch.is_revoked(credential)?;
+        batch.valid_credential.take_if(|_| object.kind == ObjectKind::Credential);
         batch.editor.unpack_block(&object.to_header_key())?;
         let editor = &batch.editor;
         let old_header: Option<Header> = read_record(editor, &object.to_header_key())?;
         let previous_leaf_index = old_header.as_ref().map(|header| header.last_leaf_index);
         let mut header = old_header.unwrap_or_default();
-        let assignments = Assignments::new(&write.body);
+        let assignments = Assignments::new(&write.body, &keys.positions);
         let plan = Plan::new(editor, object, &header, &assignments)?;
         let old_header = previous_leaf_index.map(|_| &header);
-        let rejection =
-            self.find_rejection(batch, credential, write, old_header, &plan, timestamp_ms)?;
+        let rejection = match is_revoked
+            && RecoveryReset::list_resets(credential, &write.body).next().is_none()
+        {
+            true => Some(Rejection::CredentialRevoked),
+            false => self.find_rejection(batch, write, old_header, &plan, timestamp_ms)?,
+        };
         if batch.format_version >= FormatVersion::V5 {
             extend_header(&mut batch.editor, &object, &mut header)?;
             batch.update_departure_pause(&plan, rejection, timestamp_ms)?;
@@ -110,11 +117,10 @@ impl StateMachine {
         Ok((outcome, previous_leaf_index))
     }
 
-    /// Returns the first reason to reject `write`.
+    /// Returns the first reason to reject `write`, whose credential is valid.
     fn find_rejection(
         &self,
         batch: &Batch,
-        credential: CredentialId,
         write: &Write,
         header: Option<&Header>,
         plan: &Plan,
@@ -124,11 +130,6 @@ impl StateMachine {
         let is_deleted = |header: Option<&Header>| {
             header.is_some_and(|header| header.status == ObjectStatus::Deleted)
         };
-        if batch.is_revoked(credential)?
-            && RecoveryReset::list_resets(credential, &write.body).next().is_none()
-        {
-            return Ok(Some(Rejection::CredentialRevoked));
-        }
         if plan.object.kind == ObjectKind::Document && is_deleted(header) {
             return Ok(Some(Rejection::DocumentDeleted));
         }
@@ -172,9 +173,14 @@ impl StateMachine {
 }
 
 impl Batch {
-    fn is_revoked(&self, credential: CredentialId) -> Result<bool, PageError> {
+    fn is_revoked(&mut self, credential: CredentialId) -> Result<bool, PageError> {
+        if self.valid_credential == Some(credential) {
+            return Ok(false);
+        }
         let key = ObjectKey::for_credential(credential).to_header_key();
         let header: Option<Header> = read_record(&self.editor, &key)?;
-        Ok(header.is_some_and(|header| header.status == ObjectStatus::Deleted))
+        let is_revoked = header.is_some_and(|header| header.status == ObjectStatus::Deleted);
+        self.valid_credential = Some(credential).filter(|_| !is_revoked);
+        Ok(is_revoked)
     }
 }

@@ -291,18 +291,17 @@ impl Shard {
         machine: &mut StateMachine,
         entry: &CommittedEntry,
     ) -> Result<AppliedEntry, ApplyError> {
-        let (mut index, mut append_result) = (machine.version().head.size, Ok(()));
-        let result = machine.apply(entry, |leaf, hash| {
-            if append_result.is_ok() {
-                append_result = self.append_leaf(index, Bytes::copy_from_slice(leaf), hash);
-            }
-            index += 1;
-        });
-        append_result.map_err(ApplyError::Storage)?;
-        result.map_err(|error| {
+        let (applied, leaves) = machine.apply_entry(entry).map_err(|error| {
             tracing::warn!(shard = self.id.0, %error, "the state is unreadable; a snapshot will replace it");
             ApplyError::StateLost
-        })
+        })?;
+        let mut indexed_leaves = (leaves.start_index()..).zip(leaves.list_leaves());
+        let result = match leaves.start_index() == self.log.size() {
+            true => self.log.append_batch(&leaves).map_err(ShardError::from),
+            false => indexed_leaves
+                .try_for_each(|(index, (leaf, hash))| self.append_leaf(index, leaf, hash)),
+        };
+        result.map(|()| applied).map_err(ApplyError::Storage)
     }
 
     /// Appends the leaf at `index` unless the log has it, as it may after a failed snapshot.

@@ -235,12 +235,24 @@ impl TileEncoder {
         &mut self,
         leaf_bytes: usize,
         leaf_hash: Hash,
+        visit: impl FnMut(u32, &Hash),
+    ) {
+        self.append_with_hashes(leaf_bytes, leaf_hash, |_| None, visit);
+    }
+
+    /// Like [`Self::append`], and computes only the hashes that `find_hash` lacks.
+    pub(super) fn append_with_hashes(
+        &mut self,
+        leaf_bytes: usize,
+        leaf_hash: Hash,
+        find_hash: impl Fn(Subtree) -> Option<Hash>,
         mut visit: impl FnMut(u32, &Hash),
     ) {
         assert!(self.frontier.size() < SEGMENT_LEAF_COUNT, "segment {} is full", self.segment);
         let leaf_index = self.segment * SEGMENT_LEAF_COUNT + self.frontier.size();
         self.leaves_bytes += (LENGTH_PREFIX_BYTES + leaf_bytes) as u64;
-        self.frontier.append_and_visit(leaf_hash, |subtree, hash| {
+        let mut store_hash = |level, hash: &Hash| {
+            let subtree = Subtree { level, index: leaf_index >> level };
             if subtree.level == BLOCK_LEVEL {
                 self.blocks.push(BlockEntry { root: *hash, end_offset: self.leaves_bytes });
             }
@@ -249,6 +261,13 @@ impl TileEncoder {
                     *hash;
                 visit(subtree.level, hash);
             }
+        };
+        store_hash(0, &leaf_hash);
+        self.frontier.append_subtree(0, leaf_hash, |Subtree { level, .. }, left, right| {
+            let hash = find_hash(Subtree { level, index: leaf_index >> level });
+            let hash = hash.unwrap_or_else(|| hash_children(left, right));
+            store_hash(level, &hash);
+            hash
         });
         for tier in 0..(self.frontier.size().trailing_zeros() / TILE_HEIGHT) as usize {
             self.encode_tile(TileId { tier, index: leaf_index >> get_parent_level(tier) });

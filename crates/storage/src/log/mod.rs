@@ -32,6 +32,7 @@ use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use freshledger_merkle::Hash;
+use freshledger_merkle::log::{LeafBatch, Subtree};
 use parking_lot::{Mutex, RwLock};
 
 use self::active_segment::load_active_segment;
@@ -158,27 +159,49 @@ impl Log {
     /// Appends a leaf, whose hash must be `leaf_hash`. Readers see it at once; it is written in a
     /// batch later.
     pub fn append(&self, leaf: Bytes, leaf_hash: Hash) -> Result<(), StorageError> {
+        self.append_leaves([(leaf, leaf_hash)].into_iter(), |_| None)
+    }
+
+    /// Like [`Self::append`] for each leaf of `batch`, which must start at the log's size.
+    pub fn append_batch(&self, batch: &LeafBatch) -> Result<(), StorageError> {
+        self.append_leaves(batch.list_leaves(), |subtree| batch.find_hash(subtree))
+    }
+
+    fn append_leaves(
+        &self,
+        mut leaves: impl Iterator<Item = (Bytes, Hash)>,
+        find_hash: impl Fn(Subtree) -> Option<Hash>,
+    ) -> Result<(), StorageError> {
         let appender = &mut *self.shared.appender.lock();
-        let writer = &mut appender.writer;
-        let mut memory = self.shared.memory.write();
-        writer.buffer_leaf(&leaf, leaf_hash, |level, hash| memory.push_hash(level, hash));
-        memory.push_leaf(leaf, writer.get_readable_size());
-        if !writer.is_full() {
+        loop {
+            let (writer, mut memory) = (&mut appender.writer, self.shared.memory.write());
+            let has_due_write = leaves.any(|(leaf, leaf_hash)| {
+                writer.buffer_leaf(&leaf, leaf_hash, &find_hash, |level, it| {
+                    memory.push_hash(level, it)
+                });
+                memory.push_leaf(leaf, writer.get_readable_size());
+                writer.is_full() || writer.is_flush_due()
+            });
+            if !has_due_write {
+                return Ok(());
+            }
+            if writer.is_full() {
+                let system_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+                let sealed_unix_seconds =
+                    system_seconds.max(self.shared.seal_time_min.load(Relaxed));
+                let root = writer.encoder.frontier.root();
+                memory.sealed.push(&SealedSegment { root, sealed_unix_seconds });
+            }
             drop(memory);
-            return writer.flush_if_due();
+            writer.flush()?;
+            if writer.is_full() {
+                let next =
+                    SegmentWriter::create(&self.shared.directory, writer.encoder.segment + 1)?;
+                let full = std::mem::replace(writer, next);
+                appender.unsynced_files.extend([full.leaves_file, full.hashes_file]);
+                appender.is_directory_synced = false;
+            }
         }
-        let system_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let sealed_unix_seconds = system_seconds.max(self.shared.seal_time_min.load(Relaxed));
-        memory
-            .sealed
-            .push(&SealedSegment { root: writer.encoder.frontier.root(), sealed_unix_seconds });
-        drop(memory);
-        writer.flush()?;
-        let next = SegmentWriter::create(&self.shared.directory, writer.encoder.segment + 1)?;
-        let full = std::mem::replace(writer, next);
-        appender.unsynced_files.extend([full.leaves_file, full.hashes_file]);
-        appender.is_directory_synced = false;
-        Ok(())
     }
 
     /// Gives later seals at least the time `unix_seconds`, so that a system clock that is behind does

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use freshledger_merkle::Hash;
+use freshledger_merkle::log::Subtree;
 
 use super::format::{FileKind, TILE_WIDTH, TileEncoder};
 use super::tile_group::has_expected_hashes;
@@ -123,8 +124,8 @@ impl SegmentWriter {
 
     /// Appends a leaf. It overwrites stored data, so the caller must have verified it.
     pub fn append(&mut self, leaf: &[u8], leaf_hash: Hash) -> Result<(), StorageError> {
-        self.buffer_leaf(leaf, leaf_hash, |_, _| {});
-        self.flush_if_due()
+        self.buffer_leaf(leaf, leaf_hash, |_| None, |_, _| {});
+        if self.is_flush_due() { self.flush() } else { Ok(()) }
     }
 
     /// Makes the appended leaves durable.
@@ -153,6 +154,7 @@ impl SegmentWriter {
         &mut self,
         leaf: &[u8],
         leaf_hash: Hash,
+        find_hash: impl Fn(Subtree) -> Option<Hash>,
         visit: impl FnMut(u32, &Hash),
     ) {
         assert!(
@@ -162,7 +164,7 @@ impl SegmentWriter {
         );
         self.leaves_buffer.extend_from_slice(&(leaf.len() as u32).to_le_bytes());
         self.leaves_buffer.extend_from_slice(leaf);
-        self.encoder.append(leaf.len(), leaf_hash, visit);
+        self.encoder.append_with_hashes(leaf.len(), leaf_hash, find_hash, visit);
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -175,10 +177,10 @@ impl SegmentWriter {
     }
 
     /// Leaves the last flush of a full segment to the caller.
-    pub(super) fn flush_if_due(&mut self) -> Result<(), StorageError> {
+    pub(super) fn is_flush_due(&self) -> bool {
         let is_due = self.next_index().is_multiple_of(FLUSH_LEAF_COUNT)
             || self.leaves_buffer.len() >= FLUSH_BYTES;
-        if is_due && !self.is_full() { self.flush() } else { Ok(()) }
+        is_due && !self.is_full()
     }
 
     fn write_leaves(&mut self) -> Result<(), StorageError> {

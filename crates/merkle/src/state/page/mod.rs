@@ -9,7 +9,7 @@ mod encoding;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-pub(super) use builder::{BlockWriter, PageBuilder, Span};
+pub(super) use builder::{PageBuilder, Span};
 pub use encoding::{PAGE_BYTES, PageFormat};
 pub(super) use encoding::{decode_blocks, decode_records};
 use freshledger_allocator::HeapBytes;

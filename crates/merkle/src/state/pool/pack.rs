@@ -10,7 +10,8 @@ use crate::Hash;
 use crate::state::block::BLOCK_WEIGHT_MAX;
 use crate::state::cache_line::prefetch_slice;
 use crate::state::node::{Branch, Node};
-use crate::state::page::{BlockWriter, PageBuilder, ResidentPage, Span, Subtree};
+use crate::state::page::{PageBuilder, ResidentPage, Span, Subtree};
+use crate::state::prefetch::prefetch_reference_count;
 use crate::state::{DirtyBytes, Key, PAGE_BYTES, PageFormat, PageHandle, PageSummary, Prefix};
 
 /// Two pages merge up to this size. The margin keeps alternating inserts and removals from splitting
@@ -42,24 +43,19 @@ struct Packer<'a> {
     builder: PageBuilder,
     page_bytes_max: usize,
     dirty_bytes: &'a Arc<DirtyBytes>,
+    terminals: Vec<NodeId>,
+    prefetched_page_index: usize,
 }
 
 impl Pool {
     /// Returns the root of a tree with the records of this finished pool, or `None` if it has none.
     pub(in crate::state) fn pack_tree(&self, dirty_bytes: &Arc<DirtyBytes>) -> Option<Node> {
         (self.root.id != NodeId::EMPTY).then(|| {
-            // Sequential loads of everything take less time than the traversal's cache misses.
-            prefetch_slice(&self.leaves);
+            // Sequential loads of all branches take less time than the traversal's cache misses.
             self.branches
                 .iter()
                 .for_each(|branch| prefetch_slice(branch.child_hashes.as_flattened()));
-            self.pages.iter().for_each(ResidentPage::prefetch_contents);
-            let mut packer = Packer {
-                pool: self,
-                builder: PageBuilder::new(),
-                page_bytes_max: PAGE_BYTES,
-                dirty_bytes,
-            };
+            let mut packer = Packer::new(self, PAGE_BYTES, dirty_bytes);
             let part = packer.pack_edge(&self.root);
             packer.finish_part(part, &self.root.hash)
         })
@@ -68,38 +64,45 @@ impl Pool {
     /// Returns the records of this finished pool as one page, which may exceed a slot. Returns `None`
     /// if there is no record, or if they exceed any page.
     pub(in crate::state) fn pack_page(&self) -> Option<(ResidentPage, PageSummary)> {
-        let (builder, dirty_bytes) = (PageBuilder::new(), &Arc::default());
-        let mut packer =
-            Packer { pool: self, builder, page_bytes_max: OVERSIZED_PAGE_BYTES_MAX, dirty_bytes };
+        let dirty_bytes = Arc::default();
+        let mut packer = Packer::new(self, OVERSIZED_PAGE_BYTES_MAX, &dirty_bytes);
         match (self.root.id != NodeId::EMPTY).then(|| packer.pack_edge(&self.root))? {
             Part::Span(span) => Some(packer.builder.pop_page(span, &self.root.hash)),
             Part::Node(_) => None,
         }
     }
 
-    fn write_records(&self, node: PoolNode, id: NodeId, writer: &mut BlockWriter) {
-        match node {
-            PoolNode::Branch(branch) => {
-                branch
-                    .children
-                    .iter()
-                    .for_each(|id| self.write_records(self.get_node(*id), *id, writer));
-            }
-            PoolNode::Leaf(key, value) => writer.write_record(key, value, id.is_known_entry()),
-            PoolNode::Subtree(page, subtree) => writer.write_subtree(page, subtree),
-            PoolNode::Empty | PoolNode::Packed(_) => unreachable!("a block has a smaller weight"),
+    /// Appends the leaves and the packed blocks below `id`, which is a part of one block, to `ids`.
+    fn collect_terminals(&self, id: NodeId, ids: &mut Vec<NodeId>) {
+        if let Some(index) = id.as_branch() {
+            self.branches[index].children.iter().for_each(|id| self.collect_terminals(*id, ids));
+        } else {
+            self.prefetch_node(id);
+            ids.push(id);
         }
     }
 }
 
-impl Packer<'_> {
+impl<'a> Packer<'a> {
+    fn new(pool: &'a Pool, page_bytes_max: usize, dirty_bytes: &'a Arc<DirtyBytes>) -> Self {
+        let (builder, terminals) = (PageBuilder::new(), Vec::with_capacity(BLOCK_WEIGHT_MAX));
+        Self {
+            pool,
+            builder,
+            page_bytes_max,
+            dirty_bytes,
+            terminals,
+            prefetched_page_index: usize::MAX,
+        }
+    }
+
     fn pack_edge(&mut self, edge: &Edge) -> Part {
         let pool = self.pool;
         match pool.get_node(edge.id) {
             PoolNode::Packed(node) => Part::Node(node.clone()),
             PoolNode::Subtree(page, subtree) => self.pack_subtree(page, subtree),
             PoolNode::Branch(branch) if usize::from(edge.weight) > BLOCK_WEIGHT_MAX => {
-                pool.prefetch_node(branch.children[1]);
+                branch.children.into_iter().for_each(|id| self.prefetch_child(id));
                 let parts =
                     [self.pack_edge(&branch.get_edge(0)), self.pack_edge(&branch.get_edge(1))];
                 let parent = Parent {
@@ -118,9 +121,32 @@ impl Packer<'_> {
     // Its large frame must not be a part of the recursion.
     #[inline(never)]
     fn pack_block(&mut self, node: PoolNode, edge: &Edge) -> Span {
-        let (pool, prefix) = (self.pool, self.pool.compute_prefix(node));
-        self.builder
-            .push_block(&prefix, &edge.hash, |writer| pool.write_records(node, edge.id, writer))
+        let pool = self.pool;
+        pool.collect_terminals(edge.id, &mut self.terminals);
+        self.builder.push_block(&pool.compute_prefix(node), &edge.hash, |writer| {
+            self.terminals.drain(..).for_each(|id| match pool.get_node(id) {
+                PoolNode::Leaf(key, value) => writer.write_record(key, value, id.is_known_entry()),
+                PoolNode::Subtree(page, subtree) => writer.write_subtree(page, subtree),
+                _ => unreachable!("a packed node exceeds the weight of a block"),
+            });
+        })
+    }
+
+    fn prefetch_child(&mut self, id: NodeId) {
+        match self.pool.find_opened_page(id) {
+            Some(page) if id.get_page_index() != self.prefetched_page_index => {
+                self.prefetched_page_index = id.get_page_index();
+                page.prefetch_contents();
+            }
+            Some(_) => {}
+            None if let Some(index) = id.as_branch() => {
+                prefetch_slice(self.pool.get_key(self.pool.branches[index].key_line));
+            }
+            None if let PoolNode::Packed(node) = self.pool.get_node(id) => {
+                prefetch_reference_count(node)
+            }
+            None => {}
+        }
     }
 
     fn pack_subtree(&mut self, page: &ResidentPage, subtree: Subtree) -> Part {

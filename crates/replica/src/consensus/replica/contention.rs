@@ -21,6 +21,7 @@ const REISSUE_TIMEOUT: Duration = Duration::from_millis(100);
 const DELAYED_REISSUE_TIMEOUT: Duration = Duration::from_millis(1_750);
 /// A write is forgotten this long after its append, and an object after its last narrowing.
 const RETENTION_DURATION: Duration = Duration::from_secs(4);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// The limits for one shard. Beyond them, commands are appended in their order.
 const OBJECT_COUNT_MAX: usize = 4_096;
 const DEFERRED_BYTES_MAX: usize = 256 << 10;
@@ -133,6 +134,10 @@ impl NarrowedObject {
 #[derive(Default)]
 pub(super) struct Contention {
     objects: BTreeMap<ObjectKey, NarrowedObject>,
+    /// The objects whose `applied_size` may be unknown.
+    unapplied_objects: Vec<ObjectKey>,
+    /// When old writes are next forgotten. That visits every object.
+    next_sweep_at: Duration,
     deferred_bytes: usize,
     /// Whether a tick has passed since the deferred commands were last examined.
     may_have_due_commands: bool,
@@ -175,6 +180,7 @@ impl Contention {
             self.objects.entry(key).or_default();
         }
         let Some(object) = self.objects.get_mut(&key) else { return true };
+        self.unapplied_objects.extend(is_removal.then_some(key));
         // A coordinator proposes a command again while it waits.
         if object.appended.iter().any(|it| it.request_id == write.request_id) {
             return true;
@@ -199,12 +205,20 @@ impl Contention {
     /// Notes that the shard has `size` after the entry at `applied_index`, and forgets old writes.
     pub(super) fn record_progress(&mut self, applied_index: u64, size: u64, now: Duration) {
         self.may_have_due_commands = self.has_deferred_commands();
+        self.unapplied_objects.retain(|key| {
+            let Some(object) = self.objects.get_mut(key) else { return false };
+            if object.entry_index <= applied_index {
+                object.applied_size.get_or_insert(size);
+            }
+            object.applied_size.is_none()
+        });
+        if now < self.next_sweep_at {
+            return;
+        }
+        self.next_sweep_at = now + SWEEP_INTERVAL;
         self.objects.retain(|_, object| {
             if now >= object.next_expiry {
                 object.remove_expired_writes(now);
-            }
-            if object.entry_index <= applied_index {
-                object.applied_size.get_or_insert(size);
             }
             !object.deferred.is_empty() || now < object.narrowed_at + RETENTION_DURATION
         });
@@ -217,10 +231,11 @@ impl Contention {
         if !self.has_deferred_commands() {
             return commands;
         }
-        for object in self.objects.values_mut().filter(|object| !object.deferred.is_empty()) {
+        for (key, object) in self.objects.iter_mut().filter(|(_, it)| !it.deferred.is_empty()) {
             if entry.now >= object.deferred_at + entry.get_reissue_timeout()
                 || !object.is_awaiting_reissue(entry)
             {
+                self.unapplied_objects.push(*key);
                 let mut deferred = std::mem::take(&mut object.deferred);
                 deferred.sort_by_key(|(write, _)| !is_removal(&write.body));
                 for (write, command) in deferred {
