@@ -1,0 +1,278 @@
+//! The documents of a principal: a scan of each shard's grant index, and a descent from what it finds.
+//!
+//! A *root* is a document with an old, sufficient grant to the principal, to `anyone`, or to a group
+//! that old memberships lead to. Old, unrestricted parent links form a forest. Roots and links can only
+//! disappear. For each root that the scan reaches, the listing follows those links upward. Unless it
+//! meets an expanded root, it *expands* the highest root on the way: it lists that root's subtree.
+//!
+//! - **Complete.** An unchanged access path has a root, which the scan reaches. The root is then in an
+//!   expanded subtree, or in the one that is expanded next.
+//! - **No duplicate.** The highest root never gains a higher one, so no later expansion includes an
+//!   earlier one. The cursor remembers each expanded folder, whose grant may be revoked afterward.
+//! - **A new link** hides whether the subtree below it was part of an earlier expansion. Its root is
+//!   expanded only if the cursor proves that no descent has listed it.
+
+mod access;
+
+use freshledger_proof::{Hash, hash_concatenation};
+use freshledger_protocol::{
+    EntryPosition, Header, Identifier, ObjectKey, ObjectStatus, Read, ShardId,
+};
+use freshledger_verifier::{BrokenVariant, Chain, ReadResult};
+
+use self::access::Access;
+use crate::children::build_children_read;
+use crate::merge::Merge;
+use crate::page::{Flow, MeanYield, PageBuilder};
+use crate::position::increment_digest;
+use crate::principals::list_granting_documents;
+use crate::records::Records;
+use crate::{Candidate, DocumentQuery, ListingError};
+
+/// With this many nested roots, the cursor records no more, and so proves nothing about a new link.
+const NESTED_ROOT_COUNT_MAX: usize = 64;
+/// The shards that the first step of a scan reads.
+const FIRST_SHARD_COUNT: f64 = 8.0;
+/// The shards that a page can scan, however many groups the principal has.
+const SCANNED_SHARD_COUNT_MIN: usize = 2;
+
+struct Walk<'a, 'b, Proof> {
+    records: &'b Records<'a, 'b, Proof>,
+    query: &'b DocumentQuery,
+    under: Option<ObjectKey>,
+    access: Access<'a, 'b, Proof>,
+    page: &'b mut PageBuilder,
+}
+
+pub(crate) fn list_documents<Proof>(
+    records: &Records<'_, '_, Proof>,
+    query: &DocumentQuery,
+    page: &mut PageBuilder,
+) -> Result<Flow, ListingError> {
+    let account = query.principal.is_account().then(|| ObjectKey::for_account(&query.principal));
+    let account = account.and_then(|object| records.find_result(Read::Header { object }));
+    if account.is_some_and(|account| account.status() != ObjectStatus::Active) {
+        return Ok(Flow::Continue(()));
+    }
+    let (access, under) = (Access::new(records, query)?, query.under.as_ref());
+    let under = under.map(ObjectKey::for_document);
+    let under_chain = under.and_then(|folder| access.find_chain(folder));
+    if records.has_missing_read() {
+        return Ok(Flow::Break(()));
+    }
+    if let Some(chain) = under_chain {
+        if access.is_denied(&chain) {
+            return Ok(Flow::Continue(()));
+        }
+        // Only a first page has the default cursor. Without access to the folder, few descendants have any.
+        if page.cursor == Default::default()
+            && !query.is_shared
+            && list_granting_documents(&chain, 0).any(|document| access.is_root(document))
+        {
+            page.cursor.is_single_descent = true;
+            page.cursor.stack.push((*chain.get_subject().read().object(), Hash::default()));
+        }
+    }
+    page.raise_record_limit(SCANNED_SHARD_COUNT_MIN * access.root_grantees.len());
+    Ok(Walk { records, query, under, access, page }.scan_shards())
+}
+
+impl<'a, Proof> Walk<'a, '_, Proof> {
+    fn scan_shards(&mut self) -> Flow {
+        let mut root_yield = MeanYield::new(1.0);
+        if !self.page.cursor.stack.is_empty() {
+            self.visit_children(0)?;
+            root_yield.add_sample(self.page.estimate_count());
+        }
+        let mut shard_yield = MeanYield::new(f64::from(self.page.limit + 1) / FIRST_SHARD_COUNT);
+        while !self.page.cursor.is_single_descent
+            && usize::from(self.page.cursor.phase) < self.records.start.sizes.len()
+        {
+            let (shard, digest) = (ShardId(self.page.cursor.phase), self.page.cursor.next_digest);
+            let start = EntryPosition { digest, ..EntryPosition::FIRST };
+            let grantees = self.access.root_grantees.iter();
+            let ranges = Vec::from_iter(grantees.map(|it| Read::for_grants(it, shard, start, 1)));
+            match Merge::open(self.records, &ranges, self.page.limit) {
+                Some(merge) => {
+                    let previous_count = self.page.estimate_count();
+                    self.scan_shard(merge, &mut root_yield)?;
+                    shard_yield.add_sample(self.page.estimate_count() - previous_count);
+                }
+                None => self.page.add_prediction(shard_yield.get_mean())?,
+            }
+            (self.page.cursor.phase, self.page.cursor.next_digest) = (shard.0 + 1, Hash::default());
+            self.page.count_records(ranges.len())?;
+        }
+        Flow::Continue(())
+    }
+
+    fn scan_shard(&mut self, mut merge: Merge<'a, '_, Proof>, root_yield: &mut MeanYield) -> Flow {
+        while let Some((digest, found)) = merge.take_records() {
+            let mut grants = found.iter().map(|(_, (page, index))| &page.indexed_grants()[*index]);
+            let grant = grants.find(|grant| grant.role >= self.query.role);
+            let (previous_count, mut record_count) = (self.page.estimate_count(), found.len());
+            // A page that ends in the descent repeats this record, and finds it in an expanded subtree.
+            self.page.cursor.next_digest = digest;
+            match grant.map(|grant| (grant, self.find_chain(&grant.document))) {
+                Some((_, None)) => self.page.add_prediction(root_yield.get_mean())?,
+                Some((grant, Some(chain))) => {
+                    self.visit_root(&grant.document, &chain)?;
+                    record_count += chain.list_documents().count();
+                    root_yield.add_sample(self.page.estimate_count() - previous_count);
+                }
+                None => root_yield.add_sample(0.0),
+            }
+            self.page.cursor.next_digest = increment_digest(digest);
+            self.page.add_prediction(merge.take_unread_count() * root_yield.get_mean())?;
+            self.page.count_records(record_count)?;
+        }
+        Flow::Continue(())
+    }
+
+    /// If a read is missing, the children of `document` are read in the same step.
+    fn find_chain(&self, document: &Identifier) -> Option<Chain<'a, Proof>> {
+        let document = ObjectKey::for_document(document);
+        let chain = self.access.find_chain(document);
+        if chain.is_none() && !self.query.is_shared {
+            self.may_have_children(document);
+        }
+        chain
+    }
+
+    fn may_have_children(&self, document: ObjectKey) -> bool {
+        let children = self.records.find_result(build_children_read(document, Hash::default()));
+        children.is_some_and(|page| !page.reverse_records().is_empty())
+    }
+
+    /// Handles the subject of `chain`, which is `document` and is in the grant index.
+    fn visit_root(&mut self, document: &Identifier, chain: &Chain<'a, Proof>) -> Flow {
+        if !self.access.is_root(chain.get_subject())
+            || !self.is_in_scope(chain, 0)
+            || self.access.is_denied(chain)
+        {
+            return Flow::Continue(());
+        }
+        if self.query.is_shared {
+            return self.add_document(document, chain, 0);
+        }
+        let Some(depth) = self.find_unexpanded_root(chain) else { return Flow::Continue(()) };
+        let child = depth.checked_sub(1).and_then(|depth| chain.list_documents().nth(depth));
+        let document = child.and_then(ReadResult::parent).map_or(document, |it| &it.document);
+        self.add_document(document, chain, depth)?;
+        let root = ObjectKey::for_document(document);
+        // The scan may reach a higher root later, after its only child has left it.
+        if self.may_have_children(root) || depth > 0 {
+            if !BrokenVariant::ForgottenExpansion.is_enabled() || depth > 0 {
+                self.page.cursor.expanded_roots.insert(self.compute_fingerprint(&root));
+            }
+            self.page.cursor.stack.push((root, Hash::default()));
+            self.visit_children(0)?;
+        }
+        Flow::Continue(())
+    }
+
+    /// Returns the depth of the highest root that old links lead to, unless its subtree may be listed.
+    fn find_unexpanded_root(&self, chain: &Chain<'a, Proof>) -> Option<usize> {
+        let cursor = &self.page.cursor;
+        let mut highest = (0, chain.get_subject());
+        for (depth, document) in list_granting_documents(chain, 0).enumerate() {
+            let fingerprint = || self.compute_fingerprint(document.read().object());
+            if !cursor.expanded_roots.is_empty() && cursor.expanded_roots.contains(&fingerprint()) {
+                return None;
+            }
+            if self.access.is_root(document) {
+                highest = (depth, document);
+            }
+            if !self.records.has_old_link(document) {
+                let fingerprint = self.compute_fingerprint(highest.1.read().object());
+                let may_be_listed = cursor.nested_roots.len() >= NESTED_ROOT_COUNT_MAX
+                    || cursor.nested_roots.contains(&fingerprint);
+                let is_skipped = may_be_listed && !BrokenVariant::RelistedMovedRoot.is_enabled();
+                return (!is_skipped).then_some(highest.0);
+            }
+        }
+        Some(highest.0)
+    }
+
+    /// Lists the rest of the subtree of the folder at `level` of the stack, and then removes that folder.
+    fn visit_children(&mut self, level: usize) -> Flow {
+        let mut child_yield = MeanYield::new(1.0);
+        if level + 1 < self.page.cursor.stack.len() {
+            self.visit_children(level + 1)?;
+            child_yield.add_sample(self.page.estimate_count());
+        }
+        let (folder, digest) = self.page.cursor.stack[level];
+        let range = build_children_read(folder, digest);
+        let mut merge = Merge::open(self.records, &[range], self.page.limit);
+        while let Some(merge) = &mut merge
+            && let Some((digest, found)) = merge.take_records()
+        {
+            let (_, (record, index)) = found[0];
+            let (child, previous_count) =
+                (&record.reverse_records()[index].target, self.page.estimate_count());
+            let chain = self.find_chain(child);
+            let is_descendant = chain.as_ref().is_some_and(|it| self.is_descendant(it, &folder));
+            if let Some(chain) = chain.as_ref().filter(|_| is_descendant) {
+                self.add_descendant(child, chain)?;
+            }
+            self.page.cursor.stack[level].1 = increment_digest(digest);
+            match chain.map(|chain| *chain.get_subject().read().object()) {
+                None => self.page.add_prediction(child_yield.get_mean())?,
+                Some(child) => {
+                    if is_descendant && self.may_have_children(child) {
+                        self.page.cursor.stack.push((child, Hash::default()));
+                        self.visit_children(level + 1)?;
+                    }
+                    child_yield.add_sample(self.page.estimate_count() - previous_count);
+                }
+            }
+            self.page.add_prediction(merge.take_unread_count() * child_yield.get_mean())?;
+            self.page.count_records(1)?;
+        }
+        self.page.cursor.stack.pop();
+        Flow::Continue(())
+    }
+
+    /// Returns whether a descent continues from `folder` to the subject of `chain`. It does so even
+    /// without a role, because the scan skips the roots in an expanded subtree.
+    fn is_descendant(&self, chain: &Chain<'a, Proof>, folder: &ObjectKey) -> bool {
+        let child = chain.get_subject();
+        child.parent_key() == Some(folder)
+            && self.records.has_old_link(child)
+            && (self.page.cursor.is_single_descent
+                || !child.header().is_some_and(Header::is_restricted))
+            && !self.access.is_denied(chain)
+    }
+
+    fn add_descendant(&mut self, document: &Identifier, chain: &Chain<'a, Proof>) -> Flow {
+        self.add_document(document, chain, 0)?;
+        let subject = chain.get_subject();
+        if !self.page.cursor.is_single_descent
+            && self.page.cursor.nested_roots.len() < NESTED_ROOT_COUNT_MAX
+            && self.access.is_root(subject)
+        {
+            self.page.cursor.nested_roots.insert(self.compute_fingerprint(subject.read().object()));
+        }
+        Flow::Continue(())
+    }
+
+    /// Adds `document`, which is at `depth` of `chain`, if it is in scope and has a sufficient role.
+    fn add_document(&mut self, document: &Identifier, chain: &Chain<'a, Proof>, depth: usize) -> Flow {
+        match self.access.find_role(chain, depth).filter(|_| self.is_in_scope(chain, depth)) {
+            Some(role) => self.page.add_candidate(Candidate::Document(document.clone(), role)),
+            None => Flow::Continue(()),
+        }
+    }
+
+    /// Returns whether the document at `depth` of `chain` is below the query's `under`, if there is one.
+    fn is_in_scope(&self, chain: &Chain<'a, Proof>, depth: usize) -> bool {
+        let mut ancestors = chain.list_documents().skip(depth + 1);
+        self.under.is_none_or(|folder| ancestors.any(|it| *it.read().object() == folder))
+    }
+
+    /// The listing's start is a salt, so that nobody can choose an id with another folder's fingerprint.
+    fn compute_fingerprint(&self, document: &ObjectKey) -> u64 {
+        let hash = hash_concatenation([&self.records.start.time.0.to_le_bytes(), &document.digest]);
+        u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
+}

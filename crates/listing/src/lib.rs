@@ -1,0 +1,85 @@
+//! Finds the items of one page of a listing, as a pure function of the results of reads.
+//!
+//! [`evaluate_listing`] returns the reads that it lacks, or else a page. A gateway runs it over unproven
+//! results to find those reads, and a client over proven ones. A range read proves all records of its
+//! range, so a node can neither omit nor add a candidate. The completeness of a listing depends on this
+//! crate. No allow does: a client returns a document or a principal only after its check.
+//!
+//! A listing's [`Position`] holds a certified size of each shard from before its first page. A grant, a
+//! membership or a parent link is *old* if it began below that size. Only old records produce
+//! candidates. They can only disappear, so the listing ends, however many records are written meanwhile.
+
+#![forbid(unsafe_code)]
+
+mod children;
+mod documents;
+mod groups;
+mod merge;
+mod page;
+mod position;
+mod principals;
+mod query;
+mod records;
+mod token;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::{Read, UnixTime};
+use freshledger_verifier::ReadResult;
+
+use self::page::PageBuilder;
+pub use self::page::{Candidate, ListedChild, ListedGroup};
+pub use self::position::{Position, list_start_reads};
+pub use self::query::{DocumentQuery, ListingError, ListingQuery, PrincipalQuery};
+use self::records::Records;
+
+/// The items of one page.
+pub const PAGE_ITEM_COUNT_MAX: u32 = 10_000;
+/// The groups above a principal, or below the grants of a document, that a listing visits.
+pub const GROUP_COUNT_MAX: usize = 16_384;
+/// The separately shared folders that a page token records as listed.
+pub const TOKEN_FOLDER_COUNT_MAX: usize = 8_192;
+
+/// One page of a listing, as a gateway receives it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PageRequest {
+    /// What is listed.
+    pub query: ListingQuery,
+    /// Where the page begins.
+    pub position: Position,
+    /// The most candidates to return, from 1 to [`PAGE_ITEM_COUNT_MAX`].
+    pub limit: u32,
+}
+
+/// The result of [`evaluate_listing`].
+#[derive(Debug)]
+pub enum PageStep {
+    /// The page depends on these reads. Some only save a later step.
+    Missing(Vec<Read>),
+    /// The page's candidates, and where the next page begins, if there is one. A page has fewer
+    /// candidates than its limit if it has examined many records that produce none.
+    Finished(Vec<Candidate>, Option<Position>),
+}
+
+/// Evaluates `request`. `find_result` returns the result of a read, which must have been sent after
+/// the results of the previous page had arrived. `now` decides the expiries of listed groups.
+pub fn evaluate_listing<'a, Proof: 'a>(
+    request: &PageRequest,
+    now: UnixTime,
+    find_result: impl Fn(&Read) -> Option<&'a ReadResult<Proof>>,
+) -> Result<PageStep, ListingError> {
+    let Position { start, cursor } = &request.position;
+    let records = Records::new(start, &find_result);
+    let mut page = PageBuilder::new(request.limit, cursor.clone());
+    let flow = match &request.query {
+        ListingQuery::Documents(query) => documents::list_documents(&records, query, &mut page)?,
+        ListingQuery::Principals(query) => principals::list_principals(&records, query, &mut page)?,
+        ListingQuery::Children(parent) => children::list_children(&records, parent, &mut page),
+        ListingQuery::Groups(member) => groups::list_groups(&records, member, now, &mut page)?,
+    };
+    let missing_reads = records.into_missing_reads();
+    if !missing_reads.is_empty() {
+        return Ok(PageStep::Missing(missing_reads));
+    }
+    let next = flow.is_break().then(|| Position { start: start.clone(), cursor: page.cursor });
+    Ok(PageStep::Finished(page.candidates, next))
+}

@@ -1,0 +1,121 @@
+//! Merges ranges of records by their digests, and reads each range in growing pages.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use freshledger_proof::Hash;
+use freshledger_protocol::limits::{CHECK_PAGE_MAX, SHARD_LIST_ENTRIES_MAX};
+use freshledger_protocol::{EntryPosition, Read};
+use freshledger_verifier::{BrokenVariant, ReadResult};
+use smallvec::SmallVec;
+
+use crate::records::Records;
+
+/// Most ranges are shorter, or are needed only in part.
+pub(crate) const FIRST_LIMIT: u32 = 8;
+const GROWTH_FACTOR: u32 = 16;
+/// A range that outlasts its share of a page is the densest, or has many records without a candidate.
+const LATE_GROWTH_FACTOR: u32 = 4;
+
+/// A record, as a page of its range and its index there.
+pub(crate) type Located<'a, Proof> = (&'a ReadResult<Proof>, usize);
+
+pub(crate) struct Merge<'a, 'b, Proof> {
+    records: &'b Records<'a, 'b, Proof>,
+    /// The next record of each range.
+    heads: Vec<Located<'a, Proof>>,
+    /// The digest and the index of each of `heads` that exists.
+    queue: BinaryHeap<Reverse<(Hash, usize)>>,
+    /// The records that a range is expected to supply to the listing's page.
+    range_share: u32,
+    /// The sum of the limits of the pages that were found missing.
+    unread_count: u32,
+}
+
+impl<'a, 'b, Proof> Merge<'a, 'b, Proof> {
+    /// Opens `ranges`, whose limits are ignored, for a listing's page of `page_limit` items. Returns
+    /// `None` if the first page of any range is missing.
+    pub(crate) fn open(
+        records: &'b Records<'a, 'b, Proof>,
+        ranges: &[Read],
+        page_limit: u32,
+    ) -> Option<Self> {
+        let compute_share = |range_count: usize| {
+            let share = 2 * page_limit / range_count.max(1) as u32 + 3;
+            share.min(page_limit + 1).min(SHARD_LIST_ENTRIES_MAX as u32)
+        };
+        let limit = if ranges.len() > 1 { compute_share(ranges.len()) } else { FIRST_LIMIT };
+        let reads = ranges.iter().map(|range| select_page(*range, None, limit.min(FIRST_LIMIT)));
+        let pages = Vec::from_iter(reads.map(|read| records.find_result(read)));
+        let heads = pages.into_iter().map(|page| Some((page?, 0))).collect::<Option<Vec<_>>>()?;
+        let full_count = heads.iter().filter(|(page, _)| page.find_next_start().is_some()).count();
+        let (queue, range_share) = (BinaryHeap::new(), compute_share(full_count));
+        let mut merge = Self { records, heads, queue, range_share, unread_count: 0 };
+        (0..ranges.len()).for_each(|range_index| merge.queue_head(range_index));
+        Some(merge)
+    }
+
+    /// Returns the lowest remaining digest, and each record that has it, with the index of its range.
+    pub(crate) fn take_records(
+        &mut self,
+    ) -> Option<(Hash, SmallVec<[(usize, Located<'a, Proof>); 2]>)> {
+        let (Reverse((digest, _)), mut found) = (*self.queue.peek()?, SmallVec::new());
+        while let Some(&Reverse((other_digest, range_index))) = self.queue.peek()
+            && other_digest == digest
+        {
+            self.queue.pop();
+            found.push((range_index, self.heads[range_index]));
+            self.heads[range_index].1 += 1;
+            self.queue_head(range_index);
+        }
+        Some((digest, found))
+    }
+
+    /// Returns how many records the pages may hold that were found missing since the last call.
+    pub(crate) fn take_unread_count(&mut self) -> f64 {
+        std::mem::take(&mut self.unread_count).into()
+    }
+
+    fn queue_head(&mut self, range_index: usize) {
+        let (page, index) = self.heads[range_index];
+        if let Some(digest) = compute_digest(page, index) {
+            return self.queue.push(Reverse((digest, range_index)));
+        }
+        let (Some(start), Some(limit)) = (page.find_next_start(), page.read().get_limit()) else {
+            return;
+        };
+        let limit = match limit < self.range_share {
+            true => self.range_share.min(limit * GROWTH_FACTOR),
+            false => limit.max(CHECK_PAGE_MAX.min(limit * LATE_GROWTH_FACTOR)),
+        };
+        match self.records.find_result(select_page(*page.read(), Some(start), limit)) {
+            _ if BrokenVariant::TruncatedRange.is_enabled() => {}
+            Some(next_page) => {
+                self.heads[range_index] = (next_page, 0);
+                self.queue_head(range_index);
+            }
+            None => self.unread_count += limit,
+        }
+    }
+}
+
+fn select_page(mut range: Read, new_start: Option<EntryPosition>, new_limit: u32) -> Read {
+    let (Read::Grants { start, limit, .. }
+    | Read::Children { start, limit, .. }
+    | Read::List { start, limit, .. }) = &mut range
+    else {
+        unreachable!("{range:?} is no range of a listing")
+    };
+    (*start, *limit) = (new_start.unwrap_or(*start), new_limit);
+    range
+}
+
+/// Returns the digest by which the record at `index` of `page` is ordered, if there is one.
+fn compute_digest<Proof>(page: &ReadResult<Proof>, index: usize) -> Option<Hash> {
+    let document = match page.read() {
+        Read::Grants { .. } => &page.indexed_grants().get(index)?.document,
+        Read::Children { .. } => &page.reverse_records().get(index)?.target,
+        _ => return Some(page.entries().get(index)?.principal.compute_digest()),
+    };
+    Some(EntryPosition::FIRST.with_target(document).digest)
+}

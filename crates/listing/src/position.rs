@@ -1,0 +1,110 @@
+//! Where a listing has begun, and how far it has advanced.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_proof::{Hash, hash_concatenation};
+use freshledger_protocol::{EntryPosition, ObjectKey, ObjectKind, Read, ShardId, UnixTime};
+use freshledger_verifier::ProvenRead;
+
+use crate::ListingError;
+
+/// All state of a listing between two pages. It holds no authority.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    pub(crate) start: Start,
+    pub(crate) cursor: Cursor,
+}
+
+/// What the first page has fixed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Start {
+    /// Decides which expiring records produce candidates, so that all pages agree on them.
+    pub(crate) time: UnixTime,
+    /// A fresh size of each shard.
+    pub(crate) sizes: Vec<u64>,
+    /// Covers the id of each shard's newest backfill. Every recovery begins one.
+    index_digest: [u8; 8],
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Cursor {
+    /// The digest at which the listing's merge of ranges resumes, inclusive.
+    pub(crate) next_digest: Hash,
+    /// For documents, the shard whose grant index is being scanned. For principals, 1 once the grants
+    /// to `anyone` and to groups are listed.
+    pub(crate) phase: u8,
+    /// Whether the documents are found by one descent from the query's `under`, without a scan.
+    pub(crate) is_single_descent: bool,
+    /// The unfinished descent: each folder from the top down, with the digest of its next child.
+    pub(crate) stack: Vec<(ObjectKey, Hash)>,
+    /// The fingerprint of each root from which a descent has begun.
+    pub(crate) expanded_roots: BTreeSet<u64>,
+    /// The fingerprints of the first few roots that a descent has listed.
+    pub(crate) nested_roots: BTreeSet<u64>,
+}
+
+/// Lists the reads with which each page begins: the state of every shard's indexes, in order of shard.
+pub fn list_start_reads(shard_count: u8) -> Vec<Read> {
+    // That object has no records, so the proof is the path of the state alone.
+    let objects = (0..shard_count).map(|it| ObjectKey::for_shard(ObjectKind::Index, ShardId(it)));
+    let start = EntryPosition::FIRST_REVERSE;
+    objects.map(|object| Read::Reverse { object, start, limit: 1 }).collect()
+}
+
+impl Position {
+    /// Begins a listing at the time `now`. `states` answer [`list_start_reads`].
+    pub fn new(states: &[ProvenRead], now: UnixTime) -> Result<Self, ListingError> {
+        let mut ids = Vec::new();
+        for result in states {
+            // The first leaf of an empty shard creates its state.
+            match result.index_state() {
+                Some(state) if state.supports_listings() => ids.extend(state.id),
+                None if result.size() == 0 => ids.extend([0; 16]),
+                _ => return Err(ListingError::IncompleteIndex(result.shard())),
+            }
+        }
+        let sizes = states.iter().map(|result| result.size()).collect();
+        let start = Start { time: now, sizes, index_digest: compute_short_digest(&ids) };
+        Ok(Self { start, cursor: Cursor::default() })
+    }
+
+    /// Checks that the listing can continue. `states` answer [`list_start_reads`] anew.
+    pub fn validate_states(&self, states: &[ProvenRead]) -> Result<(), ListingError> {
+        let (first, current) = (&self.start, Self::new(states, self.start.time)?.start);
+        let is_valid = first.index_digest == current.index_digest
+            && first.sizes.len() == current.sizes.len()
+            && first.sizes.iter().zip(&current.sizes).all(|(first, current)| first <= current);
+        if is_valid { Ok(()) } else { Err(ListingError::OutdatedToken) }
+    }
+
+    /// Returns whether an evaluation can begin here, in a cluster of `shard_count` shards.
+    pub fn is_well_formed(&self, shard_count: u8) -> bool {
+        /// Bounds the recursion. Only moves between pages can make a descent deeper than a chain.
+        const STACK_DEPTH_MAX: usize = 512;
+        let stack = &self.cursor.stack;
+        self.start.sizes.len() == usize::from(shard_count)
+            && stack.len() <= STACK_DEPTH_MAX
+            && stack.iter().all(|(folder, _)| folder.kind == ObjectKind::Document)
+    }
+
+    /// Returns the number of folders that this records as listed. Each takes 8 bytes.
+    pub fn count_folders(&self) -> usize {
+        self.cursor.expanded_roots.len()
+    }
+}
+
+pub(crate) fn compute_short_digest(bytes: &[u8]) -> [u8; 8] {
+    *hash_concatenation([bytes]).first_chunk().expect("a hash has 32 bytes")
+}
+
+/// Returns the digest that follows `digest`.
+pub(crate) fn increment_digest(mut digest: Hash) -> Hash {
+    for byte in digest.iter_mut().rev() {
+        *byte = byte.wrapping_add(1);
+        if *byte != 0 {
+            break;
+        }
+    }
+    digest
+}

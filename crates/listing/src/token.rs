@@ -1,0 +1,55 @@
+//! The text form of a [`Position`]. Its digests detect mistakes, and authenticate nothing.
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use freshledger_protocol::{ClusterId, decode, encode};
+
+use crate::position::compute_short_digest;
+use crate::{ListingError, ListingQuery, Position, TOKEN_FOLDER_COUNT_MAX};
+
+/// The first byte of a token, which therefore never starts like a command line option.
+const TOKEN_VERSION: u8 = 1;
+
+type Fields = (u8, [u8; 8], [u8; 8], Position);
+
+fn compute_digests(cluster_id: ClusterId, query: &ListingQuery) -> ([u8; 8], [u8; 8]) {
+    (compute_short_digest(&cluster_id.0), compute_short_digest(&encode(query)))
+}
+
+impl Position {
+    /// Returns the page token of this position in the listing of `query`.
+    pub fn format_token(
+        &self,
+        cluster_id: ClusterId,
+        query: &ListingQuery,
+    ) -> Result<String, ListingError> {
+        if self.count_folders() > TOKEN_FOLDER_COUNT_MAX {
+            return Err(ListingError::TooManyFolders);
+        }
+        let (cluster_digest, query_digest) = compute_digests(cluster_id, query);
+        let mut bytes = encode(&(TOKEN_VERSION, cluster_digest, query_digest, self));
+        bytes.extend(compute_short_digest(&bytes));
+        Ok(URL_SAFE_NO_PAD.encode(bytes))
+    }
+
+    /// Inverts [`Self::format_token`], for a cluster of `shard_count` shards.
+    pub fn parse_token(
+        token: &str,
+        (cluster_id, shard_count): (ClusterId, u8),
+        query: &ListingQuery,
+    ) -> Result<Self, ListingError> {
+        let bytes = URL_SAFE_NO_PAD.decode(token.trim()).unwrap_or_default();
+        let body = bytes.split_last_chunk().filter(|(body, sum)| compute_short_digest(body) == **sum);
+        let Some((TOKEN_VERSION, cluster_digest, query_digest, position)) =
+            body.and_then(|(body, _)| decode::<Fields>(body).ok())
+        else {
+            return Err(ListingError::MalformedToken);
+        };
+        match compute_digests(cluster_id, query) {
+            (expected, _) if expected != cluster_digest => Err(ListingError::OtherCluster),
+            (_, expected) if expected != query_digest => Err(ListingError::OtherQuery),
+            _ if !position.is_well_formed(shard_count) => Err(ListingError::MalformedToken),
+            _ => Ok(position),
+        }
+    }
+}
