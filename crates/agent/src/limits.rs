@@ -33,6 +33,8 @@ pub(crate) const BYPASS_BATCHES_BYTES_MAX: usize = 32 << 20;
 pub(crate) const READ_BYTES_MAX: usize = 1 << 30;
 /// A short listing or history fits in this, so long ones cannot cause its refusal.
 pub(crate) const UNMETERED_READ_BYTES: usize = 128 << 10;
+/// Items of a page of a listing whose request has no limit.
+pub(crate) const DEFAULT_PAGE_ITEM_COUNT: u32 = 1_000;
 /// Pages of change streams that are read at one time beside that memory, and then wait in files.
 pub(crate) const UNMETERED_PAGES_MAX: usize = 8;
 /// Bytes in a connection's read buffer, which must hold a request's line and headers.

@@ -9,7 +9,9 @@ use hyper::{Method, Request, StatusCode, Version};
 
 use crate::caller::Caller;
 use crate::endpoints::writes::Writer;
-use crate::endpoints::{State, acls, authzen, changes, checks, reads, restore, revoke_all, writes};
+use crate::endpoints::{
+    State, acls, authzen, changes, checks, pages, reads, restore, revoke_all, writes,
+};
 use crate::error::{ApiError, ErrorKind};
 use crate::metrics::METRICS_MEDIA_TYPE;
 use crate::pause_monitor::PauseCount;
@@ -104,6 +106,10 @@ async fn route_request(
         "/v1/checks" => post!(checks::handle_checks),
         "/v1/acl" => post!(reads::handle_acl),
         "/v1/acls" => post!(acls::handle_acls),
+        "/v1/list-documents" => post!(pages::handle_list_documents),
+        "/v1/list-principals" => post!(pages::handle_list_principals),
+        "/v1/list-children" => post!(pages::handle_list_children),
+        "/v1/list-groups" => post!(pages::handle_list_groups),
         "/v1/document-status" => post!(reads::handle_document_status),
         "/v1/account-status" => post!(reads::handle_account_status),
         "/v1/group/list" => post!(reads::handle_group_list),
@@ -132,6 +138,9 @@ async fn route_request(
         "/v1/writes" => post!(writes::handle_writes, writer),
         authzen::EVALUATION_PATH => post!(authzen::handle_evaluation),
         authzen::EVALUATIONS_PATH => post!(authzen::handle_evaluations),
+        authzen::SUBJECT_SEARCH_PATH => post!(authzen::handle_subject_search),
+        authzen::RESOURCE_SEARCH_PATH => post!(authzen::handle_resource_search),
+        authzen::ACTION_SEARCH_PATH => post!(authzen::handle_action_search),
         "/.well-known/authzen-configuration" => {
             get!(authzen::build_metadata(state, request.headers()))
         }

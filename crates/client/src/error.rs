@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use freshledger_listing::ListingError;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Identifier, InputError, NodeId, Rejection, ShardId};
 use freshledger_transport::FileError;
@@ -75,6 +76,9 @@ pub enum Unavailable {
     /// Another backfill has begun, or a recovery may have lost records of this one.
     #[error("a recovery or another backfill has outdated this backfill")]
     BackfillOutdated,
+    /// The shard's indexes may lack records, so no listing could be proven complete.
+    #[error("{}", ListingError::IncompleteIndex(*.0))]
+    IncompleteIndex(ShardId),
     /// The node refused the request.
     #[error("node {0}: {1}")]
     Refused(NodeId, Refusal),
@@ -204,6 +208,18 @@ impl From<VerifyError> for Error {
 impl From<TooManyGroups> for Error {
     fn from(error: TooManyGroups) -> Self {
         InputError::new("check", error.to_string()).into()
+    }
+}
+
+impl From<ListingError> for Error {
+    fn from(error: ListingError) -> Self {
+        match error {
+            ListingError::IncompleteIndex(shard) => Unavailable::IncompleteIndex(shard).into(),
+            ListingError::TooManyGroups | ListingError::TooManyFolders => {
+                InputError::new("listing", error.to_string()).into()
+            }
+            _ => InputError::new("page_token", error.to_string()).into(),
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use freshledger_verifier::{
     CertifiedHead, CertifiedState, HeadPair, PendingRequest, ProvenLeaf, ProvenRead, ResultSet,
     WriteReceipt,
 };
-use freshledger_wire::schedule::{Class, EstimateCost, HEAD_COST, ITEM_COST};
+use freshledger_wire::schedule::{Class, EstimateCost, HEAD_COST, ITEM_COST, LISTING_COST};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -41,13 +41,21 @@ impl WriteKind {
     }
 }
 
+/// What a gateway finds the reads of.
+#[derive(Clone)]
+pub(crate) enum CallItem {
+    Check(CheckItem),
+    /// An encoded [`PageRequest`](freshledger_listing::PageRequest), which is alone in its call.
+    Listing(Arc<[u8]>),
+}
+
 /// What a job asks for, and where its verified result goes.
 pub(crate) enum Work {
     /// A fresh head, with any reads and writes. It is within the limits of one shard's request.
     Certify(ShardRequest, Reply<ShardResults>),
     /// The reads that a gateway has proven for this check, among those for other checks. They may not
     /// decide it, and are none if no gateway serves the client.
-    Check(CheckItem, Reply<Arc<ResultSet>>),
+    Check(CallItem, Reply<Arc<ResultSet>>),
     /// The unverified state proof of further reads at the head that is certified for this nonce.
     /// Only the node that got the nonce can answer, so the job is never retried.
     FollowUp(Nonce, ShardRequest, Reply<Vec<u8>>),
@@ -115,6 +123,7 @@ impl Job {
             Work::Certify(request, _) | Work::FollowUp(_, request, _) => request.estimate_cost(),
             Work::Record(pending, _) => pending.request().shards[0].estimate_cost(),
             Work::ProveConsistency(..) | Work::FetchLogRoot(..) => HEAD_COST,
+            Work::Check(CallItem::Listing(_), _) => LISTING_COST,
             // The document and the account.
             Work::Check(..) => 2 * ITEM_COST,
             Work::Connect(_) => 0,

@@ -36,7 +36,7 @@ mod trace;
 
 pub use api::{
     AncestorHeaders, Backfill, BackfillPosition, BudgetedClient, CheckBudget, GroupPage, LeafPage,
-    ListingStream, ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus,
+    ListedDocument, ListedPrincipal, ListingStream, ObjectSummary, Page, Pager, Receipt, Restored, RevocationSummary, TargetStatus,
     is_fence_principal, load_cursor, save_cursor, validate_account_id,
 };
 pub use client::Client;
@@ -46,6 +46,9 @@ pub use duration::parse_duration;
 pub use error::{ConnectionFailure, Error, Unavailable};
 pub use expiry_text::{ParsedExpiry, parse_expiry};
 pub use fork_report_state::ForkReport;
+pub use freshledger_listing::{
+    DocumentQuery, ListedChild, ListedGroup, PAGE_ITEM_COUNT_MAX, PrincipalQuery,
+};
 pub use freshledger_proof::log::Frontier;
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{

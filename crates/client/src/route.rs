@@ -87,6 +87,8 @@ pub(crate) struct RouteChoice {
     is_direct: AtomicBool,
     /// The flat answers that remain until `has_hierarchies` ends.
     hierarchy_credit: AtomicU32,
+    /// Whether a listing has needed a gateway, even though other calls may be direct.
+    is_gateway_requested: AtomicBool,
 }
 
 impl RouteChoice {
@@ -136,6 +138,20 @@ impl RouteChoice {
 
     pub(crate) fn is_direct(&self) -> bool {
         self.is_direct.load(Ordering::Relaxed)
+    }
+
+    /// Lets a job go to a gateway, whatever the route of checks is. Returns `false` if none may be used.
+    pub(crate) fn request_gateway(&self) -> bool {
+        let inputs = self.inputs.lock();
+        let is_possible = !inputs.has_fixed_coordinator
+            && inputs.route != Route::Direct
+            && inputs.gateways != Gateways::Unsupported;
+        self.is_gateway_requested.fetch_or(is_possible, Ordering::Relaxed);
+        is_possible
+    }
+
+    pub(crate) fn needs_gateway(&self) -> bool {
+        !self.is_direct() || self.is_gateway_requested.load(Ordering::Relaxed)
     }
 
     pub(crate) fn is_unsupported(&self) -> bool {

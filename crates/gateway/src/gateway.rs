@@ -64,6 +64,7 @@ impl Gateway {
             CallKind::Checks(checks, head_shards) => {
                 self.checks.queue_call(context, (id, class), checks, head_shards)
             }
+            CallKind::Listing(page) => self.checks.queue_listing(context, (id, class), &page),
             CallKind::Shards(shards) => self.shard_lanes.queue_call(context, id, class, shards),
         }
     }

@@ -70,3 +70,8 @@ pub(crate) const ROUND_BYTES_MAX: usize = 1 << 30;
 pub(crate) const NARROW_READ_COUNT_MAX: usize = 64;
 /// The time after which a client may repeat an item that was refused for those limits.
 pub(crate) const OVERLOAD_RETRY_MS: u32 = 100;
+
+/// The reads that a gateway finds for one page of a listing. Its client finds any others.
+pub(crate) const LISTING_READ_COUNT_MAX: usize = 8_192;
+/// The same for its steps, each of which evaluates the page from its start.
+pub(crate) const LISTING_STEP_COUNT_MAX: u32 = 128;

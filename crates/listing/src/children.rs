@@ -22,7 +22,9 @@ pub(crate) fn list_children<Proof>(
 ) -> Flow {
     let parent = ObjectKey::for_document(parent);
     let range = build_children_read(parent, page.cursor.next_digest);
-    let Some(mut merge) = Merge::open(records, &[range], page.limit) else { return Flow::Break(()) };
+    let Some(mut merge) = Merge::open(records, &[range], page.limit) else {
+        return Flow::Break(());
+    };
     let mut mean_yield = MeanYield::new(1.0);
     while let Some((digest, found)) = merge.take_records() {
         let (_, (record, index)) = found[0];

@@ -34,6 +34,8 @@ use self::records::Records;
 
 /// The items of one page.
 pub const PAGE_ITEM_COUNT_MAX: u32 = 10_000;
+/// The items of a page whose reads a gateway can find. A larger page reads longer ranges.
+pub const GATEWAY_ITEM_COUNT_MAX: u32 = 1_024;
 /// The groups above a principal, or below the grants of a document, that a listing visits.
 pub const GROUP_COUNT_MAX: usize = 16_384;
 /// The separately shared folders that a page token records as listed.

@@ -9,6 +9,7 @@ use freshledger_protocol::{EntryPosition, Read};
 use freshledger_verifier::{BrokenVariant, ReadResult};
 use smallvec::SmallVec;
 
+use crate::GATEWAY_ITEM_COUNT_MAX;
 use crate::records::Records;
 
 /// Most ranges are shorter, or are needed only in part.
@@ -40,9 +41,11 @@ impl<'a, 'b, Proof> Merge<'a, 'b, Proof> {
         ranges: &[Read],
         page_limit: u32,
     ) -> Option<Self> {
+        let is_for_gateway = page_limit <= GATEWAY_ITEM_COUNT_MAX;
+        let limit_max = if is_for_gateway { CHECK_PAGE_MAX } else { SHARD_LIST_ENTRIES_MAX as u32 };
         let compute_share = |range_count: usize| {
             let share = 2 * page_limit / range_count.max(1) as u32 + 3;
-            share.min(page_limit + 1).min(SHARD_LIST_ENTRIES_MAX as u32)
+            share.min(page_limit + 1).min(limit_max)
         };
         let limit = if ranges.len() > 1 { compute_share(ranges.len()) } else { FIRST_LIMIT };
         let reads = ranges.iter().map(|range| select_page(*range, None, limit.min(FIRST_LIMIT)));

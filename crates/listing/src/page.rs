@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use freshledger_protocol::{Identifier, ObjectStatus, Principal, Role};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::position::Cursor;
 
@@ -44,10 +44,15 @@ pub struct ListedChild {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct ListedGroup {
-    /// The group's id, without the `group:` prefix.
+    /// The group's id, without the `group:` prefix. Its JSON has the prefix.
+    #[serde(serialize_with = "serialize_group")]
     pub group: Identifier,
     /// Whether the principal is a member itself, and not only through a subgroup.
     pub is_direct: bool,
+}
+
+fn serialize_group<S: Serializer>(group: &Identifier, serializer: S) -> Result<S::Ok, S::Error> {
+    Principal::Group(group.clone()).serialize(serializer)
 }
 
 pub(crate) struct PageBuilder {

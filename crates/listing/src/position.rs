@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::{Hash, hash_concatenation};
 use freshledger_protocol::{EntryPosition, ObjectKey, ObjectKind, Read, ShardId, UnixTime};
-use freshledger_verifier::ProvenRead;
+use freshledger_verifier::{BrokenVariant, ProvenRead};
 
 use crate::ListingError;
 
@@ -60,6 +60,7 @@ impl Position {
             // The first leaf of an empty shard creates its state.
             match result.index_state() {
                 Some(state) if state.supports_listings() => ids.extend(state.id),
+                _ if BrokenVariant::ListingBeforeBackfill.is_enabled() => {}
                 None if result.size() == 0 => ids.extend([0; 16]),
                 _ => return Err(ListingError::IncompleteIndex(result.shard())),
             }

@@ -131,7 +131,8 @@ fn merge_members<Proof>(
         return Flow::Break(());
     }
     let start = EntryPosition { digest: page.cursor.next_digest, ..EntryPosition::LAST };
-    let ranges = Vec::from_iter(sources.iter().map(|&(object, _)| Read::List { object, start, limit: 1 }));
+    let ranges =
+        Vec::from_iter(sources.iter().map(|&(object, _)| Read::List { object, start, limit: 1 }));
     let Some(mut merge) = Merge::open(records, &ranges, page.limit) else { return Flow::Break(()) };
     page.raise_record_limit(sources.len());
     while let Some((digest, found)) = merge.take_records() {

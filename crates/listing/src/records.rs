@@ -60,7 +60,9 @@ impl<'a, 'b, Proof> Records<'a, 'b, Proof> {
         build_read: impl Fn(EntryPosition) -> Read,
     ) -> impl Iterator<Item = &'a ReadResult<Proof>> {
         let first_page = self.find_result(build_read(start));
-        std::iter::successors(first_page, move |it| self.find_result(build_read(it.find_next_start()?)))
+        std::iter::successors(first_page, move |it| {
+            self.find_result(build_read(it.find_next_start()?))
+        })
     }
 
     /// An entry of format version 1 has no index, and precedes every listing.

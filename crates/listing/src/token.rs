@@ -39,7 +39,8 @@ impl Position {
         query: &ListingQuery,
     ) -> Result<Self, ListingError> {
         let bytes = URL_SAFE_NO_PAD.decode(token.trim()).unwrap_or_default();
-        let body = bytes.split_last_chunk().filter(|(body, sum)| compute_short_digest(body) == **sum);
+        let body =
+            bytes.split_last_chunk().filter(|(body, sum)| compute_short_digest(body) == **sum);
         let Some((TOKEN_VERSION, cluster_digest, query_digest, position)) =
             body.and_then(|(body, _)| decode::<Fields>(body).ok())
         else {

@@ -43,6 +43,8 @@ pub enum CallKind {
     /// Reads and writes, in strictly ascending order of shard. Each is answered in [`CallPart::heads`],
     /// as a node answers it. [`Call::known_sizes`] replaces their `known_size`.
     Shards(Vec<ShardRequest>),
+    /// One encoded page of a listing, whose reads the gateway finds and proves like those of a check.
+    Listing(Vec<u8>),
 }
 
 impl CallKind {
@@ -51,6 +53,7 @@ impl CallKind {
         match self {
             Self::Checks(checks, head_shards) => checks.len() + head_shards.len(),
             Self::Shards(shards) => shards.len(),
+            Self::Listing(_) => 1,
         }
     }
 }
@@ -65,6 +68,7 @@ impl Call {
         }
         match &self.kind {
             CallKind::Shards(shards) => validate_shards(shards, shard_count).map(drop),
+            CallKind::Listing(_) => Ok(()),
             CallKind::Checks(checks, head_shards) => {
                 let is_valid = |check: &CheckItem| {
                     matches!(check.object.kind, ObjectKind::Document | ObjectKind::Group)

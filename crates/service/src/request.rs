@@ -201,7 +201,11 @@ impl Work {
             let log_role = request.leaf_read.map(|_| CredentialRole::Reader);
             request.reads.iter().map(Read::get_required_role).chain(log_role)
         });
-        roles.max().unwrap_or(CredentialRole::Checker)
+        let is_listing = matches!(self.find_call_kind(), Some(CallKind::Listing(_)));
+        roles
+            .chain(is_listing.then_some(CredentialRole::Reader))
+            .max()
+            .unwrap_or(CredentialRole::Checker)
     }
 
     pub(crate) fn find_required_role(&self) -> CredentialRole {
@@ -233,7 +237,10 @@ impl Work {
             (Self::Certified { is_bulk: true, .. }, _) => Class::Bulk,
             (_, Some(class @ (Class::Restore | Class::Read | Class::Bulk))) => class,
             _ if role < CredentialRole::Writer
-                || matches!(self.find_call_kind(), Some(CallKind::Checks(..)))
+                || matches!(
+                    self.find_call_kind(),
+                    Some(CallKind::Checks(..) | CallKind::Listing(_))
+                )
                 || self.list_shard_requests().any(has_read) =>
             {
                 Class::Read

@@ -89,6 +89,16 @@ define_variants! {
     DenyFromIncompleteIndex,
     /// A block counts as absent although its document was deleted before its read.
     AbsentBlockOfDeletedDocument,
+    /// A listing takes a record that is newer than its first page for a candidate.
+    NewRecordAsCandidate,
+    /// A listing ends each range after its first page.
+    TruncatedRange,
+    /// A listing forgets a folder that it has expanded.
+    ForgottenExpansion,
+    /// A listing expands a moved root that an earlier descent may have listed.
+    RelistedMovedRoot,
+    /// A listing trusts incomplete indexes.
+    ListingBeforeBackfill,
 }
 
 #[cfg(feature = "broken-variants")]

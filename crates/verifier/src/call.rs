@@ -1,15 +1,15 @@
 //! A call to a gateway, and the verification of its parts.
 //!
-//! The gateway chooses the reads of a check, so they may be any reads but listings. Each is proven at a
+//! The gateway chooses the reads of a check, so they may be any reads but long ranges. Each is proven at a
 //! fresh head of its own shard, and a [`CheckDriver`](crate::CheckDriver) decides nothing without those
 //! that it needs.
 
 use std::sync::Arc;
 
 use freshledger_protocol::call::{CallPart, ShardProof};
-use freshledger_protocol::limits::PART_READS_MAX;
+use freshledger_protocol::limits::{CHECK_PAGE_MAX, PART_READS_MAX};
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardRequest};
-use freshledger_protocol::{Head, ShardId};
+use freshledger_protocol::{Head, Read, ShardId};
 
 use crate::anchor::VerifiedRound;
 use crate::request_start::RequestStart;
@@ -159,8 +159,8 @@ impl PendingCall {
 /// Bounds the records that `proofs` decode to, since any number of reads can share those of one proof.
 /// A check that lacks a dropped proof takes its own steps.
 fn limit_chosen_reads(proofs: &mut Vec<ShardProof>) -> Result<(), InvalidProof> {
-    let has_listing = |it: &&ShardProof| it.reads.iter().any(|it| it.count_listed_entries() > 0);
-    if let Some(proof) = proofs.iter().find(has_listing) {
+    let is_long = |read: &Read| read.get_limit() > Some(CHECK_PAGE_MAX);
+    if let Some(proof) = proofs.iter().find(|proof| proof.reads.iter().any(is_long)) {
         return Err(InvalidProof::UnrequestedData(proof.shard));
     }
     let mut read_count = 0;

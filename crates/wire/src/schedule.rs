@@ -28,6 +28,8 @@ pub const REQUEST_COST: usize = 4_096;
 pub const HEAD_COST: usize = 512;
 /// The cost of a point read, a leaf or a small write.
 pub const ITEM_COST: usize = 1_024;
+/// The cost of a typical page of a listing through a gateway.
+pub const LISTING_COST: usize = 256 << 10;
 /// The entries of a listing share their hashes and their disk reads.
 pub const LIST_ENTRY_COST: usize = 128;
 /// Most histories are far shorter than their request allows. A node counts the real bytes later.
@@ -138,6 +140,7 @@ impl EstimateCost for CallKind {
         match self {
             Self::Checks(checks, shards) => checks.len() * 2 * ITEM_COST + shards.len() * HEAD_COST,
             Self::Shards(shards) => shards.iter().map(ShardRequest::estimate_cost).sum(),
+            Self::Listing(_) => LISTING_COST,
         }
     }
 }

@@ -8,6 +8,7 @@ pub(crate) mod checks;
 mod cursor;
 mod history;
 mod listings;
+pub(crate) mod pages;
 mod principal_lists;
 pub(crate) mod reads;
 pub(crate) mod restore;

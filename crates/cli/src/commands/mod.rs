@@ -13,6 +13,7 @@ mod history;
 mod import;
 mod listing;
 mod node;
+mod pages;
 mod read;
 mod reconcile;
 mod reconcile_input;
@@ -26,7 +27,7 @@ use freshledger_protocol::{DocumentChange, WriteBody};
 use crate::output::Report;
 
 /// The commands that change nothing, also below `cluster`, `credential` and `group`.
-const READ_COMMAND_NAMES: [&str; 15] = [
+const READ_COMMAND_NAMES: [&str; 19] = [
     "account-history",
     "account-status",
     "acl",
@@ -39,6 +40,10 @@ const READ_COMMAND_NAMES: [&str; 15] = [
     "heads",
     "history",
     "list",
+    "list-children",
+    "list-documents",
+    "list-groups",
+    "list-principals",
     "reconcile",
     "status",
     "verify",
@@ -92,6 +97,14 @@ pub(crate) enum Command {
     Check(check::CheckArguments),
     /// List all grants and blocks of a document
     Acl(read::DocumentArguments),
+    /// List the documents that a principal may access
+    ListDocuments(pages::DocumentsArguments),
+    /// List the accounts and links that may access a document, through ancestors and groups too
+    ListPrincipals(pages::PrincipalsArguments),
+    /// List the direct children of a document
+    ListChildren(pages::ChildrenArguments),
+    /// List the direct and nested groups of an account or a group
+    ListGroups(pages::GroupsArguments),
     /// Show whether a document is active, trashed or deleted, and its version
     DocumentStatus(read::DocumentArguments),
     /// Show whether an account is active, suspended or deleted
@@ -154,6 +167,10 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::Group(arguments) => group::run_group_command(arguments, is_json),
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Acl(arguments) => read::run_acl(&arguments, is_json),
+        Command::ListDocuments(arguments) => pages::run_list_documents(&arguments, is_json),
+        Command::ListPrincipals(arguments) => pages::run_list_principals(&arguments, is_json),
+        Command::ListChildren(arguments) => pages::run_list_children(&arguments, is_json),
+        Command::ListGroups(arguments) => pages::run_list_groups(&arguments, is_json),
         Command::DocumentStatus(arguments) => read::run_document_status(&arguments),
         Command::AccountStatus(arguments) => read::run_account_status(&arguments),
         Command::Heads(arguments) => read::run_heads(&arguments),

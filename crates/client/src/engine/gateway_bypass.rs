@@ -13,7 +13,7 @@ use freshledger_wire::schedule::Class;
 use super::cell::CellClient;
 use super::context::Context;
 use super::tuning::{BYPASS_PROBE_INTERVAL, GATEWAY_REFUSAL_COUNT_MAX, SILENCE_BACKOFF};
-use crate::job::{Job, Work};
+use crate::job::{CallItem, Job, Work};
 
 #[derive(Default)]
 pub(super) struct Bypass {
@@ -35,7 +35,8 @@ impl Bypass {
         match &job.work {
             _ if self.shards.is_empty() => false,
             Work::Connect(_) => false,
-            Work::Check(item, _) if item.principal.is_account() => {
+            Work::Check(CallItem::Listing(_), _) => true,
+            Work::Check(CallItem::Check(item), _) if item.principal.is_account() => {
                 let account = ObjectKey::for_account(&item.principal);
                 self.shards.contains(job.shard)
                     || self.shards.contains(account.compute_shard(context.state.shard_count))

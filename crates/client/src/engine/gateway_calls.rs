@@ -12,7 +12,7 @@ use super::cell::CellClient;
 use super::context::Context;
 use super::queue::Batch;
 use super::requests::SentRequest;
-use crate::job::Work;
+use crate::job::{CallItem, Work};
 
 /// A call, as long as any of its parts is being verified.
 pub(super) struct SentCall {
@@ -73,9 +73,10 @@ pub(super) fn build_call(
         manifest_version: pending.manifest().version,
         client_time: (context.get_unix_time)(),
         known_sizes: stated.replace_sizes(pending.get_known_sizes()),
-        kind: match checks.is_empty() {
-            true => CallKind::Shards(pending.get_shard_requests().to_vec()),
-            false => CallKind::Checks(checks.clone(), mask),
+        kind: match &batch.jobs[0].work {
+            Work::Check(CallItem::Listing(page), _) => CallKind::Listing(page.to_vec()),
+            _ if checks.is_empty() => CallKind::Shards(pending.get_shard_requests().to_vec()),
+            _ => CallKind::Checks(checks.clone(), mask),
         },
     };
     (call, Arc::new(SentCall { pending, checks, states: Mutex::default() }))

@@ -13,7 +13,7 @@ use super::cell::CellClient;
 use super::context::Context;
 use super::gateway_calls::SentCall;
 use crate::Unavailable;
-use crate::job::{Job, ShardResults, Work};
+use crate::job::{CallItem, Job, ShardResults, Work};
 use crate::route::is_in_hierarchy;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,7 +91,9 @@ impl Part {
             Ok(reads) => reads.into_iter().for_each(|read| _ = results.insert_result(read)),
             Err(error) => return gateway.handle_verify_error(context, node, jobs, error),
         }
-        context.state.routes.record_answer(results.list_results().any(is_in_hierarchy));
+        if !jobs.iter().any(|job| matches!(job.work, Work::Check(CallItem::Listing(_), _))) {
+            context.state.routes.record_answer(results.list_results().any(is_in_hierarchy));
+        }
         let results = Arc::new(results);
         for job in jobs {
             let state = || states.iter().rfind(|state| state.head().shard == job.shard);

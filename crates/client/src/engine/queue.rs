@@ -11,7 +11,7 @@ use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_wire::schedule::LIST_ENTRY_COST;
 
 use super::tuning::BATCH_COST_MAX;
-use crate::job::{Job, Work};
+use crate::job::{CallItem, Job, Work};
 
 const _: () = assert!(BATCH_COST_MAX <= SHARD_LIST_ENTRIES_MAX * LIST_ENTRY_COST);
 
@@ -144,7 +144,7 @@ fn is_check_or_head(job: &Job) -> bool {
         Work::Certify(it, _) => {
             it.reads.is_empty() && it.writes.is_empty() && it.leaf_read.is_none()
         }
-        work => matches!(work, Work::Check(..)),
+        work => matches!(work, Work::Check(CallItem::Check(_), _)),
     }
 }
 
@@ -175,7 +175,7 @@ impl Batch {
 
     pub(super) fn add_job(&mut self, mut job: Job) {
         self.has_shard_work |= !is_check_or_head(&job);
-        if let Work::Check(item, _) = &job.work {
+        if let Work::Check(CallItem::Check(item), _) = &job.work {
             job.item_index = self.checks.len() as u32;
             self.checks.push(item.clone());
         }

@@ -7,11 +7,13 @@ use freshledger_protocol::call::CheckDigests;
 use freshledger_protocol::{Read, ShardId, ShardMask, UnixTime};
 use freshledger_verifier::{Conclusion, Query, evaluate_check};
 
+use super::listing::PageSearch;
 use super::results::RoundResults;
 use crate::CallId;
 
 pub(super) enum Subject {
     Check(Box<Query>),
+    Listing(Box<PageSearch>),
     Head(ShardId),
 }
 
@@ -57,6 +59,7 @@ impl Item {
                 let shards = list_shards(&reads, shard_count);
                 (reads, shards)
             }
+            Subject::Listing(_) => (Vec::new(), ShardMask::EMPTY),
             Subject::Head(shard) => (Vec::new(), (*shard).into()),
         };
         Self { call, index, subject, reads, shards, attempt_count: 0, had_early_read: false }
@@ -71,6 +74,11 @@ impl Item {
 
     /// Evaluates the item at the time `now`, and replaces its reads.
     pub(super) fn evaluate(&mut self, results: &RoundResults, now: UnixTime) -> Progress {
+        if let Subject::Listing(search) = &mut self.subject {
+            let progress = search.evaluate_page(results, now, &mut self.reads);
+            self.shards = list_shards(&self.reads, results.get_shard_count());
+            return progress;
+        }
         let Subject::Check(query) = &self.subject else {
             return match (self.shards - results.certified_shards).is_empty() {
                 true => Progress::Decided(Evidence { shards: self.shards, ..Evidence::default() }),

@@ -9,6 +9,7 @@ mod answers;
 mod hints;
 mod instants;
 mod item;
+mod listing;
 mod results;
 mod round;
 
@@ -118,6 +119,19 @@ impl Checks {
         let shard_count = context.get_shard_count();
         let items = subjects.map(|(index, subject)| Item::new(call, index, subject, shard_count));
         self.lanes[class].queue.extend(items);
+    }
+
+    /// Queues the encoded request of a listing's `page`.
+    pub(crate) fn queue_listing(
+        &mut self,
+        context: &mut Context,
+        (call, class): (CallId, Class),
+        page: &[u8],
+    ) {
+        match listing::build_item(call, page, context.get_shard_count()) {
+            Ok(item) => self.lanes[class].queue.push_back(item),
+            Err(refusal) => context.downstream.refuse_call(call, refusal),
+        }
     }
 
     pub(crate) fn is_idle(&self) -> bool {

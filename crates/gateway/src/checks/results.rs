@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshledger_merkle::state::PartialTree;
 use freshledger_proof::log::Frontier;
 use freshledger_protocol::call::ShardProof;
-use freshledger_protocol::limits::SHARD_READS_MAX;
+use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::wire::{EncodingHints, ShardAnswer};
 use freshledger_protocol::{Head, Read, ShardId, ShardMask, UnixTime};
 use freshledger_verifier::ReadResult;
@@ -94,8 +94,12 @@ impl RoundResults {
     ) -> Vec<Read> {
         let RoundShard { unsent_reads, unsent_links, sent_reads, .. } =
             &mut self.shards[shard.index()];
-        let remaining =
-            unsent_reads.split_off(unsent_reads.len().min(count_max).min(SHARD_READS_MAX));
+        let mut entry_count = 0;
+        let reads = unsent_reads.iter().take(count_max.min(SHARD_READS_MAX)).take_while(|read| {
+            entry_count += read.count_listed_entries();
+            entry_count <= SHARD_LIST_ENTRIES_MAX
+        });
+        let remaining = unsent_reads.split_off(reads.count());
         *sent_reads = std::mem::replace(unsent_reads, remaining);
         links.extend(
             unsent_links.drain(..unsent_links.len().min(SHARD_READS_MAX)).map(|size| (shard, size)),

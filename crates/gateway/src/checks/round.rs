@@ -115,7 +115,7 @@ impl CheckRound {
             item.attempt_count += 1;
             let expected_reads = match &item.subject {
                 Subject::Check(query) => query.list_first_reads(),
-                Subject::Head(_) => Vec::new(),
+                Subject::Listing(_) | Subject::Head(_) => Vec::new(),
             };
             read_count += expected_reads.len();
             round.request_reads(context, lane, member_index, item, 0, &expected_reads);
@@ -143,8 +143,8 @@ impl CheckRound {
     ) {
         let shard_count = context.get_shard_count();
         let shards = match item.subject {
-            Subject::Check(_) => list_shards(&item.reads[first_index..], shard_count),
             Subject::Head(shard) => shard.into(),
+            _ => list_shards(&item.reads[first_index..], shard_count),
         };
         if let Some((_, refusal)) = self.failures.iter().find(|(it, _)| !(*it & shards).is_empty())
         {
@@ -466,7 +466,7 @@ impl CheckRound {
                     Progress::Missing(index) => {
                         let expected_reads = match &item.subject {
                             Subject::Check(query) => hints.list_reads(query, &item.reads[index..]),
-                            Subject::Head(_) => Vec::new(),
+                            Subject::Listing(_) | Subject::Head(_) => Vec::new(),
                         };
                         self.request_reads(
                             context,

@@ -257,7 +257,12 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
     }
 
     /// Adds `document`, which is at `depth` of `chain`, if it is in scope and has a sufficient role.
-    fn add_document(&mut self, document: &Identifier, chain: &Chain<'a, Proof>, depth: usize) -> Flow {
+    fn add_document(
+        &mut self,
+        document: &Identifier,
+        chain: &Chain<'a, Proof>,
+        depth: usize,
+    ) -> Flow {
         match self.access.find_role(chain, depth).filter(|_| self.is_in_scope(chain, depth)) {
             Some(role) => self.page.add_candidate(Candidate::Document(document.clone(), role)),
             None => Flow::Continue(()),

@@ -66,6 +66,14 @@ impl Query {
         Self::for_document(*self.subject_read.object(), self.principal.clone(), goals)
     }
 
+    /// Asks whether the same principal has at least `role` on `document`, whose [`Read::Access`] the
+    /// caller already has.
+    #[must_use]
+    pub fn with_read_document(&self, document: ObjectKey, role: Role) -> Self {
+        let (subject_read, goals) = (self.build_access_read(document), Goals::for_decision(role));
+        Self { subject_read, goals, ..self.clone() }
+    }
+
     /// Returns the query as a gateway receives it.
     pub fn to_item(&self) -> CheckItem {
         let Goals { is_version_required, is_trashed_role_required, sufficient_role } = self.goals;

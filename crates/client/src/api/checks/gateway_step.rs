@@ -14,7 +14,7 @@ use super::running_check::RunningCheck;
 use crate::Unavailable;
 use crate::api::check_budget::{ReadCharge, estimate_record_bytes};
 use crate::call::Call;
-use crate::job::{Job, Work};
+use crate::job::{CallItem, Job, Work};
 
 /// A larger call is submitted in chunks of this many checks, so that other calls can get between them.
 const CHUNK_CHECK_COUNT: usize = 512;
@@ -87,7 +87,7 @@ impl CheckCall<'_> {
         for _ in 0..unsent_indexes.len().min(CHUNK_CHECK_COUNT) {
             let check_index = unsent_indexes.pop_front().expect("the index is in range");
             let query = self.get_check(check_index).get_query();
-            let (item, read) = (query.to_item(), *query.get_subject_read());
+            let (item, read) = (CallItem::Check(query.to_item()), *query.get_subject_read());
             if !self.share.admits_reads(context, &[read]) {
                 unsent_indexes.push_back(check_index);
                 continue;

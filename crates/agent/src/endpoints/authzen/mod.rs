@@ -1,48 +1,40 @@
-//! The OpenID AuthZEN Authorization API 1.0: evaluation, evaluations and discovery.
+//! The OpenID AuthZEN Authorization API 1.0: evaluation, evaluations, search and discovery.
 //!
 //! Unlike the other endpoints, these ignore unknown fields, as the specification requires. A field
 //! that it defines must have its JSON type. An item of a batch that lacks one is denied.
 
+mod entities;
+mod search;
+
 use freshledger_client::Decision;
 use freshledger_protocol::limits::IDENTIFIER_BYTES_MAX;
-use freshledger_protocol::{Identifier, InputError, Principal, Role};
+use freshledger_protocol::{Identifier, Principal, Role};
 use hyper::HeaderMap;
 use hyper::header::HOST;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use self::entities::{
+    Action, Attributes, Denial, Entity, describe_missing_field, parse_action, parse_resource,
+    parse_subject,
+};
+pub(crate) use self::search::{
+    handle_action_search, handle_resource_search, handle_subject_search,
+};
 use super::State;
-use crate::error::{ApiError, ErrorKind};
 use crate::input::Batch;
-use crate::json_types::{Keyword, Object, Optional, UniqueKeys};
+use crate::json_types::{Keyword, Object, Optional};
 use crate::response::{ApiResult, Response, attach_permit, build_success};
 use crate::restore::Detail;
 
 pub(crate) const EVALUATION_PATH: &str = "/access/v1/evaluation";
 pub(crate) const EVALUATIONS_PATH: &str = "/access/v1/evaluations";
+pub(crate) const SUBJECT_SEARCH_PATH: &str = "/access/v1/search/subject";
+pub(crate) const RESOURCE_SEARCH_PATH: &str = "/access/v1/search/resource";
+pub(crate) const ACTION_SEARCH_PATH: &str = "/access/v1/search/action";
 
 /// What an item of a batch counts as a pending body besides its ids: about the JSON of a denial.
 const ITEM_BYTES: usize = 128;
-
-/// A `context` or `properties` object. No decision depends on its members.
-type Attributes = Optional<Object<UniqueKeys>>;
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Entity {
-    r#type: Optional<String>,
-    id: Optional<String>,
-    #[serde(rename = "properties")]
-    _properties: Attributes,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Action {
-    name: Optional<String>,
-    #[serde(rename = "properties")]
-    _properties: Attributes,
-}
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -90,25 +82,6 @@ struct EvaluationOutput {
 #[derive(Serialize)]
 struct EvaluationsOutput {
     evaluations: Vec<EvaluationOutput>,
-}
-
-#[derive(Serialize)]
-#[serde(tag = "reason", content = "message", rename_all = "snake_case")]
-enum Denial {
-    Denied,
-    Trashed,
-    Deleted,
-    UnknownAction,
-    UnknownSubjectType,
-    UnknownResourceType,
-    InvalidId(String),
-    MissingField(&'static str),
-}
-
-impl From<InputError> for Denial {
-    fn from(error: InputError) -> Self {
-        Self::InvalidId(error.to_string())
-    }
 }
 
 impl From<Denial> for EvaluationOutput {
@@ -171,36 +144,10 @@ fn select_field<'a, T>(
 impl Evaluation<'_> {
     /// Returns the check and its required role, or the denial that no record could change.
     fn to_check(&self) -> Result<((Identifier, Principal), Role), Denial> {
-        let name = self.action_name;
-        let required_role = match name.strip_prefix("can_").unwrap_or(name) {
-            "read" | "view" => Role::Viewer,
-            "comment" => Role::Commenter,
-            "write" | "edit" => Role::Editor,
-            "share" | "delete" => Role::Owner,
-            _ => return Err(Denial::UnknownAction),
-        };
-        let principal = match self.subject_type {
-            "anyone" => Principal::Anyone,
-            kind @ ("user" | "service" | "group" | "link") => {
-                format!("{kind}:{}", parse_id("subject.id", self.subject_id)?).parse()?
-            }
-            _ => return Err(Denial::UnknownSubjectType),
-        };
-        if self.resource_type != "document" {
-            return Err(Denial::UnknownResourceType);
-        }
-        Ok(((parse_id("resource.id", self.resource_id)?, principal), required_role))
+        let required_role = parse_action(self.action_name)?;
+        let principal = parse_subject(self.subject_type, self.subject_id)?;
+        Ok(((parse_resource(self.resource_type, self.resource_id)?, principal), required_role))
     }
-}
-
-fn parse_id(field: &'static str, id: &str) -> Result<Identifier, InputError> {
-    // Checked before the copy, which a batch would make of an oversized default for every item.
-    InputError::check_limit(field, id.len(), "bytes", IDENTIFIER_BYTES_MAX)?;
-    Identifier::parse(field, id)
-}
-
-fn describe_missing_field(path: &str) -> ApiError {
-    ApiError::new(ErrorKind::BadInput, format!("missing field `{path}`"))
 }
 
 pub(crate) async fn handle_evaluation(state: &State, input: EvaluationInput) -> ApiResult {
@@ -271,5 +218,8 @@ pub(crate) fn build_metadata(state: &State, headers: &HeaderMap) -> Response {
         "policy_decision_point": base_url,
         "access_evaluation_endpoint": format!("{base_url}{EVALUATION_PATH}"),
         "access_evaluations_endpoint": format!("{base_url}{EVALUATIONS_PATH}"),
+        "search_subject_endpoint": format!("{base_url}{SUBJECT_SEARCH_PATH}"),
+        "search_resource_endpoint": format!("{base_url}{RESOURCE_SEARCH_PATH}"),
+        "search_action_endpoint": format!("{base_url}{ACTION_SEARCH_PATH}"),
     }))
 }

@@ -1,0 +1,64 @@
+//! Finds the reads of one page of a listing. Its client evaluates the page again, and checks each item.
+//!
+//! The client has fetched every head before its call, so the page needs no anchor.
+
+use std::cell::RefCell;
+
+use freshledger_listing::{GATEWAY_ITEM_COUNT_MAX, PageRequest, PageStep, evaluate_listing};
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{Read, UnixTime, decode};
+
+use super::item::{Evidence, Item, Progress, Subject, list_shards};
+use super::results::RoundResults;
+use crate::CallId;
+use crate::tuning::{LISTING_READ_COUNT_MAX, LISTING_STEP_COUNT_MAX};
+
+pub(super) struct PageSearch {
+    request: PageRequest,
+    step_count: u32,
+}
+
+/// Decodes and validates the request of `page`.
+pub(super) fn build_item(call: CallId, page: &[u8], shard_count: u8) -> Result<Item, Refusal> {
+    let request = decode(page).ok().filter(|request: &PageRequest| {
+        (1..=GATEWAY_ITEM_COUNT_MAX).contains(&request.limit)
+            && request.position.is_well_formed(shard_count)
+    });
+    let request = request.ok_or(Refusal::Invalid("the listing's page is malformed".to_owned()))?;
+    let subject = Subject::Listing(Box::new(PageSearch { request, step_count: 0 }));
+    Ok(Item::new(call, 0, subject, shard_count))
+}
+
+impl PageSearch {
+    /// Replaces `reads` by those that the page has used, followed by those that it lacks. Beyond its
+    /// limits, the page goes back to its client with the reads so far.
+    pub(super) fn evaluate_page(
+        &mut self,
+        results: &RoundResults,
+        now: UnixTime,
+        reads: &mut Vec<Read>,
+    ) -> Progress {
+        let found_reads = RefCell::new(Vec::new());
+        let step = evaluate_listing(&self.request, now, |read| {
+            results.find_result(read).inspect(|_| found_reads.borrow_mut().push(*read))
+        });
+        *reads = found_reads.into_inner();
+        reads.sort_unstable();
+        reads.dedup();
+        self.step_count += 1;
+        match step {
+            Ok(PageStep::Missing(missing_reads))
+                if reads.len() + missing_reads.len() <= LISTING_READ_COUNT_MAX
+                    && self.step_count <= LISTING_STEP_COUNT_MAX =>
+            {
+                let first_index = reads.len();
+                reads.extend(missing_reads);
+                Progress::Missing(first_index)
+            }
+            _ => {
+                let shards = list_shards(reads, results.get_shard_count());
+                Progress::Decided(Evidence { reads: reads.clone(), shards, ..Evidence::default() })
+            }
+        }
+    }
+}
