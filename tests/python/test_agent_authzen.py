@@ -144,6 +144,9 @@ def test_discovery_names_the_url_that_was_asked(agent, config_path):
         "policy_decision_point": agent.url,
         "access_evaluation_endpoint": agent.url + EVALUATION,
         "access_evaluations_endpoint": agent.url + EVALUATIONS,
+        "search_subject_endpoint": agent.url + "/access/v1/search/subject",
+        "search_resource_endpoint": agent.url + "/access/v1/search/resource",
+        "search_action_endpoint": agent.url + "/access/v1/search/action",
     }
     with start_agent(config_path, "--public-url", "https://pdp.example/") as proxied:
         assert proxied.get(DISCOVERY).body["policy_decision_point"] == "https://pdp.example"

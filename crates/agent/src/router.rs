@@ -75,17 +75,6 @@ async fn route_request(
     request: &mut Request<Incoming>,
     is_body_read: &mut bool,
 ) -> ApiResult {
-    macro_rules! get {
-        ($response:expr) => {
-            match *request.method() {
-                Method::GET | Method::HEAD => {
-                    validate_get(request)?;
-                    Ok($response)
-                }
-                _ => Ok(refuse_method("GET, HEAD")),
-            }
-        };
-    }
     // Reads are POSTs too: that keeps link tokens out of URLs, and answers out of caches.
     macro_rules! post {
         ($handler:path) => {
@@ -141,6 +130,23 @@ async fn route_request(
         authzen::SUBJECT_SEARCH_PATH => post!(authzen::handle_subject_search),
         authzen::RESOURCE_SEARCH_PATH => post!(authzen::handle_resource_search),
         authzen::ACTION_SEARCH_PATH => post!(authzen::handle_action_search),
+        _ => route_get_request(state, request).await,
+    }
+}
+
+async fn route_get_request(state: &State, request: &Request<Incoming>) -> ApiResult {
+    macro_rules! get {
+        ($response:expr) => {
+            match *request.method() {
+                Method::GET | Method::HEAD => {
+                    validate_get(request)?;
+                    Ok($response)
+                }
+                _ => Ok(refuse_method("GET, HEAD")),
+            }
+        };
+    }
+    match request.uri().path() {
         "/.well-known/authzen-configuration" => {
             get!(authzen::build_metadata(state, request.headers()))
         }

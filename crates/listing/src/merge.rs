@@ -19,7 +19,9 @@ const GROWTH_FACTOR: u32 = 16;
 const LATE_GROWTH_FACTOR: u32 = 4;
 
 /// A record, as a page of its range and its index there.
-pub(crate) type Located<'a, Proof> = (&'a ReadResult<Proof>, usize);
+type Located<'a, Proof> = (&'a ReadResult<Proof>, usize);
+/// The records with one digest, each with the index of its range.
+type Matches<'a, Proof> = SmallVec<[(usize, Located<'a, Proof>); 2]>;
 
 pub(crate) struct Merge<'a, 'b, Proof> {
     records: &'b Records<'a, 'b, Proof>,
@@ -58,10 +60,8 @@ impl<'a, 'b, Proof> Merge<'a, 'b, Proof> {
         Some(merge)
     }
 
-    /// Returns the lowest remaining digest, and each record that has it, with the index of its range.
-    pub(crate) fn take_records(
-        &mut self,
-    ) -> Option<(Hash, SmallVec<[(usize, Located<'a, Proof>); 2]>)> {
+    /// Returns the lowest remaining digest, and the records that have it.
+    pub(crate) fn take_records(&mut self) -> Option<(Hash, Matches<'a, Proof>)> {
         let (Reverse((digest, _)), mut found) = (*self.queue.peek()?, SmallVec::new());
         while let Some(&Reverse((other_digest, range_index))) = self.queue.peek()
             && other_digest == digest

@@ -23,11 +23,11 @@ macro_rules! define_input {
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields)]
         pub(crate) struct $name {
-            $($fields)*
             #[serde(default)]
             limit: Optional<u32>,
             #[serde(default)]
             page_token: Optional<String>,
+            $($fields)*
         }
     };
 }

@@ -37,6 +37,7 @@ fn list_shard_requests(call: &Call) -> Vec<ShardRequest> {
     let (checks, head_shards) = match &call.kind {
         CallKind::Shards(shards) => return shards.clone(),
         CallKind::Checks(checks, head_shards) => (checks, head_shards),
+        CallKind::Listing(_) => panic!("these tests list nothing"),
     };
     let mut shards = BTreeMap::from_iter(head_shards.iter().map(|it| (it, Vec::new())));
     for check in checks {

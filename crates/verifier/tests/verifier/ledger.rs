@@ -240,6 +240,16 @@ impl TestLedger {
                         is_permanent: false,
                     });
                 }
+                ["add-child", child, parent] => {
+                    let edge = Edge::Child { child: build_id(child), parent: build_id(parent) };
+                    let (shard, edges) =
+                        (edge.compute_reverse_shard(self.manifest.shard_count), vec![edge]);
+                    self.apply_index_write(IndexWrite::AddReverse {
+                        shard,
+                        edges,
+                        is_permanent: false,
+                    });
+                }
                 ["begin-index"] => (self.manifest.shards().iter()).for_each(|shard| {
                     self.apply_index_write(IndexWrite::Begin { shard, id: [2; _] })
                 }),

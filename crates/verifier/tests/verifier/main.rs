@@ -17,6 +17,8 @@ mod index_reads;
 mod interleavings;
 mod ledger;
 mod listings;
+mod page_model;
+mod pages;
 mod quorum;
 mod random_graphs;
 mod records;
