@@ -140,7 +140,7 @@ def test_token_continues_in_another_process_and_only_for_its_listing(
 
 
 @pytest.mark.usefixtures("agent")
-def test_text_names_each_grant_and_a_checker_may_not_list(cluster: Cluster, tmp_path: Path) -> None:
+def test_text_names_each_grant_and_a_checker_may_not_list(cluster: Cluster) -> None:
     output = run_program("list-principals", "memo", "--config", cluster.config_path).stdout
     rows = {" ".join(line.split()) for line in output.splitlines()}
     assert {
@@ -149,8 +149,8 @@ def test_text_names_each_grant_and_a_checker_may_not_list(cluster: Cluster, tmp_
     } < rows
     assert "link:sha256:" in output
     assert "0123456789abcdef" not in output
-    path = tmp_path / "checker.toml"
-    run_program("credential", "issue", "--dir", cluster.directory, "--role=checker", "--out", path)
+    run_program("credential", "issue", "checker", "--dir", cluster.directory, "--role=checker")
+    (path,) = cluster.directory.glob("**/checker/*.toml")
     error = run_program("list-groups", "user:bob", "--config", path, exit_codes=(2,)).stderr
     assert "reader" in error
 

@@ -77,6 +77,7 @@ impl Run {
                 results.extend(answer.into_results().reads);
             }
         }
+        results.sort_by_cached_key(|result| reads.iter().position(|read| read == result.read()));
         results
     }
 
@@ -113,6 +114,12 @@ impl Run {
                 self.read_page(&PageRequest { query: query.clone(), position, limit });
             assert!(candidates.len() <= limit as usize);
             for (item, role) in candidates.into_iter().map(describe_candidate) {
+                // Only its check shows that a principal is blocked or suspended.
+                if let ListingQuery::Principals(PrincipalQuery { document, .. }) = query
+                    && self.check_role(document.as_str(), &item).is_none()
+                {
+                    continue;
+                }
                 if items.insert(item.clone(), role).is_some() {
                     return Err(format!("{item} is a duplicate"));
                 }
