@@ -1,6 +1,7 @@
 """A document server that is safe to restore from any backup. See docs/guide/restore-guide.md.
 
 The X-User header stands in for a login, so this server listens only on loopback.
+It stores only contents. The ledger has all permissions and folders, and answers every listing.
 A folder is a document that is the parent of others. X-Link-Token holds the token of a link.
 """
 
@@ -21,45 +22,14 @@ from urllib.parse import unquote, urlsplit
 
 from ledger import InvalidInputError, Ledger, LedgerError, RejectedError
 
-BATCH_SIZE = 10_000
+# Its members may offboard a user.
+ADMIN_GROUP = "group:admins"
 RECONCILE_BATCH_SIZE = 50_000
 # The agent keeps a reconciliation going through 300 s of an outage or an overload.
 RECONCILE_TIMEOUT_SECONDS = 600
 SCHEMA = """
-    PRAGMA foreign_keys = ON;
     PRAGMA secure_delete = ON;
     CREATE TABLE IF NOT EXISTS documents (id TEXT PRIMARY KEY, content BLOB NOT NULL);
-    -- An index for listings. It selects candidates and never decides access.
-    CREATE TABLE IF NOT EXISTS shares (
-        document TEXT REFERENCES documents ON DELETE CASCADE,
-        principal TEXT,
-        PRIMARY KEY (document, principal) ON CONFLICT IGNORE
-    );
-    CREATE INDEX IF NOT EXISTS shares_by_principal ON shares (principal);
-    -- Like `shares`, it only selects candidates: a restored copy may have missed a move.
-    CREATE TABLE IF NOT EXISTS parents (
-        document TEXT PRIMARY KEY REFERENCES documents ON DELETE CASCADE,
-        parent TEXT NOT NULL
-    );
-    CREATE INDEX IF NOT EXISTS parents_by_parent ON parents (parent);
-    -- The cursor is in the database, so that every backup has the cursor of its own data.
-    CREATE TABLE IF NOT EXISTS ledger_cursor (id INTEGER PRIMARY KEY, json TEXT NOT NULL);
-"""
-SUBTREES_QUERY = """
-    WITH RECURSIVE subtrees (id) AS (
-        SELECT document FROM shares WHERE principal = :principal
-        UNION SELECT document FROM parents JOIN subtrees ON parent = id
-    )
-    SELECT id FROM subtrees
-"""
-# A folder that was created after the restored backup has no row, so its own parent is unknown.
-DELETION_CANDIDATES_QUERY = """
-    WITH RECURSIVE subtrees (id) AS (
-        SELECT :root
-        UNION SELECT document FROM parents WHERE parent NOT IN (SELECT id FROM documents)
-        UNION SELECT document FROM parents JOIN subtrees ON parent = id
-    )
-    SELECT id FROM subtrees
 """
 
 
@@ -92,56 +62,32 @@ class DocumentStore:
         self._database.executescript(SCHEMA)
         self._ledger = ledger
         self.lock = threading.Lock()
-        # The documents whose ACL a request has reloaded since the reconciliation took its cursor.
-        self._reloaded_documents: set[str] = set()
-        self._is_reconciled = False
 
     def reconcile_documents(self, ledger: Ledger) -> int:
-        """Apply what the database has missed, and return the count of purged documents.
+        """Purge the documents that were deleted after the backup, and return their count.
 
-        It runs beside requests, and repeats only a step that fails.
+        It runs beside requests, and repeats only a step that fails. A server that copies grants,
+        groups or accounts would also store a cursor, and pass it as `since`.
         """
-        # Taken before the list, so the cursor skips no change to a document that a request adds.
-        cursor = retry_until_answered(partial(ledger.post, "/v1/heads"))["cursor"]
         with self.lock:
-            row = self._database.execute("SELECT json FROM ledger_cursor").fetchone()
             documents = [row[0] for row in self._database.execute("SELECT id FROM documents")]
-            self._reloaded_documents.clear()
         purged_count = 0
-        for start in range(0, max(len(documents), 1), RECONCILE_BATCH_SIZE):
+        for start in range(0, len(documents), RECONCILE_BATCH_SIZE):
             batch = documents[start : start + RECONCILE_BATCH_SIZE]
-            request = partial(
-                ledger.post,
-                "/v1/reconcile",
-                documents=batch,
-                since=json.loads(row[0]) if row else cursor,
-                documents_only=start > 0,
-                # The ids come straight from the database that stores the cursor.
-                assume_complete=True,
-            )
-            missed = retry_until_answered(request)
+            missed = retry_until_answered(partial(ledger.post, "/v1/reconcile", documents=batch))
             with self.lock, self._database:
                 for document in missed["deleted"]:
                     self._purge_document(document)
-                for account in missed.get("deleted_accounts", []):
-                    self._database.execute("DELETE FROM shares WHERE principal = ?", [account])
             purged_count += len(missed["deleted"])
-            # This server keeps no copy of the trash, of groups or of suspensions.
-            # Without a stored cursor, any ACL may have changed.
-            self._reload_shares(ledger, missed["changed"] if row else batch)
-        with self.lock, self._database:
-            self._database.execute("REPLACE INTO ledger_cursor VALUES (1, ?)", [json.dumps(cursor)])
-            self._is_reconciled = True
         return purged_count
 
     def create_document(self, user: str, content: bytes) -> str:
         document = uuid.uuid4().hex
         self._ledger.write("/v1/grant", document=document, principal=user, role="owner", actor=user)
-        # A deleted account can be granted a role, and no later reconciliation would report it.
+        # A deleted account can be granted a role, but must store no content.
         self._require_role(user, document, "owner")
         with self._database:
             self._database.execute("INSERT INTO documents VALUES (?, ?)", [document, content])
-            self._database.execute("INSERT INTO shares VALUES (?, ?)", [document, user])
         return document
 
     def read_document(self, principal: str, document: str) -> bytes | None:
@@ -152,15 +98,36 @@ class DocumentStore:
         return bytes(row[0]) if row else None
 
     def list_documents(self, user: str) -> list[str]:
-        rows = self._database.execute(SUBTREES_QUERY, {"principal": user})
-        documents = []
-        while batch := rows.fetchmany(BATCH_SIZE):
-            checks = [{"document": document, "principal": user} for (document,) in batch]
-            results = self._ledger.post("/v1/checks", checks=checks)["results"]
-            for (document,), result in zip(batch, results, strict=True):
-                if result["decision"] == "allowed":
-                    documents.append(document)
-        return documents
+        items = self._ledger.list_items("/v1/list-documents", "documents", principal=user)
+        return [item["document"] for item in items if self._has_content(item["document"])]
+
+    def list_shared_documents(self, user: str) -> list[str]:
+        """Return "Shared with me": what others have shared, without the contents of folders."""
+        query = {"principal": user, "shared": True}
+        items = self._ledger.list_items("/v1/list-documents", "documents", **query)
+        shared = [item["document"] for item in items if item["role"] != "owner"]
+        return [document for document in shared if self._has_content(document)]
+
+    def describe_access(self, user: str, document: str) -> list[Any]:
+        """Return the rows of a share dialog: who has which role, and through which grant."""
+        self._require_role(user, document, "owner")
+        return list(self._ledger.list_items("/v1/list-principals", "principals", document=document))
+
+    def offboard_user(self, admin: str, user: str) -> None:
+        """Remove the memberships and grants of `user`, and suspend that account."""
+        if not self._ledger.post("/v1/group/check", group=ADMIN_GROUP, principal=admin)["member"]:
+            raise AccessDeniedError("denied")
+        removal = {"principal": user, "actor": admin}
+        for item in self._ledger.list_items("/v1/list-groups", "groups", principal=user):
+            if item["is_direct"]:
+                self._ledger.write("/v1/group/remove", group=item["group"], **removal)
+        # This also finds the documents that were created after a restored backup.
+        query = {"principal": user, "shared": True}
+        for item in self._ledger.list_items("/v1/list-documents", "documents", **query):
+            self._ledger.write("/v1/revoke", document=item["document"], **removal)
+        # It covers what no listing shows: grants in the trash, and those made during the listing.
+        # It comes last, because a suspended account has no documents.
+        self._ledger.write("/v1/suspend-account", **removal)
 
     def add_viewer(self, user: str, document: str, viewer: str, **fields: str) -> None:
         # With `if_version`, the write fails if the document's ACL has changed since the check.
@@ -206,18 +173,14 @@ class DocumentStore:
         self._require_role(user, document, "owner")
         # The ledger comes first: after a crash between the two, the next start purges the content.
         self._ledger.write("/v1/delete", document=document, actor=user)
-        if self._is_reconciled:
-            rows = self._database.execute(DELETION_CANDIDATES_QUERY, {"root": document})
-        else:
-            # `parents` may still lack any move.
-            rows = self._database.execute("SELECT id FROM documents")
-        candidates = [row[0] for row in rows]
-        # Only the ledger knows which of them are still in this folder.
-        for start in range(0, len(candidates), RECONCILE_BATCH_SIZE):
-            batch = candidates[start : start + RECONCILE_BATCH_SIZE]
+        # A deletion is final, so no descendant can leave the folder afterward.
+        deleted = [document]
+        while deleted:
+            parent = deleted.pop()
             with self._database:
-                for deleted in self._ledger.post("/v1/reconcile", documents=batch)["deleted"]:
-                    self._purge_document(deleted)
+                self._purge_document(parent)
+            children = self._ledger.list_items("/v1/list-children", "documents", document=parent)
+            deleted.extend(child["document"] for child in children)
 
     def _require_role(self, user: str, document: str, role: str) -> int:
         """Return the version at which `user` has at least `role` on `document`."""
@@ -228,34 +191,13 @@ class DocumentStore:
 
     def _write_acl(self, path: str, user: str, document: str, **fields: object) -> None:
         self._ledger.write(path, document=document, actor=user, **fields)
-        acl = self._ledger.post("/v1/acl", document=document)
-        with self._database:
-            self._store_shares(document, acl)
-        self._reloaded_documents.add(document)
+
+    def _has_content(self, document: str) -> bool:
+        query = "SELECT 1 FROM documents WHERE id = ?"
+        return self._database.execute(query, [document]).fetchone() is not None
 
     def _purge_document(self, document: str) -> None:
         self._database.execute("DELETE FROM documents WHERE id = ?", [document])
-
-    def _reload_shares(self, ledger: Ledger, documents: list[str]) -> None:
-        # One request for each document would cost two sequential certificates for each.
-        for start in range(0, len(documents), BATCH_SIZE):
-            batch = documents[start : start + BATCH_SIZE]
-            acls = retry_until_answered(partial(ledger.post_for_lines, "/v1/acls", documents=batch))
-            with self.lock, self._database:
-                for document, acl in zip(batch, acls, strict=True):
-                    if document not in self._reloaded_documents:
-                        self._store_shares(document, acl)
-
-    def _store_shares(self, document: str, acl: Any) -> None:
-        self._database.execute("DELETE FROM shares WHERE document = ?", [document])
-        self._database.executemany(
-            "INSERT INTO shares SELECT id, ? FROM documents WHERE id = ?",
-            [(entry["principal"], document) for entry in acl["entries"] if not entry["is_deleted"]],
-        )
-        self._database.execute("DELETE FROM parents WHERE document = ?", [document])
-        if "parent" in acl:
-            statement = "INSERT INTO parents SELECT id, ? FROM documents WHERE id = ?"
-            self._database.execute(statement, [acl["parent"], document])
 
 
 class RequestHandler(BaseHTTPRequestHandler):
@@ -306,6 +248,11 @@ class RequestHandler(BaseHTTPRequestHandler):
                 return HTTPStatus.CREATED, token.encode()
             case ["GET", "documents"]:
                 return HTTPStatus.OK, "\n".join(self.store.list_documents(user)).encode()
+            case ["GET", "shared"]:
+                return HTTPStatus.OK, "\n".join(self.store.list_shared_documents(user)).encode()
+            case ["GET", "documents", document, "access"]:
+                rows = self.store.describe_access(user, document)
+                return HTTPStatus.OK, json.dumps(rows).encode()
             case ["GET", "documents", document]:
                 content = self.store.read_document(user, document)
                 return (HTTPStatus.NOT_FOUND, b"") if content is None else (HTTPStatus.OK, content)
@@ -327,6 +274,8 @@ class RequestHandler(BaseHTTPRequestHandler):
                 self.store.make_private(user, document)
             case ["PUT", "documents", document, "parent", parent]:
                 self.store.move_document(user, document, parent)
+            case ["DELETE", "users", name]:
+                self.store.offboard_user(user, f"user:{name}")
             case _:
                 return HTTPStatus.NOT_FOUND
         return HTTPStatus.OK

@@ -5,6 +5,7 @@ import http.client
 import json
 import socket
 import time
+from collections.abc import Iterator
 from typing import Any
 
 
@@ -41,13 +42,14 @@ class Ledger:
         deadline_ms = int((time.time() + self._timeout_seconds) * 1000)
         return self.post(path, **fields, deadline_ms=deadline_ms)
 
-    def post_for_lines(self, path: str, **fields: object) -> list[Any]:
-        """Like `post`, for an endpoint that answers with JSON lines. Any failed line raises."""
-        lines = [json.loads(line) for line in self._send_request(path, fields).splitlines()]
-        for line in lines:
-            if "error" in line:
-                raise LedgerError(f"an item of {path} failed: {line['message']}")
-        return lines
+    def list_items(self, path: str, items_field: str, **fields: object) -> Iterator[Any]:
+        """Yield the items in `items_field` of every page of the listing `path`."""
+        while True:
+            page = self.post(path, **fields)
+            yield from page[items_field]
+            if "next_page_token" not in page:
+                return
+            fields["page_token"] = page["next_page_token"]
 
     def _send_request(self, path: str, fields: dict[str, object]) -> bytes:
         try:
