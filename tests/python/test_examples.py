@@ -87,22 +87,24 @@ def query_column(database_path, statement, *parameters):
         return {value for (value,) in database.execute(statement, parameters)}
 
 
-@pytest.mark.parametrize("has_cursor", [True, False])
-def test_app_server_purges_a_deleted_account(agent, tmp_path, has_cursor):
+def test_app_server_stores_no_account(agent: Agent, tmp_path: Path) -> None:
     database_path, name = tmp_path / "app.db", uuid.uuid4().hex
     with start_app_server(database_path, agent) as app:
         document = app.create_shared_document("plan")
         assert app.send_request("alice", "PUT", f"{document}/viewers/{name}") == (200, "")
-    assert name.encode() in database_path.read_bytes()
-    if not has_cursor:
-        query_column(database_path, "DROP TABLE ledger_cursor")
+    assert name.encode() not in database_path.read_bytes()
     agent.post("/v1/delete-account", principal=f"user:{name}")
     with start_app_server(database_path, agent) as app:
-        assert name.encode() not in database_path.read_bytes()
         assert app.send_request(name, "POST", "", "notes") == (403, "denied")
-        # This reloads the ACL, which still lists the deleted account.
         assert app.send_request("alice", "DELETE", f"{document}/viewers/bob") == (200, "")
-        assert query_column(database_path, "SELECT principal FROM shares") == {"user:alice"}
+        assert name.encode() not in database_path.read_bytes()
+        assert query_column(database_path, "SELECT tbl_name FROM sqlite_schema") == {"documents"}
+
+
+def stall_reconciliation(database_path: Path) -> None:
+    """Add an id that the agent refuses, so that the reconciliation never ends."""
+    with contextlib.closing(sqlite3.connect(database_path)) as database, database:
+        database.execute("INSERT INTO documents VALUES ('', '')")
 
 
 def test_app_server_serves_checked_requests_before_it_has_reconciled(agent, tmp_path):
@@ -110,14 +112,12 @@ def test_app_server_serves_checked_requests_before_it_has_reconciled(agent, tmp_
     with start_app_server(database_path, agent) as app:
         kept, deleted = map(app.create_shared_document, ["menu", "salaries"])
     agent.post("/v1/delete", document=deleted)
-    # The agent refuses this cursor, so the reconciliation never ends.
-    with contextlib.closing(sqlite3.connect(database_path)) as database, database:
-        database.execute("UPDATE ledger_cursor SET json = '{}'")
+    stall_reconciliation(database_path)
     with start_app_server(database_path, agent, waits_for_purge=False) as app:
         assert app.send_request("bob", "GET", kept) == (200, "menu")
         assert app.send_request("bob", "GET", deleted) == (403, "deleted")
         assert app.send_request("bob", "GET", "") == (200, kept)
-        assert query_column(database_path, "SELECT json FROM ledger_cursor") == {"{}"}
+        assert b"salaries" in database_path.read_bytes()
 
 
 @contextlib.contextmanager
@@ -154,7 +154,6 @@ def test_app_server_unshares_and_deletes_a_busy_document(agent: Agent, tmp_path:
 
 def test_restored_app_server_denies_and_purges_with_a_zone_down(tmp_path):
     database_path, backup_path = tmp_path / "app.db", tmp_path / "backup.db"
-    shared_with_bob = "SELECT document FROM shares WHERE principal = 'user:bob'"
     with start_cluster() as cluster:
         head_path = cluster.directory / cluster.config["head_file"]
         with (
@@ -178,7 +177,7 @@ def test_restored_app_server_denies_and_purges_with_a_zone_down(tmp_path):
             os.kill(node["pid"], signal.SIGKILL)
         shutil.copy(backup_path, database_path)
         head_path.write_bytes(old_heads)
-        assert query_column(database_path, shared_with_bob) == {kept, revoked, deleted}
+        assert query_column(database_path, "SELECT id FROM documents") == {kept, revoked, deleted}
         assert b"salaries" in database_path.read_bytes()
 
         with (
@@ -187,7 +186,7 @@ def test_restored_app_server_denies_and_purges_with_a_zone_down(tmp_path):
         ):
             assert app.purged_count == 1
             assert b"salaries" not in database_path.read_bytes()
-            assert query_column(database_path, shared_with_bob) == {kept}
+            assert query_column(database_path, "SELECT id FROM documents") == {kept, revoked}
             assert app.send_request("bob", "GET", revoked) == (403, "denied")
             assert app.send_request("alice", "GET", deleted) == (403, "deleted")
             assert app.send_request("alice", "GET", revoked) == (200, "plan")
@@ -226,12 +225,11 @@ def test_restored_app_server_misses_no_move_expiry_or_suspension(
         assert b"salaries" not in database_path.read_bytes()
 
     shutil.copy(backup_path, database_path)
-    children = "SELECT document FROM parents WHERE parent = ?"
-    assert query_column(database_path, children, team) == {plan}
     with start_app_server(database_path, agent) as app:
         assert app.purged_count == 2
         assert b"salaries" not in database_path.read_bytes()
-        assert query_column(database_path, children, team) == {menu}
+        children = agent.post("/v1/list-children", document=team)["documents"]
+        assert [child["document"] for child in children] == [menu]
         assert app.send_request("bob", "GET", plan) == (403, "denied")
         assert set(app.send_request("bob", "GET", "")[1].split()) == {team, menu}
         assert app.send_request("", "GET", menu, token=expired) == (403, "denied")
@@ -289,12 +287,10 @@ def test_restored_app_server_purges_below_a_folder_that_its_backup_lacks(
             assert app.send_request("alice", "PUT", f"{document}/parent/{parent}") == (200, "")
     shutil.copy(backup_path, database_path)
     if not is_reconciled:
-        # The agent refuses this cursor, so the reconciliation never ends.
-        with contextlib.closing(sqlite3.connect(database_path)) as database, database:
-            database.execute("UPDATE ledger_cursor SET json = '{}'")
+        stall_reconciliation(database_path)
     with start_app_server(database_path, agent, waits_for_purge=is_reconciled) as app:
         assert app.send_request("alice", "DELETE", outer) == (200, "")
-        assert query_column(database_path, "SELECT id FROM documents") == {menu}
+        assert query_column(database_path, "SELECT id FROM documents WHERE id != ''") == {menu}
 
 
 @pytest.mark.parametrize(
