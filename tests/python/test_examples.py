@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import os
 import shutil
 import signal
@@ -63,7 +64,8 @@ class AppServer:
             http.client.HTTPConnection(self.address, timeout=120)
         ) as connection:
             headers = {"X-User": user, "X-Link-Token": token}
-            connection.request(method, f"/documents/{path}", body, headers)
+            url = path if path.startswith("/") else f"/documents/{path}"
+            connection.request(method, url, body, headers)
             response = connection.getresponse()
             return response.status, response.read().decode()
 
@@ -322,3 +324,33 @@ def test_app_server_reads_a_non_ascii_user_as_its_url_names_it(
         assert app.send_request(header, "GET", document) == (200, "plan")
         assert app.send_request("alice", "DELETE", path) == (200, "")
         assert app.send_request(header, "GET", document) == (403, "denied")
+
+
+def test_app_server_lists_shares_and_offboards_beyond_its_backup(
+    agent: Agent, tmp_path: Path
+) -> None:
+    database_path, backup_path = tmp_path / "app.db", tmp_path / "backup.db"
+    agent.post("/v1/group/add", group="group:admins", principal="user:root")
+    agent.post("/v1/group/add", group="group:guests", principal="user:guest")
+    with start_app_server(database_path, agent) as app:
+        team, plan, menu = map(app.create_shared_document, ["team", "plan", "menu"])
+        assert app.send_request("guest", "POST", "", "notes")[0] == 201
+        assert app.send_request("alice", "PUT", f"{plan}/parent/{team}") == (200, "")
+        assert app.send_request("alice", "PUT", f"{team}/viewers/guest") == (200, "")
+        agent.post("/v1/grant", document=menu, principal="group:guests", role="editor")
+        assert set(app.send_request("guest", "GET", "/shared")[1].split()) == {team, menu}
+        assert app.send_request("guest", "GET", f"{plan}/access") == (403, "denied")
+        rows = json.loads(app.send_request("alice", "GET", f"{plan}/access")[1])
+        sources = {row["principal"]: (row["role"], row["grant"]["inherited_from"]) for row in rows}
+        assert sources.keys() == {"user:alice", "user:bob", "user:guest"}
+        assert sources["user:guest"] == ("viewer", team)
+        query_column(database_path, "VACUUM INTO ?", str(backup_path))
+        later = app.create_shared_document("later")
+        assert app.send_request("alice", "PUT", f"{later}/viewers/guest") == (200, "")
+    shutil.copy(backup_path, database_path)
+    with start_app_server(database_path, agent) as app:
+        assert app.send_request("alice", "DELETE", "/users/guest") == (403, "denied")
+        assert app.send_request("root", "DELETE", "/users/guest") == (200, "")
+    assert agent.post("/v1/account-status", principal="user:guest")["status"] == "suspended"
+    agent.post("/v1/resume-account", principal="user:guest")
+    assert {agent.get_decision(it, "user:guest") for it in (team, plan, menu, later)} == {"denied"}
