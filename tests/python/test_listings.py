@@ -190,7 +190,9 @@ class RandomHierarchy:
 
     def check_roles(self, user: str) -> dict[str, str]:
         checks = [{"document": document, "principal": user} for document in self.documents]
-        results = zip(self.documents, self.agent.post("/v1/checks", checks=checks)["results"], strict=True)
+        results = zip(
+            self.documents, self.agent.post("/v1/checks", checks=checks)["results"], strict=True
+        )
         return {it: result["role"] for it, result in results if result["decision"] == "allowed"}
 
 
