@@ -59,7 +59,11 @@ impl Item {
                 let shards = list_shards(&reads, shard_count);
                 (reads, shards)
             }
-            Subject::Listing(_) => (Vec::new(), ShardMask::EMPTY),
+            Subject::Listing(search) => {
+                let reads = search.list_first_reads();
+                let shards = list_shards(&reads, shard_count);
+                (reads, shards)
+            }
             Subject::Head(shard) => (Vec::new(), (*shard).into()),
         };
         Self { call, index, subject, reads, shards, attempt_count: 0, had_early_read: false }

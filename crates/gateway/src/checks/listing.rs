@@ -4,7 +4,9 @@
 
 use std::cell::RefCell;
 
-use freshledger_listing::{GATEWAY_ITEM_COUNT_MAX, PageRequest, PageStep, evaluate_listing};
+use freshledger_listing::{
+    GATEWAY_ITEM_COUNT_MAX, PageRequest, PageStep, evaluate_listing, list_start_reads,
+};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Read, UnixTime, decode};
 
@@ -30,6 +32,14 @@ pub(super) fn build_item(call: CallId, page: &[u8], shard_count: u8) -> Result<I
 }
 
 impl PageSearch {
+    /// Lists the reads that depend on no record. There is at least one, because a round needs a shard.
+    pub(super) fn list_first_reads(&self) -> Vec<Read> {
+        match evaluate_listing::<()>(&self.request, UnixTime::default(), |_| None) {
+            Ok(PageStep::Missing(reads)) => reads,
+            _ => list_start_reads(1),
+        }
+    }
+
     /// Replaces `reads` by those that the page has used, followed by those that it lacks. Beyond its
     /// limits, the page goes back to its client with the reads so far.
     pub(super) fn evaluate_page(
