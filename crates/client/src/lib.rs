@@ -36,8 +36,9 @@ mod trace;
 
 pub use api::{
     AncestorHeaders, Backfill, BackfillPosition, BudgetedClient, CheckBudget, GroupPage, LeafPage,
-    ListedDocument, ListedPrincipal, ListingStream, ObjectSummary, Page, Pager, Receipt, Restored, RevocationSummary, TargetStatus,
-    is_fence_principal, load_cursor, save_cursor, validate_account_id,
+    ListedDocument, ListedPrincipal, ListingStream, ObjectSummary, Page, Pager, Receipt, Restored,
+    RevocationSummary, TargetStatus, is_fence_principal, load_cursor, save_cursor,
+    validate_account_id,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
