@@ -13,7 +13,7 @@ use itertools::Itertools;
 
 use super::reads::ReadCall;
 use crate::call::{Call, CallContext};
-use crate::job::Work;
+use crate::job::{CallItem, Work};
 use crate::{Client, Error};
 
 /// The header of each of some documents, and of all their ancestors.
@@ -92,7 +92,7 @@ impl<'a> ChainReader<'a> {
             if !self.results.contains_key(&object) {
                 let item = Query::for_document(object, Principal::Anyone, Goals::RESTORE).to_item();
                 let shard = object.compute_shard(context.state.shard_count);
-                call.add_job(shard, object, |reply| Work::Check(item, reply));
+                call.add_job(shard, object, |reply| Work::Check(CallItem::Check(item), reply));
             }
         }
         while let Some((document, results)) = call.receive_result_until(hold_deadline).await {
