@@ -1,9 +1,10 @@
-//! Compiles the library that injects disk and clock faults into a test cluster's nodes.
+//! Compiles the library that injects disk, clock and network faults into a test cluster's nodes.
 
 use std::env;
 use std::path::PathBuf;
 
-const SOURCE_PATHS: [&str; 2] = ["src/injection/disk_shim.c", "src/injection/clock_shim.c"];
+const SOURCE_PATHS: [&str; 3] =
+    ["src/injection/disk_shim.c", "src/injection/clock_shim.c", "src/injection/connect_shim.c"];
 
 fn main() {
     SOURCE_PATHS.iter().for_each(|path| println!("cargo::rerun-if-changed={path}"));

@@ -55,6 +55,7 @@ define_scenario_tests! {
     stale_and_rolled_back_learners_never_show_a_revoked_grant: Learners,
     promoted_learner_with_an_old_disk_never_shows_a_revoked_grant: ReplaceWithLearner,
     moves_of_shards_survive_old_disks_and_a_crash_of_all_nodes: AddCell,
+    killed_paused_and_isolated_gateways_never_show_a_revoked_grant: Gateways,
     cell_heals_after_the_loss_of_two_zones_in_turn_without_a_failed_call: HealZones,
     short_faults_cause_no_replacement_and_a_flapping_link_one: HealDisturbances,
     empty_spare_becomes_a_voter_despite_power_losses: HealWithEmptySpare,

@@ -2,7 +2,8 @@
 //!
 //! - Crash, pause: `SIGKILL`, `SIGSTOP`.
 //! - Partition, delay, loss: A proxy in front of each peer port blocks or delays each direction of
-//!   each link. A slow node also gets one in front of its client port.
+//!   each link. A slow node also gets one in front of its client port. A preloaded library sends a
+//!   dedicated gateway's connections through further ones.
 //! - Full, slow or hung disk; failing, stalled or slow fsync: A preloaded library intercepts the
 //!   node's reads, writes and syncs.
 //! - Power loss: That library keeps an undo log of unsynced writes. The test applies it, and

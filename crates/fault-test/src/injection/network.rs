@@ -149,18 +149,45 @@ impl Network {
         let node_address = self.get_reserved_address(CLIENTS);
         set_listen_address(cluster, node, "listen_address", &node_address)?;
         let listener = self.runtime.block_on(TcpListener::bind(address))?;
+        let task = self.spawn_client_relay(listener, (CLIENTS, node), node_address);
+        Ok(ClientProxy { node, address, task })
+    }
+
+    /// Puts proxies between `gateway` and the client ports of `members`. Returns the value of
+    /// `FAULT_TEST_PORT_MAP` with which `connect_shim.c` makes the gateway use them.
+    pub(crate) fn add_upstream_proxies(
+        &self,
+        cluster: &ClusterDirectory,
+        gateway: NodeId,
+        members: &[NodeId],
+    ) -> anyhow::Result<String> {
+        let add_proxy = |&member: &NodeId| {
+            let address = cluster.load_node_config(member)?.listen_address;
+            let listener = self.runtime.block_on(TcpListener::bind((address.ip(), 0)))?;
+            let pair = format!("{}:{},", address.port(), listener.local_addr()?.port());
+            self.spawn_client_relay(listener, (gateway, member), address.to_string());
+            Ok(pair)
+        };
+        members.iter().map(add_proxy).collect()
+    }
+
+    fn spawn_client_relay(
+        &self,
+        listener: TcpListener,
+        direction: Direction,
+        target_address: String,
+    ) -> JoinHandle<()> {
         let shared = Arc::clone(&self.shared);
-        let task = self.runtime.spawn(async move {
+        self.runtime.spawn(async move {
             let mut relays = JoinSet::new();
             loop {
                 if let Ok((stream, _)) = listener.accept().await {
                     let shared = Arc::clone(&shared);
-                    relays.spawn(shared.relay_client(stream, node, node_address.clone()));
+                    relays.spawn(shared.relay_client(stream, direction, target_address.clone()));
                 }
                 while relays.try_join_next().is_some() {}
             }
-        });
-        Ok(ClientProxy { node, address, task })
+        })
     }
 
     /// Closes `proxy`. Its node listens on the address in the manifest from its next start.
@@ -253,13 +280,13 @@ impl Shared {
     async fn relay_client(
         self: Arc<Self>,
         inbound: TcpStream,
-        target: NodeId,
+        direction: Direction,
         target_address: String,
     ) -> io::Result<()> {
         let outbound = TcpStream::connect(target_address).await?;
         inbound.set_nodelay(true)?;
         outbound.set_nodelay(true)?;
-        self.relay_streams((CLIENTS, target), inbound, outbound).await
+        self.relay_streams(direction, inbound, outbound).await
     }
 
     async fn relay_streams<Stream: AsyncRead + AsyncWrite>(

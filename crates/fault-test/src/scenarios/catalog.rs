@@ -5,9 +5,9 @@ use super::membership::{Interruption, replace_member};
 use super::proxy::tamper_with_responses;
 use super::slow_nodes::{Slowdown, slow_down_leader};
 use super::{
-    altered_frames, check_races, clocks, disk, duplicate, folders, freshness, growth, healing,
-    hierarchies, late_writes, learners, load, mixed, network, process, proxy, stalled_reads,
-    write_races,
+    altered_frames, check_races, clocks, disk, duplicate, folders, freshness, gateways, growth,
+    healing, hierarchies, late_writes, learners, load, mixed, network, process, proxy,
+    stalled_reads, write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -152,6 +152,8 @@ pub enum Scenario {
     StalledRead,
     /// Pause a leader with both of its clocks across a grant's expiry and a revocation
     StoppedClocks,
+    /// Kill, pause and cut off one dedicated gateway and both, across revocations; runs late
+    Gateways,
     /// With warm spares, lose a zone, reboot a third node, return the zone and lose another; runs late
     HealZones,
     /// With a warm spare, pause and restart members, flap a link and hang a disk; runs late
@@ -206,6 +208,7 @@ impl Scenario {
             Self::ReplaceWithCrash => replace_member(harness, Interruption::Crash),
             Self::ReplaceWithLearner => learners::promote_learner(harness),
             Self::AddCell => growth::add_cells(harness),
+            Self::Gateways => gateways::fail_gateways(harness),
             Self::HealZones => healing::lose_zones(harness),
             Self::HealDisturbances => healing::disturb_members(harness),
             Self::HealWithEmptySpare => healing::claim_empty_spare(harness),

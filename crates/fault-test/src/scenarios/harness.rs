@@ -25,8 +25,8 @@ use crate::workload::{ClientPool, FIRST_RESERVED_TENANT, QuietShard, Recorder, l
 /// Bounds every wait for progress. Only a defect or a badly overloaded machine reaches it.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) const HISTORY_FILE: &str = "history.bin";
-/// The spares that the healing scenarios add, which need ports too.
-const SPARE_COUNT: usize = 4;
+/// The spares and gateways that scenarios add, which need ports too.
+const ADDED_HOST_COUNT: usize = 6;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The parts of one node that outlive its process.
@@ -53,6 +53,8 @@ pub(super) struct Harness {
     pub(super) running_nodes: BTreeSet<NodeId>,
     /// Keeps the random calls away from one shard.
     pub(super) quiet_shard: Option<QuietShard>,
+    /// For each gateway, the result of [`Network::add_upstream_proxies`].
+    pub(super) port_maps: BTreeMap<NodeId, String>,
     hosts: BTreeMap<NodeId, Host>,
     action_log: File,
 }
@@ -68,7 +70,7 @@ impl Harness {
             settings: toml::toml! { storage = storage },
             ..InitOptions::default()
         };
-        let cluster = TemporaryCluster::create_for_hosts(program, init, SPARE_COUNT)?;
+        let cluster = TemporaryCluster::create_for_hosts(program, init, ADDED_HOST_COUNT)?;
         let parts = load_client_parts(&cluster.client_config_path())?;
         fs::create_dir_all(&options.output_directory)?;
         let history_path = options.output_directory.join(HISTORY_FILE);
@@ -85,6 +87,7 @@ impl Harness {
             next_tenant: FIRST_RESERVED_TENANT,
             running_nodes: BTreeSet::new(),
             quiet_shard: None,
+            port_maps: BTreeMap::new(),
             hosts: BTreeMap::new(),
             action_log: File::create(options.output_directory.join("actions.log"))?,
             options,
@@ -163,6 +166,7 @@ impl Harness {
                 self.cluster.start_nodes(&[*node], self.cluster.launcher(), |command| {
                     shim.configure_command(command);
                     clock.configure_command(command);
+                    command.envs(self.port_maps.get(node).map(|it| ("FAULT_TEST_PORT_MAP", it)));
                 })?;
             }
         }

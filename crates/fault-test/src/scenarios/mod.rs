@@ -8,6 +8,7 @@ mod disk;
 mod duplicate;
 mod folders;
 mod freshness;
+mod gateways;
 mod growth;
 mod harness;
 mod healing;
@@ -136,6 +137,7 @@ fn inject_faults(harness: &mut Harness) -> Result<()> {
     }
     // The other scenarios need one cell, whose members have their hosts' ids. A cell has few tokens.
     let final_scenarios = [
+        Scenario::Gateways,
         Scenario::HealZones,
         Scenario::HealDisturbances,
         Scenario::HealWithEmptySpare,
