@@ -72,9 +72,10 @@ use self::transfer::SnapshotRequest;
 pub(crate) use self::transfer::{ConnectFuture, PeerConnector, Recipient, TransferStream};
 use crate::host_share::HostShare;
 
-/// Snapshots that are received at a time. Each thread often waits for its source or for an fsync;
-/// the rate limit bounds their CPU use.
-const SNAPSHOT_COUNT_MAX: usize = 8;
+/// The permits of all snapshots that are received at a time.
+const SNAPSHOT_PERMIT_COUNT: u32 = 32;
+/// Those of one snapshot under the rate limit. Its thread often waits for its source or for an fsync.
+const LIMITED_SNAPSHOT_PERMIT_COUNT: u32 = 4;
 /// Transfer connections that are served at a time: twice what four peers open together.
 const SERVED_CONNECTION_COUNT_MAX: usize = 80;
 /// The rate of the warm-up while clients wait. It is not 0, because the warm-up ends their misses.
@@ -171,6 +172,8 @@ pub(crate) struct Shards {
     context: Arc<StorageContext>,
     pool: Arc<ApplyPool>,
     snapshot_permits: Arc<Semaphore>,
+    /// The permits of one snapshot of a copying spare, which runs about two on each core.
+    spare_snapshot_permit_count: u32,
     connection_permits: Arc<Semaphore>,
     learner_connection_permits: Arc<Semaphore>,
     spare_connection_permits: Arc<Semaphore>,
@@ -254,7 +257,10 @@ impl Shards {
         let mut shards = Self {
             context: Arc::new(context),
             pool: Arc::new(ApplyPool::new()),
-            snapshot_permits: Arc::new(Semaphore::new(SNAPSHOT_COUNT_MAX)),
+            snapshot_permits: Arc::new(Semaphore::new(SNAPSHOT_PERMIT_COUNT as usize)),
+            spare_snapshot_permit_count: SNAPSHOT_PERMIT_COUNT
+                .div_ceil(2 * host_share.get_core_count() as u32)
+                .min(LIMITED_SNAPSHOT_PERMIT_COUNT),
             connection_permits: Arc::new(Semaphore::new(SERVED_CONNECTION_COUNT_MAX)),
             learner_connection_permits: Arc::new(Semaphore::new(FOLLOWER_CONNECTION_COUNT_MAX)),
             spare_connection_permits: Arc::new(Semaphore::new(FOLLOWER_CONNECTION_COUNT_MAX)),
@@ -381,11 +387,15 @@ impl Shards {
         let request = SnapshotRequest { shard, preferred_peer: from, index_min };
         let (context, pool, permits) =
             (self.context.clone(), self.pool.clone(), self.snapshot_permits.clone());
+        let permit_count = match context.is_copying_spare.load(Relaxed) {
+            true => self.spare_snapshot_permit_count,
+            false => LIMITED_SNAPSHOT_PERMIT_COUNT,
+        };
         self.runtime.spawn(async move {
             while pool.is_busy(shard) {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
-            let permit = permits.acquire_owned().await;
+            let permit = permits.acquire_many_owned(permit_count).await;
             tokio::task::spawn_blocking(move || {
                 transfer::fetch_snapshot(&context, &request);
                 drop(permit);
@@ -520,7 +530,6 @@ impl Drop for Shards {
             let _ = thread.join();
         }
         // A snapshot uses the runtime's timers until it notices the cancellation.
-        let _ =
-            self.runtime.block_on(self.snapshot_permits.acquire_many(SNAPSHOT_COUNT_MAX as u32));
+        let _ = self.runtime.block_on(self.snapshot_permits.acquire_many(SNAPSHOT_PERMIT_COUNT));
     }
 }
