@@ -189,22 +189,24 @@ def measure_copy(cluster: Cluster) -> dict[str, Any]:
 
 
 def measure_old_manifest(cluster: Cluster) -> dict[str, Any]:
-    def prepare_herd() -> Any:
+    options = cluster.options
+
+    def prepare_herd(check_rate: int) -> Any:
         """Returns a herd whose backups have the present manifest and heads."""
-        arguments = ["herd", "--clients", cluster.options.herd_clients, "--write-rate", 0]
-        window = f"{cluster.options.seconds}s"
-        herd = cluster.start_bench(*arguments, "--arrival-window", window, "--wait-for-start")
+        arguments = ["herd", "--clients", options.herd_clients, "--write-rate", 0]
+        arguments += ["--check-rate", check_rate, "--arrival-window", f"{options.seconds}s"]
+        herd = cluster.start_bench(*arguments, "--wait-for-start")
         herd.stdout.readline()
         return herd
 
-    old_herds = [prepare_herd() for _ in range(3)]
-    for _ in range(cluster.options.changes):
+    old_herds = [(rate, prepare_herd(rate)) for rate in [0, options.check_rate] * 3]
+    for _ in range(options.changes):
         cluster.run_command("replace", "--node", cluster.list_nodes("voter")[-1]["id"])
-    result: dict[str, Any] = {"old": [], "current": []}
-    for old_herd in old_herds:
-        for name, herd in [("old", old_herd), ("current", prepare_herd())]:
-            herd.stdin.write(f"{int(time.time()) + 2}\n".encode())
-            result[name].append(summarize_load(herd))
+    result: dict[str, Any] = {}
+    for rate, old_herd in old_herds:
+        for name, herd in [("old", old_herd), ("current", prepare_herd(rate))]:
+            herd.stdin.write(f"{int(time.time()) + 3}\n".encode())
+            result.setdefault(f"{name}_beside_{rate}_checks", []).append(summarize_load(herd))
     return result
 
 

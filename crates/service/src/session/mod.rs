@@ -485,6 +485,11 @@ impl<Address: Clone> Session<Address> {
         if matches!(request.work, Work::Certified { .. }) {
             backend.read_ahead(request.class, request.work.list_shard_requests());
         }
+        // The client verifies these during the round.
+        let is_call = matches!(request.work, Work::Call { .. });
+        if is_call || matches!(request.work, Work::Certified { .. }) {
+            self.responses.extend(take_links_frame(&mut self.chain_follower, backend, is_call));
+        }
         if request.class == Class::Restore && request.work.has_hints() && !self.is_gateway() {
             self.unhinted_handles.push_back(handle);
         }
@@ -573,18 +578,17 @@ impl<Address: Clone> Session<Address> {
             .or_else(|| self.build_response(now, backend))?;
         let is_call = matches!(frame.response, Response::CallPart(_));
         if (is_call || matches!(frame.response, Response::Certified(_)))
-            && let links = backend.take_missing_links(&mut self.chain_follower, is_call)
-            && !links.is_empty()
+            && let Some(links) = take_links_frame(&mut self.chain_follower, backend, is_call)
         {
-            let links =
-                ResponseFrame::new(ResponseFrame::CONNECTION_ID, Response::ChainLinks(links));
             self.responses.push_front(std::mem::replace(&mut frame, links));
         } else if is_call {
             self.record_sent_part();
         }
         self.silent_since = now;
-        self.has_sent_frame |=
-            !matches!(frame.response, Response::GroupHints(_) | Response::AncestorHints(_));
+        self.has_sent_frame |= !matches!(
+            frame.response,
+            Response::GroupHints(_) | Response::AncestorHints(_) | Response::ChainLinks(_)
+        );
         self.unflushed_since.get_or_insert(now);
         Some(frame)
     }
@@ -678,4 +682,13 @@ fn collect_follow_up_shards(request: &FollowUpRequest) -> ShardMask {
 /// Collects the unvalidated `shards` that a mask can hold.
 fn collect_shards(shards: impl Iterator<Item = ShardId>) -> ShardMask {
     shards.filter(|shard| ShardMask(u64::MAX).contains(*shard)).collect()
+}
+
+fn take_links_frame(
+    follower: &mut ChainFollower,
+    backend: &impl Backend,
+    is_call: bool,
+) -> Option<ResponseFrame> {
+    let links = Some(backend.take_missing_links(follower, is_call)).filter(|it| !it.is_empty())?;
+    Some(ResponseFrame::new(ResponseFrame::CONNECTION_ID, Response::ChainLinks(links)))
 }
