@@ -18,10 +18,10 @@ use crate::workload::RecordingClient;
 
 /// Longer than a client waits for a silent gateway, so that it repeats its calls on another.
 const FAULT_DURATION: Duration = Duration::from_secs(2);
-/// A gateway gets this many calls before each fault, and again after it.
-const CALL_COUNT_MIN: u64 = 20;
 /// The clients of each gateway that check during a fault.
-const CLIENT_COUNT_MAX: usize = 4;
+const CLIENT_COUNT: usize = 2;
+/// A client counts as a gateway's if that gets a call for each of this many checks.
+const CHECK_COUNT: u64 = 4;
 
 impl Harness {
     /// Returns clients that have checked a new document, once each of `gateways` has had further calls.
@@ -35,15 +35,16 @@ impl Harness {
                 Ok(self.fetch_page(gateway, "ready").ok())
             })?;
             let count_calls = || self.sum_metric(&[gateway], "freshledger_gateway_calls_total");
-            let expected_count = count_calls()? + CALL_COUNT_MIN;
-            wait_until(&format!("gateway {gateway} has calls"), || {
-                let client = self.create_client(None);
+            // In a small cluster, most clients choose a voter's gateway.
+            wait_until(&format!("gateway {gateway} has clients"), || {
+                let (client, expected_count) =
+                    (self.create_client(None), count_calls()? + CHECK_COUNT);
                 client.inner.add_route_hints(&hints);
-                self.expect_answer(&client, document, ALLOWED)?;
-                clients.push(client);
-                Ok((count_calls()? >= expected_count).then_some(()))
+                (0..CHECK_COUNT)
+                    .try_for_each(|_| self.expect_answer(&client, document, ALLOWED))?;
+                clients.extend((count_calls()? >= expected_count).then_some(client));
+                Ok((clients.len() == first_index + CLIENT_COUNT).then_some(()))
             })?;
-            clients.truncate(first_index + CLIENT_COUNT_MAX);
         }
         Ok((clients, document))
     }
