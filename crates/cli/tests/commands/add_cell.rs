@@ -3,7 +3,7 @@
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use freshledger_client::{Client, ClientOptions};
+use freshledger_client::ClientOptions;
 use freshledger_cluster::{ClusterError, InitOptions, PortReservation};
 use freshledger_protocol::limits::WRITE_LIFETIME_MS_MAX;
 use freshledger_protocol::{
@@ -16,7 +16,9 @@ use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
 use crate::changes::read_changes;
 use crate::raw_connection::{fetch_node_metric, find_document};
 use crate::storage::get_data_directory;
-use crate::support::{TIMEOUT, TestCluster, build_command, copy_directory, list_field, wait_until};
+use crate::support::{
+    TIMEOUT, TestCluster, build_command, copy_directory, list_field, open_client, wait_until,
+};
 
 const ADD_CELL: &str = "cluster add-cell --dir .";
 
@@ -279,7 +281,7 @@ async fn move_archived_segment(cluster: &TestCluster) {
     assert_eq!(fetch_node_metric(cluster, NodeId(1), "archive_errors_total"), Some(0));
     for node in (6..=10).map(NodeId) {
         let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(node) };
-        let client = Client::open(&cluster.load_client_config(), options).await.unwrap();
+        let client = open_client(cluster.load_client_config(), options).await;
         let page = client.read_leaves(ShardId(1), LeafRead::Range { start: 0, count: 10 }).await;
         assert_eq!(page.unwrap().leaves.len(), 10);
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use freshledger_client::{
-    Client, ClientConfig, ClientOptions, Decision, SavedHeads, load_cursor, save_cursor,
+    ClientConfig, ClientOptions, Decision, SavedHeads, load_cursor, save_cursor,
 };
 use freshledger_cluster::{InitOptions, PortReservation, TemporaryCluster};
 use freshledger_protocol::{NodeId, ShardId, WriteBody};
@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::mock_s3::MockS3;
 use crate::raw_connection::{SHARD_COUNT, find_document};
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, open_client};
 
 pub(crate) const BACKUP: &str = "cluster backup --dir . --to backup";
 const RESTORE: &str = "cluster restore --dir . --from backup --yes";
@@ -247,7 +247,7 @@ async fn backup_under_load_restores_after_a_later_replacement() {
     cluster.run_successfully("import rows.csv");
     let config = ClientConfig::load(cluster.admin_config_path()).unwrap();
     let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
-    let running_client = Client::open(&config, options).await.unwrap();
+    let running_client = open_client(config, options).await;
     let cursor = running_client.fetch_heads().await.unwrap();
     cluster.run_under_load(BACKUP).await;
     assert!(list_chunks(&cluster).len() > 1);

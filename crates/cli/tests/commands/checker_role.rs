@@ -1,6 +1,6 @@
 //! The role that checks and reconciles, without listings and without the log.
 
-use freshledger_client::{Client, ClientConfig, ClientOptions, Error};
+use freshledger_client::{ClientConfig, ClientOptions, Error};
 use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
     EntryPosition, Identifier, LeafRead, ObjectKey, Principal, Read, ShardId,
@@ -9,7 +9,7 @@ use freshledger_wire::Response;
 use serde_json::json;
 
 use crate::raw_connection::{NODE, RawConnection, SHARD_COUNT, build_request};
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, open_client};
 
 const CONFIG: &str = "--config clients/app/client.toml";
 
@@ -69,7 +69,7 @@ async fn refused_reads_do_not_fail_a_concurrent_check() {
     let cluster = start_with_checker();
     let config = ClientConfig::load(cluster.credential_config_path("app")).unwrap();
     let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
-    let client = Client::open(&config, options).await.unwrap();
+    let client = open_client(config, options).await;
     let document = Identifier::parse("document", "plan").unwrap();
     let user = Principal::User(Identifier::parse("user", "bob").unwrap());
     let (check, accounts, leaves) = tokio::join!(

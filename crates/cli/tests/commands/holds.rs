@@ -1,12 +1,12 @@
 //! The holds that an interrupted `cluster add-cell` of another directory has left.
 
-use freshledger_client::{Client, ClientConfig, ClientOptions};
+use freshledger_client::{ClientConfig, ClientOptions};
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::{Hold, Member, NodeId, Signed};
 use freshledger_transport::{PrivateKey, TextFile};
 use freshledger_wire::MembershipChange;
 
-use crate::support::{TIMEOUT, TestCluster, list_field};
+use crate::support::{TIMEOUT, TestCluster, list_field, open_client};
 
 /// Starts two cells, and holds those at `cell_indexes` for a third one of nodes 11 to 15.
 async fn start_held_cluster(cell_indexes: &[usize]) -> TestCluster {
@@ -24,7 +24,7 @@ async fn start_held_cluster(cell_indexes: &[usize]) -> TestCluster {
     let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
     let hold = Signed::new(Hold { manifest, previous: current.compute_digest() }, &key);
     let config = ClientConfig::load(cluster.admin_config_path()).unwrap();
-    let client = Client::open(&config, ClientOptions::default()).await.unwrap();
+    let client = open_client(config, ClientOptions::default()).await;
     for member in cell_indexes.iter().flat_map(|index| &current.cells[*index].members) {
         let submit_hold = async {
             while client

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
 use crate::raw_connection::fetch_endpoint;
-use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
+use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, open_client, wait_until};
 
 const ADD_SPARE: &str = "cluster add-spare --dir . --cell 0";
 
@@ -130,7 +130,7 @@ fn status_says_who_replaced_whom_and_what_the_cell_survives() {
 async fn check_with_old_files(cluster: &TestCluster, coordinator: u32) -> Client {
     let config = ClientConfig::load(cluster.path().join("old/client.toml")).unwrap();
     let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(NodeId(coordinator)) };
-    let client = Client::open(&config, options).await.unwrap();
+    let client = open_client(config, options).await;
     client
         .check(&Identifier::parse("document", "plan").unwrap(), &Principal::Anyone)
         .await

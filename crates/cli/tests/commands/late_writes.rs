@@ -9,14 +9,14 @@ use futures_util::future::join_all;
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, open_client, wait_until};
 
 /// Leaves a grant to `anyone` in a paused coordinator until its call was canceled and the
 /// document's ACL was emptied. The request's timeout has not passed, so the grant reaches the log.
 pub(crate) async fn assert_expired_grant_is_rejected(cluster: &TestCluster) {
     let document = Identifier::parse("document", "late").unwrap();
     let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(NodeId(3)) };
-    let client = Client::open(&cluster.load_client_config(), options).await.unwrap();
+    let client = open_client(cluster.load_client_config(), options).await;
     let alice = "user:alice".parse().unwrap();
     // The grant is sent without a request for its base only if the previous write is recent.
     let receipt = loop {

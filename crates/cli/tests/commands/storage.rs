@@ -14,7 +14,7 @@ use futures_util::future::join_all;
 use rustix::fs::{Advice, CWD, Mode, fadvise, mkfifoat};
 
 use crate::raw_connection::{RawConnection, build_request, fetch_node_metric};
-use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
+use crate::support::{TIMEOUT, TestCluster, copy_directory, open_client, wait_until};
 
 const NODE: NodeId = NodeId(1);
 /// Fills the first log segment, and moves the duplicate window past it.
@@ -78,7 +78,7 @@ fn run_with_client<T>(cluster: &TestCluster, operation: impl AsyncFnOnce(Client)
     let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(NODE) };
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(async {
-        operation(Client::open(&cluster.load_client_config(), options).await.unwrap()).await
+        operation(open_client(cluster.load_client_config(), options).await).await
     })
 }
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::ops::Deref;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientConfig, ClientOptions, Decision};
@@ -11,6 +12,7 @@ use freshledger_cluster::{InitOptions, PortReservation, TemporaryCluster};
 use freshledger_protocol::{Identifier, Principal, Role};
 use futures_util::future::join_all;
 use serde_json::Value;
+use tokio::runtime::{Builder, Runtime};
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger");
 /// For everything that must succeed. Only a defect reaches it.
@@ -86,6 +88,15 @@ pub(crate) fn compile_library(cluster: &TestCluster, name: &str) -> std::path::P
 
 pub(crate) fn list_field<'a>(items: &'a Value, field: &str) -> Vec<&'a Value> {
     items.as_array().unwrap().iter().map(|item| &item[field]).collect()
+}
+
+/// Opens a client that stores its heads on another runtime. A test blocks its own while a command runs,
+/// and a flush there could hold the lock of the head file that the command waits for.
+pub(crate) async fn open_client(config: ClientConfig, options: ClientOptions) -> Client {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+    });
+    RUNTIME.spawn(async move { Client::open(&config, options).await }).await.unwrap().unwrap()
 }
 
 /// Changes a grant and reads it back until `is_finished`.
@@ -206,7 +217,7 @@ impl TestCluster {
 
     pub(crate) async fn open_client(&self) -> Client {
         let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
-        Client::open(&self.load_client_config(), options).await.unwrap()
+        open_client(self.load_client_config(), options).await
     }
 }
 
