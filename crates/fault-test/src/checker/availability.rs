@@ -10,7 +10,7 @@ use super::{FaultSummary, Property, Shard, Violations};
 use crate::history::{Call, Condition, Effect, Failure, Fault, History, Operation, Reply};
 
 /// Checks that every failure is a timeout, except where a proxy altered the responses.
-pub(super) fn check_failures(history: &History, violations: &Violations) {
+pub(super) fn check_failures(history: &History, shards: &[Shard<'_>], violations: &Violations) {
     let is_tampered = |operation: &Operation| {
         history.conditions.iter().any(|it| it.effect == Effect::Tampering(operation.client_id))
     };
@@ -29,7 +29,8 @@ pub(super) fn check_failures(history: &History, violations: &Violations) {
             Failure::Fork(_) => Property::P3,
             Failure::UnexpectedEntry(_) => Property::Linearizability,
         };
-        violations.add(property, format_args!("unexpected error: {operation:?}"));
+        let logged = shards.iter().find_map(|shard| shard.replay.writes.get(&operation.id));
+        violations.add(property, format_args!("unexpected error: {operation:?}, {logged:?}"));
     }
 }
 

@@ -116,7 +116,7 @@ pub fn check_history(
         final_deletions::check_deletions(history, shard, &shards, &violations);
         allows::check_allows(history, shard, &shards, &violations);
     });
-    availability::check_failures(history, &violations);
+    availability::check_failures(history, &shards, &violations);
     let no_majority_count = availability::check_majority(history, &violations);
     let count_replies = |count_reply: fn(&Reply) -> usize| {
         history.operations.iter().map(|operation| count_reply(&operation.reply)).sum()

@@ -35,6 +35,7 @@ pub(super) struct Revision {
 pub(super) struct LoggedWrite {
     pub(super) first_index: u64,
     pub(super) last_index: u64,
+    pub(super) leaf_count: usize,
     pub(super) outcome: Outcome,
 }
 
@@ -180,7 +181,9 @@ impl Replay {
             report_violation("applied twice");
         }
         let first_index = previous.map_or(index, |previous| previous.first_index);
-        self.writes.insert(operation.id, LoggedWrite { first_index, last_index: index, outcome });
+        let leaf_count = previous.map_or(0, |previous| previous.leaf_count) + 1;
+        let logged = LoggedWrite { first_index, last_index: index, leaf_count, outcome };
+        self.writes.insert(operation.id, logged);
         let earliest_time_ns = &mut self.earliest_times_ns[index as usize];
         *earliest_time_ns = operation.start_ns.max(*earliest_time_ns);
     }
