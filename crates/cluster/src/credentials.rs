@@ -8,7 +8,8 @@ use freshledger_protocol::{
     Credential, CredentialId, CredentialRole, InputError, SignedCredential,
 };
 use freshledger_transport::{
-    FileAccess, LEARNERS_FILE, PrivateKey, TextFile, read_text_file, write_file_atomically,
+    FileAccess, LEARNERS_FILE, ORIGINAL_ROOT_KEY_FILE, PrivateKey, TextFile, read_text_file,
+    write_file_atomically,
 };
 use serde::{Deserialize, Serialize};
 
@@ -152,9 +153,9 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    /// Copies the lists of hosts that this directory has into `directory`.
+    /// Copies the lists of hosts and the original root key, if this directory has them, into `directory`.
     pub(crate) fn copy_host_lists(&self, directory: &Path) -> Result<(), ClusterError> {
-        for name in [HOSTS_FILE, LEARNERS_FILE] {
+        for name in [HOSTS_FILE, LEARNERS_FILE, ORIGINAL_ROOT_KEY_FILE] {
             if is_present(&self.path.join(name))? {
                 let text = read_text_file(&self.path.join(name))?;
                 write_file_atomically(&directory.join(name), text.as_bytes(), FileAccess::Public)?;

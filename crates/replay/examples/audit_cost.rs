@@ -123,6 +123,7 @@ async fn count_changes(client: &Client, since: Option<&SavedHeads>) -> Result<us
 async fn run_audit(client: &Client) -> Result<usize> {
     let directory = tempfile::tempdir()?;
     let options = AuditOptions {
+        original_root_key: None,
         state_directory: directory.path().to_owned(),
         archive: None,
         skips_verified_segments: false,

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshledger_client::{Client, SavedHeads, load_cursor, save_cursor};
-use freshledger_protocol::ShardId;
+use freshledger_protocol::{PublicKey, ShardId};
 use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
 use freshledger_storage::state::PageCache;
@@ -43,6 +43,8 @@ pub struct AuditOptions {
     pub thread_count: NonZeroUsize,
     /// Memory for state pages, of all threads together.
     pub cache_bytes: u64,
+    /// In a rehearsal of a restore, the root key of the original cluster. It may sign a leaf's command too.
+    pub original_root_key: Option<PublicKey>,
 }
 
 /// Counters that a running audit updates.

@@ -9,8 +9,8 @@ use freshledger_audit::RangeReader;
 use freshledger_client::CertifiedHead;
 use freshledger_merkle::log::Frontier;
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{Head, decode, encode};
-use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
+use freshledger_protocol::{Head, Leaf, LeafContent, decode, encode};
+use freshledger_replica::state_machine::{ReplayError, StateMachine, StateMachineConfig};
 use freshledger_replica::{RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::state::StateStore;
@@ -174,7 +174,7 @@ impl ShardReplay<'_> {
         let dirty_bytes_max = options.cache_bytes / 2 / options.thread_count.get() as u64;
         let batch_leaf_count = (dirty_bytes_max / 2 / DIRTY_BYTES_PER_LEAF).max(1);
         for batch in leaves.chunks(batch_leaf_count as usize) {
-            let result = self.machine.replay_leaves(batch);
+            let result = self.replay_batch(batch);
             result.map_err(|error| ShardError::from_replay(self.target.shard, error))?;
             progress.finished_leaf_count.fetch_add(batch.len() as u64, Ordering::Relaxed);
             self.record_frontier();
@@ -182,6 +182,28 @@ impl ShardReplay<'_> {
             if state.dirty_bytes().get() > dirty_bytes_max {
                 self.store.write_dirty_pages(state)?;
             }
+        }
+        Ok(())
+    }
+
+    fn replay_batch(&mut self, leaves: &[impl AsRef<[u8]>]) -> Result<(), ReplayError> {
+        let Some(original_key) = self.context.options.original_root_key else {
+            return self.machine.replay_leaves(leaves);
+        };
+        let is_write = |bytes: &[u8]| {
+            matches!(decode(bytes), Ok(Leaf { content: LeafContent::Write { .. }, .. }))
+        };
+        // Any other leaf is replayed alone, so a wrong key leaves the machine unchanged.
+        for run in
+            leaves.chunk_by(|left, right| is_write(left.as_ref()) && is_write(right.as_ref()))
+        {
+            let mut result = self.machine.replay_leaves(run);
+            if matches!(result, Err(ReplayError::NotApplicable { .. })) && run.len() == 1 {
+                self.machine.set_root_key(original_key);
+                result = self.machine.replay_leaves(run);
+                self.machine.set_root_key(*self.target.manifest().root_key());
+            }
+            result?;
         }
         Ok(())
     }

@@ -145,6 +145,15 @@ impl TextFile for SignedManifest {
     const ACCESS: FileAccess = FileAccess::Public;
 }
 
+/// The name of the root key of the cluster whose backup a rehearsal holds, in the directory of a
+/// manifest file. That key signed the earlier part of each log.
+pub const ORIGINAL_ROOT_KEY_FILE: &str = "original-root-key";
+
+impl TextFile for freshledger_protocol::PublicKey {
+    const LABEL: &str = "freshledger-public-key";
+    const ACCESS: FileAccess = FileAccess::Public;
+}
+
 /// The name of the list of learners, in the directory of a manifest file.
 pub const LEARNERS_FILE: &str = "learners";
 

@@ -17,8 +17,8 @@ pub use connect::ConnectStep;
 pub use file_limit::raise_file_limit;
 pub use files::{
     ENROLLMENT_FILE, FileAccess, FileError, IDENTITIES_DIRECTORY, IDENTITY_FILE, LEARNERS_FILE,
-    PrivateKey, SIGNING_KEY_FILE, TLS_IDENTITY_FILE, TextFile, read_text_file,
-    resolve_regular_file, write_file_atomically,
+    ORIGINAL_ROOT_KEY_FILE, PrivateKey, SIGNING_KEY_FILE, TLS_IDENTITY_FILE, TextFile,
+    read_text_file, resolve_regular_file, write_file_atomically,
 };
 pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};

@@ -12,11 +12,13 @@ use anyhow::{Context, anyhow};
 use clap::Args;
 use freshledger_audit::verify_saved_heads;
 use freshledger_client::{ClientConfig, Error as ClientError, load_cursor};
+use freshledger_protocol::PublicKey;
 use freshledger_replay::{
     AuditError, AuditOptions, AuditProgress, AuditReport, Finding, VerifiedShard, audit_ledger,
 };
 use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
+use freshledger_transport::{ORIGINAL_ROOT_KEY_FILE, TextFile};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::runtime::Handle;
@@ -55,6 +57,8 @@ pub(crate) fn run_audit(arguments: &AuditArguments) -> anyhow::Result<Report> {
         return compare_head_files(arguments, &config);
     }
     let default_directory = config.head_file.with_added_extension("audit");
+    let key_file = config.manifest_file.with_file_name(ORIGINAL_ROOT_KEY_FILE);
+    let original_root_key = key_file.exists().then(|| PublicKey::load(&key_file)).transpose()?;
     let core_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
     let progress = Arc::new(AuditProgress::default());
     let mut report = AuditReport::default();
@@ -66,6 +70,7 @@ pub(crate) fn run_audit(arguments: &AuditArguments) -> anyhow::Result<Report> {
             skips_verified_segments: arguments.state.is_some(),
             thread_count: arguments.threads.unwrap_or(core_count.min(THREAD_COUNT_DEFAULT_MAX)),
             cache_bytes: u64::from(arguments.cache_mib.get()) << 20,
+            original_root_key,
         };
         report = tokio::select! {
             result = audit_ledger(client, options, &progress) => result.map_err(convert_error)?,

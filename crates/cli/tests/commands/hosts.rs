@@ -253,6 +253,9 @@ fn backup_with_links_is_rehearsed_without_the_hosts_of_the_original() {
     rehearsal.run_script(&format!("cluster up --dir .; {ADD_SPARE}"));
     assert_eq!(rehearsal.list_node_ids().unwrap().len(), 6);
     assert_eq!(rehearsal.check_access("plan user:alice"), "editor");
+    rehearsal.run_script("audit");
+    fs::remove_file(rehearsal.path().join("clients/writer/original-root-key")).unwrap();
+    assert_eq!(rehearsal.run_json("audit").expect_json(4)["valid"], false);
 }
 
 #[tokio::test]

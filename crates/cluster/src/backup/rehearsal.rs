@@ -6,6 +6,8 @@
 use std::fs;
 use std::path::Path;
 
+use freshledger_transport::{ORIGINAL_ROOT_KEY_FILE, TextFile};
+
 use super::{RestoreSummary, VerifiedBackup};
 use crate::error::WithPath;
 use crate::{ClusterDirectory, ClusterError, InitOptions};
@@ -22,6 +24,7 @@ impl ClusterDirectory {
         let options = InitOptions { shard_count, window, base_port, ..InitOptions::default() };
         options.require_free_ports()?;
         let cluster = Self::init(path, options)?;
+        original.root_key().save(&path.join(ORIGINAL_ROOT_KEY_FILE))?;
         // Without their keys, the initial members cannot serve an empty ledger after a failure.
         for node in cluster.list_node_ids()? {
             let directory = cluster.load_node_config(node)?.data_directory;
