@@ -88,8 +88,8 @@ enum Command {
     },
     /// Visits every state of the models of reverse records and of departure records
     HierarchyModel {
-        /// The number of moves
-        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
+        /// The number of concurrent moves
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=4))]
         movers: u8,
         /// Departs from the protocol
         #[arg(long)]
@@ -187,6 +187,7 @@ fn main() -> ExitCode {
             let model = HierarchyModel { mover_count: movers.into(), variant: with };
             print_report(&model, &model.check_superset(1))
                 && print_report(&model, &model.check_moves(arguments.get_thread_count()))
+                && print_report(&model, &model.check_concurrent_moves(arguments.get_thread_count()))
         }
         Command::MembershipModel { retired } => {
             let model = MembershipModel { retired_count: retired.into(), broken_rule: None };

@@ -8,15 +8,15 @@
 use stateright::{Model, Property};
 
 use super::HierarchyVariant::*;
-use super::{FINAL_DELETION, HierarchyModel};
+use super::{FINAL_DELETION, HierarchyModel, KEPT_RECORDS};
 use crate::model::REACHABILITY;
 
-const DOCUMENT_COUNT: u8 = 4;
-const INITIAL_PARENTS: Parents = [Some(1), Some(2), None, Some(2)];
+pub(super) const DOCUMENT_COUNT: u8 = 4;
+pub(super) const INITIAL_PARENTS: Parents = [Some(1), Some(2), None, Some(2)];
 
-type Parents = [Option<u8>; DOCUMENT_COUNT as usize];
+pub(super) type Parents = [Option<u8>; DOCUMENT_COUNT as usize];
 /// A bit for each document.
-type DocumentSet = u8;
+pub(super) type DocumentSet = u8;
 
 pub(super) struct DepartureModel(pub(super) HierarchyModel);
 
@@ -46,6 +46,8 @@ struct Mover {
     parents: Parents,
     /// The ancestors whose records still have the indexes of its receipts.
     own_records: DocumentSet,
+    /// The ancestors that have taken its record.
+    departed: DocumentSet,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -88,16 +90,20 @@ pub(super) enum Action {
     Prune,
 }
 
-fn list_documents(set: DocumentSet) -> impl Iterator<Item = u8> {
+pub(super) fn list_documents(set: DocumentSet) -> impl Iterator<Item = u8> {
     (0..DOCUMENT_COUNT).filter(move |document| set & 1 << document != 0)
 }
 
-fn to_set(documents: &[u8]) -> DocumentSet {
+pub(super) fn to_set(documents: &[u8]) -> DocumentSet {
     documents.iter().fold(0, |set, document| set | 1 << document)
 }
 
 /// Lists `first` and its ancestors, up to a repeated document or one of `excluded`.
-fn list_chain(parents: &Parents, first: Option<u8>, mut excluded: DocumentSet) -> Vec<u8> {
+pub(super) fn list_chain(
+    parents: &Parents,
+    first: Option<u8>,
+    mut excluded: DocumentSet,
+) -> Vec<u8> {
     let chain = std::iter::successors(first, |document| parents[usize::from(*document)]);
     let is_new = |document: &u8| {
         let is_new = excluded & 1 << document == 0;
@@ -183,6 +189,7 @@ impl DepartureModel {
         Some(Mover {
             documents: mover.documents & !bit,
             own_records: mover.own_records | bit,
+            departed: mover.departed | bit,
             ..mover
         })
     }
@@ -315,6 +322,13 @@ impl Model for DepartureModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
+            // A variant is expected to violate R8 itself.
+            Property::always(KEPT_RECORDS, |model: &Self, state: &State| {
+                let has_records =
+                    |it: &Mover| it.departed & !state.records[usize::from(it.document)] == 0;
+                model.0.variant.is_some()
+                    || state.movers.iter().all(|it| it.is_stale || has_records(it))
+            }),
             Property::always(FINAL_DELETION, |_, state: &State| !state.has_revival),
             // The page has left its folder, which was then deleted.
             Property::sometimes(REACHABILITY, |_, state: &State| {

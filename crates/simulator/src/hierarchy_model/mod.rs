@@ -4,9 +4,11 @@
 //! Each step is one leaf or one read of a linearizable shard. A writer may stop after any step, and
 //! its next one may follow at any later time, so the states include every crash and every delay.
 
+mod concurrent_moves;
 mod departures;
 mod superset;
 
+use self::concurrent_moves::ConcurrentMoveModel;
 use self::departures::DepartureModel;
 use self::superset::SupersetModel;
 use crate::model::{ModelReport, search_model};
@@ -15,6 +17,8 @@ use crate::model::{ModelReport, search_model};
 pub const SUPERSET: &str = "a complete index has a record for each membership";
 /// The name of R8.
 pub const FINAL_DELETION: &str = "no move revives a document whose chain has reached a deleted one";
+/// The name of the property that lets a model omit the prunes.
+pub const KEPT_RECORDS: &str = "a mover whose base is current has all records that it has written";
 
 /// A departure from the protocol.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -48,7 +52,7 @@ pub enum HierarchyVariant {
 /// The parameters of the models.
 #[derive(Debug, Clone, Copy)]
 pub struct HierarchyModel {
-    /// The number of moves, from 1 to 3.
+    /// The number of concurrent moves.
     pub mover_count: usize,
     /// The departure, if any.
     pub variant: Option<HierarchyVariant>,
@@ -60,9 +64,17 @@ impl HierarchyModel {
         search_model(SupersetModel(self), thread_count)
     }
 
-    /// Searches the model of the movers, a pruner and a deletion.
+    /// Searches the model of up to two movers, a pruner and a deletion.
     pub fn check_moves(self, thread_count: usize) -> ModelReport {
-        search_model(DepartureModel(self), thread_count)
+        search_model(
+            DepartureModel(Self { mover_count: self.mover_count.min(2), ..self }),
+            thread_count,
+        )
+    }
+
+    /// Searches the reduced model of all the movers, with any number of moves and deletions.
+    pub fn check_concurrent_moves(self, thread_count: usize) -> ModelReport {
+        search_model(ConcurrentMoveModel(self), thread_count)
     }
 
     fn has_variant(self, variant: HierarchyVariant) -> bool {

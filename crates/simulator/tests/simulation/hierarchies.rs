@@ -15,6 +15,21 @@ fn models_keep_the_superset_and_final_deletions() {
 }
 
 #[test]
+fn three_concurrent_movers_revive_no_document_unless_a_rule_is_removed() {
+    use HierarchyVariant::*;
+    let report = HierarchyModel { mover_count: 3, variant: None }.check_concurrent_moves(2);
+    assert_eq!((report.counterexample, report.is_goal_reachable), (None, true));
+    for variant in [DeleteDespiteDeparture, MoveDespiteDeparture, UnguardedNewPath] {
+        let model = HierarchyModel { mover_count: 3, variant: Some(variant) };
+        assert_eq!(
+            model.check_concurrent_moves(1).violated_property,
+            Some(FINAL_DELETION),
+            "{variant:?}"
+        );
+    }
+}
+
+#[test]
 fn each_variant_violates_its_properties() {
     use HierarchyVariant::*;
     for &variant in HierarchyVariant::value_variants() {
