@@ -34,18 +34,39 @@ use crate::{BrokenVariant, ProvenRead, RetrySearch, WriteProof, WriteReceipt, Wr
 /// [`ATTEMPT_LIFETIME_MAX`]. Its caller may be canceled or killed long before the deadline.
 const LIFETIME_MIN: Duration = Duration::from_millis(100);
 const LIFETIME_MAX: Duration = Duration::from_millis(WRITE_LIFETIME_MS_MAX);
+/// Twice the rate at which NTP slews a clock.
+const CLOCK_DRIFT_MAX: f64 = 0.001;
 
 /// A reading of the ledger's clock.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TimeSample {
     timestamp_ms: u64,
     attempt: Range<Instant>,
+    /// How old the leaf was at least when `attempt` ended.
+    leaf_age: Duration,
 }
 
 impl TimeSample {
     /// Takes the `timestamp_ms` of a leaf whose write was sent and proven within `attempt`.
     pub fn new(timestamp_ms: u64, attempt: Range<Instant>) -> Self {
-        Self { timestamp_ms, attempt }
+        Self { timestamp_ms, attempt, leaf_age: Duration::ZERO }
+    }
+
+    /// States that the leaf was at least `leaf_age` old at its receipt, by the clock of its own cell.
+    #[must_use]
+    pub fn with_leaf_age(self, leaf_age: Duration) -> Self {
+        Self { leaf_age, ..self }
+    }
+
+    /// Returns how old the leaf of `other`, which is from the same cell, was at least at its receipt. A
+    /// slow commit hides that age, and a reissue would expire before it is sent. Whatever the client's
+    /// clock has gained between the two receipts, the result is at most the latency of `other`.
+    pub fn compute_leaf_age(&self, other: &Self) -> Duration {
+        let to_time = |sample: &Self| Duration::from_millis(sample.timestamp_ms);
+        let (start, end) = (self.attempt.end, other.attempt.end);
+        let elapsed = (end - start).mul_f64(1.0 - CLOCK_DRIFT_MAX);
+        let time = (to_time(self) + self.leaf_age + elapsed).saturating_sub(start - end);
+        time.saturating_sub(to_time(other)).min(end - other.attempt.start)
     }
 
     /// Makes this sample at most `age_max` old at `now`. An overstated age would prolong an attempt.
@@ -345,7 +366,15 @@ impl PendingWrite {
         deadline: Instant,
     ) -> Option<(u64, Instant)> {
         if let Some(sample) = self.rejection.take() {
-            let lifetime = sample.compute_lifetime(now - sample.attempt.end);
+            // Only after a lost expiry: beside a delayed member, a leader holds back a valid one, and
+            // defers revocations instead. The limit by `deadline` still takes the leaf's age as zero.
+            let leaf_age = base
+                .cell_sample
+                .as_ref()
+                .filter(|_| self.has_expiry)
+                .map(|it| it.compute_leaf_age(&sample));
+            let lifetime =
+                sample.compute_lifetime(now - sample.attempt.end + leaf_age.unwrap_or_default());
             return limit_expiry(sample.timestamp_ms, lifetime, sample.attempt.end, deadline);
         }
         let sample = base.time_sample.as_ref().filter(|_| self.may_use_earlier_sample())?;

@@ -17,6 +17,8 @@ use crate::job::SendCheck;
 pub(crate) struct ReceiptTime {
     timestamp_ms: u64,
     attempt: Range<ClockReading>,
+    /// See [`TimeSample::with_leaf_age`].
+    leaf_age: Duration,
 }
 
 impl ReceiptTime {
@@ -24,7 +26,7 @@ impl ReceiptTime {
         let Range { start, end } = self.attempt;
         let mut sample = TimeSample::new(self.timestamp_ms, start.instant..end.instant);
         sample.limit_age(now.instant, now.compute_elapsed_min(end));
-        sample
+        sample.with_leaf_age(self.leaf_age)
     }
 
     /// Returns the latest time that the ledger's clock can show at a deadline, which is given on both
@@ -114,15 +116,20 @@ impl WritePipeline<'_> {
         attempt: Range<ClockReading>,
     ) {
         let Some(receipt) = proofs.iter().rev().find_map(find_receipt) else { return };
-        let sample = Some(ReceiptTime { timestamp_ms: receipt.timestamp_ms, attempt });
+        let sample =
+            ReceiptTime { timestamp_ms: receipt.timestamp_ms, attempt, leaf_age: Duration::ZERO };
         let mut trust = self.context.state.trust.lock();
         // After a move during the attempt, either cell may have stamped the leaf.
         if receipt.format_version >= FormatVersion::V3
             && self.context.state.get_cell_index(shard) == cell_index
         {
-            trust.cell_samples[cell_index].clone_from(&sample);
+            let (previous, now) = (trust.cell_samples[cell_index].take(), sample.attempt.end);
+            let leaf_age =
+                previous.map(|it| it.to_sample(now).compute_leaf_age(&sample.to_sample(now)));
+            let leaf_age = leaf_age.unwrap_or_default();
+            trust.cell_samples[cell_index] = Some(ReceiptTime { leaf_age, ..sample.clone() });
         }
-        trust.time_sample = sample;
+        trust.time_sample = Some(sample);
     }
 
     /// Returns the base with its samples, and the time at which they have their ages.

@@ -307,3 +307,48 @@ fn second_write_to_a_key_is_not_sent_with_the_first() {
     let fixed = PendingWrite::new(0, build_fixed_write().into());
     assert_eq!(PendingWrite::count_independent(&[fixed, parse_write(REVOKE)]), 2);
 }
+
+#[test]
+fn reissue_after_a_lost_expiry_adds_the_age_that_a_faster_receipt_proves() {
+    let to_duration = Duration::from_millis;
+    // The rejections' leaves have timestamp 0. Each attempt takes 1 s, and the next begins at its end.
+    // The first attempt ends 1.5 s after the faster receipt, which has the same timestamp.
+    for (timeout_ms, expected_ms) in [(60_000, 1_400), (3_500, 750)] {
+        let mut test = WriteTest::new(parse_body(GRANT), REVOKE);
+        test.base.cell_sample = Some(TimeSample::new(0, test.start..test.start));
+        let deadline = test.start + to_duration(timeout_ms);
+        test.start += to_duration(500);
+        let mut request_ids = Vec::new();
+        for _ in 0..3 {
+            let (attempt, base) = (test.start..test.start + to_duration(1_000), test.base.clone());
+            let writes = slice::from_mut(&mut test.pending);
+            let id = RequestId([request_ids.len() as u8; 16]);
+            PendingWrite::begin_attempts(writes, &base, attempt.start, deadline, || true, || id)
+                .unwrap();
+            request_ids.push(test.pending.build_write().request_id);
+            let proof = test.prove_write();
+            assert_eq!(test.pending.handle_proof(proof, attempt.clone()), WriteDecision::Reissue);
+            test.start = attempt.end;
+        }
+        // The age is limited to the attempt's latency, and the deadline still takes it as zero.
+        let expected =
+            [RequestId([1; 16]).with_expiry(400), RequestId([2; 16]).with_expiry(expected_ms)];
+        assert_eq!(request_ids[1..], expected, "timeout_ms {timeout_ms}");
+    }
+}
+
+#[test]
+fn leaf_age_is_what_an_earlier_receipt_proves_less_the_drift() {
+    let (start, to_duration) = (Instant::now(), Duration::from_millis);
+    let fast = TimeSample::new(50_000, start..start);
+    let slow = |timestamp_ms| {
+        TimeSample::new(timestamp_ms, start + to_duration(9_000)..start + to_duration(10_000))
+    };
+    let ages = [59_300, 60_200, 40_000].map(|it| fast.compute_leaf_age(&slow(it)).as_millis());
+    assert_eq!(ages, [690, 0, 1_000]);
+    let later = TimeSample::new(59_300, start + to_duration(9_000)..start + to_duration(10_000));
+    assert_eq!(
+        slow(59_000).with_leaf_age(to_duration(800)).compute_leaf_age(&later),
+        to_duration(500)
+    );
+}
