@@ -16,7 +16,16 @@ const ROUND_READS_MAX: usize = 257 * 258;
 /// Returns a client whose document 0 is granted to `group_count` groups. The users with an even
 /// number below 10,000 are in the first.
 fn build_harness(group_count: usize) -> Harness {
+    // In format 5, a check beside many groups reads the reverse records instead, which this ledger lacks.
+    build_harness_in_format(
+        group_count,
+        if group_count > 16 { FormatVersion::V4 } else { FormatVersion::V5 },
+    )
+}
+
+fn build_harness_in_format(group_count: usize, format_version: FormatVersion) -> Harness {
     let mut harness = Harness::new(0);
+    harness.ledger = harness.ledger.to_empty(format_version);
     for start in (0..10_000).step_by(1_000) {
         let users = (start..start + 1_000).step_by(2).map(build_user);
         let changes = users.map(GroupChange::Add).collect();
@@ -152,7 +161,11 @@ fn equal_reads_of_one_call_are_sent_once() {
 
 #[test]
 fn prefix_without_group_grants_does_not_start_all_checks() {
-    let mut harness = build_harness(256);
+    [FormatVersion::V4, FormatVersion::V5].into_iter().for_each(assert_bounded_start);
+}
+
+fn assert_bounded_start(format_version: FormatVersion) {
+    let mut harness = build_harness_in_format(256, format_version);
     let build_check = |index| (build_id(usize::from(index < 2_000)), build_user(index));
     let checks = Vec::from_iter((0..10_000).map(build_check));
     let _result = harness.start_call(async move |client| client.check_many(&checks).await);

@@ -138,11 +138,12 @@ impl<'a, 'b, Proof> GroupSearch<'a, 'b, Proof> {
         Self { records, account, known_closure: OnceCell::new(), reverse_closure: OnceCell::new() }
     }
 
-    /// Searches below `groups`. It goes upward only if one of them is known to have subgroups.
+    /// Searches below `groups`. It goes upward only while the closure has at most `closure_size_max`
+    /// groups, which affects the reads and never the result.
     pub(super) fn find_membership(
         &self,
         groups: &[ObjectKey],
-        has_subgroups: bool,
+        closure_size_max: Option<usize>,
     ) -> Membership<'a, Proof> {
         let downward = self.search_groups(groups, None);
         let is_decided = match &downward {
@@ -151,9 +152,10 @@ impl<'a, 'b, Proof> GroupSearch<'a, 'b, Proof> {
             Membership::TooManyGroups => false,
         };
         let build_closure = || Closure::from_reverse_records(self.records, self.account);
-        if has_subgroups
+        if let Some(closure_size_max) = closure_size_max
             && !is_decided
             && let Some(closure) = self.reverse_closure.get_or_init(build_closure)
+            && closure.members.len() <= closure_size_max
         {
             return self.search_groups(groups, Some(closure));
         }

@@ -63,6 +63,9 @@ impl<'a, Proof> AccessPath<'a, Proof> {
     }
 }
 
+/// With more group grants of one role, the account's closure is probably the shorter proof.
+const DOWNWARD_GRANT_COUNT_MAX: usize = 16;
+
 /// A path that ends at a group, and so gives its role only to the members of that group.
 pub type OpenPath<'a, Proof> = (ObjectKey, AccessPath<'a, Proof>);
 
@@ -119,7 +122,7 @@ impl<'a, Proof> AccessPaths<'a, Proof> {
                 }
             }
         }
-        paths.add_nested_path(&GroupSearch::new(records, account));
+        paths.add_nested_path(&GroupSearch::new(records, account), &grant_records);
         paths.require_grants(records, chain)
     }
 
@@ -180,7 +183,11 @@ impl<'a, Proof> AccessPaths<'a, Proof> {
     }
 
     /// Searches the groups of each role that is above the highest so far, from the top down.
-    fn add_nested_path(&mut self, search: &GroupSearch<'a, '_, Proof>) {
+    fn add_nested_path(
+        &mut self,
+        search: &GroupSearch<'a, '_, Proof>,
+        grant_records: &[(usize, &'a ReadResult<Proof>)],
+    ) {
         for role in Role::ALL.into_iter().rev() {
             let paths = self.nested.iter().chain(&self.open).filter(|(_, path)| path.role == role);
             if Some(role) <= self.get_highest_role() || paths.clone().next().is_none() {
@@ -188,7 +195,12 @@ impl<'a, Proof> AccessPaths<'a, Proof> {
             }
             let groups = Vec::from_iter(paths.clone().map(|(group, _)| *group));
             let has_subgroups = self.nested.iter().any(|(_, path)| path.role == role);
-            match search.find_membership(&groups, has_subgroups) {
+            let closure_size_max = match has_subgroups {
+                true => Some(usize::MAX),
+                false => Some(count_grants(grant_records, role))
+                    .filter(|it| *it > DOWNWARD_GRANT_COUNT_MAX),
+            };
+            match search.find_membership(&groups, closure_size_max) {
                 Membership::Present(index, memberships) => {
                     let mut path =
                         paths.clone().nth(index).expect("each group has a path").1.clone();
@@ -225,6 +237,13 @@ impl<'a, Proof> AccessPaths<'a, Proof> {
     pub(super) fn get_highest_role(&self) -> Option<Role> {
         self.deciding.first().map(|path| path.role)
     }
+}
+
+/// Counts the grants of `role` in documents of format version 5, whose nodes serve reverse records. It
+/// ignores which memberships were read, so that a gateway and its client search in the same direction.
+fn count_grants<Proof>(grant_records: &[(usize, &ReadResult<Proof>)], role: Role) -> usize {
+    let records = grant_records.iter().filter(|(_, record)| record.get_extension().is_some());
+    records.flat_map(|(_, record)| record.entries()).filter(|it| it.role == Some(role)).count()
 }
 
 /// Lists the results that hold the known grants of `chain`, each with the depth of its document.

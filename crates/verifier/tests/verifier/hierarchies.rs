@@ -71,6 +71,20 @@ fn denial_has_the_same_reads_for_any_number_of_subgroups() {
 }
 
 #[test]
+fn check_beside_many_flat_groups_reads_the_closure_unless_that_is_larger() {
+    let grants = build_script(200, |it| format!("grant d group:{it} editor"));
+    for (own_count, expected_count) in [(2, 5), (250, 203)] {
+        let memberships = build_script(own_count, |it| format!("join own-{it} user:u"));
+        let mut ledger = create_ledger(&format!("{grants} {memberships}"));
+        let (result, reads) = run_check(&mut ledger, Goals::ALL, "");
+        assert_eq!(result.unwrap().decision, Decision::Denied);
+        assert_eq!(std::collections::BTreeSet::from_iter(reads).len(), expected_count);
+        ledger.apply_script("join 150 user:u");
+        assert_eq!(get_decision(&mut ledger), ALLOWED);
+    }
+}
+
+#[test]
 fn check_beyond_both_limits_fails_and_never_denies() {
     let subgroups = build_script(DESCENT_GROUPS_MAX, |it| format!("join all group:{it}"));
     let groups = build_script(CLOSURE_GROUPS_MAX, |it| format!("add-reverse own-{it} user:u"));

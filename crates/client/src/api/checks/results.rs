@@ -1,6 +1,7 @@
 //! Passes the results of a call's reads to its checks, and evaluates those whose step has ended.
 
-use freshledger_protocol::UnixTime;
+use freshledger_planner::PlannedCheck;
+use freshledger_protocol::{Read, UnixTime};
 use freshledger_verifier::{CheckResult, ProvenRead};
 
 use super::CheckCall;
@@ -120,7 +121,7 @@ impl CheckCall<'_> {
         for check_index in std::mem::take(&mut self.waiting_indexes) {
             let check = &self.checks[check_index].unwrap_running().check;
             let (is_outdated, read_count) =
-                (check.is_plan_outdated(&self.shared.results), check.reads().len());
+                (check.is_plan_outdated(&self.shared.results), weigh_next_step(check));
             if is_outdated && !self.yield_if_due().await {
                 self.dependent_read_count -= read_count;
                 if self.evaluate_check(check_index) {
@@ -138,7 +139,7 @@ impl CheckCall<'_> {
         running.check.set_client_time(now);
         self.evaluated_bytes += running.held_bytes + self.shared.largest_bytes;
         let Some(result) = running.check.plan_step(&self.shared.results) else {
-            self.dependent_read_count += running.check.reads().len();
+            self.dependent_read_count += weigh_next_step(&running.check);
             let byte_count = estimate_check_bytes(&running.check);
             self.share.set_held_bytes(&mut running.held_bytes, byte_count);
             return false;
@@ -167,4 +168,12 @@ impl CheckCall<'_> {
         self.checks[check_index] = CheckState::Finished(result);
         self.decided_count += 1;
     }
+}
+
+/// Returns the reads of the next step of `check`. An upward search counts as the reads of the grants that
+/// it holds meanwhile, so that a round starts no more such checks than it has memory for.
+fn weigh_next_step(check: &PlannedCheck) -> usize {
+    let is_upward = check.reads().iter().any(|read| matches!(read, Read::Reverse { .. }));
+    let results = check.list_results().filter(|_| is_upward);
+    check.reads().len().max(results.map(|result| result.entries().len()).sum())
 }
