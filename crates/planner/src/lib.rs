@@ -11,9 +11,11 @@ mod next_reads;
 mod parent_hints;
 mod planned_check;
 mod proof_reads;
+mod record_bytes;
 mod sequencer;
 
 pub use parent_hints::{HintTable, ParentHints};
 pub use planned_check::PlannedCheck;
 pub use proof_reads::list_proof_reads;
+pub use record_bytes::{ACCESS_READ_BYTES, count_record_bytes};
 pub use sequencer::{AnswerSequencer, LinkId, Sequenced};

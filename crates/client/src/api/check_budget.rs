@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use freshledger_planner::{HintTable, PlannedCheck};
-use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, IDENTIFIER_BYTES_MAX, SHARD_COUNT_MAX};
-use freshledger_protocol::{Entry, Principal, Read, Role, ShardId};
+use freshledger_planner::{ACCESS_READ_BYTES, HintTable, PlannedCheck, count_record_bytes};
+use freshledger_protocol::limits::SHARD_COUNT_MAX;
+use freshledger_protocol::{Read, Role, ShardId};
 use freshledger_verifier::{Certified, ProvenRead, ReadResult};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -33,9 +33,6 @@ const SINGLE_CHECK_LIMITS: PoolLimits =
 /// No check starts in this part of a pool of held records, so that started ones can finish. It exceeds
 /// the records of the largest check.
 const HELD_RESERVE_BYTES: usize = 16 << 20;
-/// A document's header and grants, each in a response and decoded.
-const ACCESS_READ_BYTES: usize =
-    2 * ACCESS_RECORD_LIMIT as usize * (size_of::<Entry>() + IDENTIFIER_BYTES_MAX);
 /// What a repeated read of an ancestor counts beyond twice its last size, for its proof and new grants.
 const ANCESTOR_SLACK_BYTES: usize = ACCESS_READ_BYTES / 32;
 /// Fills a hash table of about 1 MiB.
@@ -350,17 +347,7 @@ impl Drop for BudgetShare<'_> {
 
 /// Estimates the memory of `record`.
 pub(super) fn estimate_record_bytes(record: &ProvenRead) -> usize {
-    let id_bytes = record.entries().iter().map(|entry| match &entry.principal {
-        Principal::User(id) | Principal::Service(id) | Principal::Group(id) => id.as_str().len(),
-        Principal::Anyone | Principal::Link(_) => 0,
-    });
-    let parent_bytes = record.parent().map_or(0, |parent| parent.document.as_str().len());
-    let reverse_bytes =
-        record.reverse_records().iter().map(|it| size_of_val(it) + it.target.as_str().len());
-    RESULT_BYTES
-        + size_of_val(record.entries())
-        + id_bytes.chain(reverse_bytes).sum::<usize>()
-        + parent_bytes
+    RESULT_BYTES + count_record_bytes(record)
 }
 
 /// Estimates the memory of `check` between two steps.

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use freshledger_planner::list_proof_reads;
+use freshledger_planner::{ACCESS_READ_BYTES, count_record_bytes, list_proof_reads};
 use freshledger_protocol::call::CheckDigests;
 use freshledger_protocol::{Read, ShardId, ShardMask, UnixTime};
 use freshledger_verifier::{Conclusion, Query, evaluate_check};
@@ -99,6 +99,13 @@ impl Item {
             results.find_result(read).inspect(|_| found_reads.borrow_mut().push(*read))
         };
         let mut evaluation = evaluate_check(query, now, subject, find_result);
+        let documents = evaluation.chain.list_documents();
+        if documents.map(|it| size_of_val(it) + count_record_bytes(it)).sum::<usize>()
+            > ACCESS_READ_BYTES
+        {
+            // Its client reads such a chain itself, within its memory budget.
+            return Progress::Decided(Evidence::default());
+        }
         let first_index = self.reads.len();
         self.reads.append(&mut evaluation.missing_reads);
         let shard_count = results.get_shard_count();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, NewParent, ObjectKey, Principal, WriteBody,
+    DocumentChange, GroupChange, Identifier, NewParent, ObjectKey, Principal, Role, WriteBody,
 };
 use freshledger_wire::ForwardedRequest;
 
@@ -193,4 +193,19 @@ fn rounds_are_spaced_only_while_the_cells_have_queues_and_calls_are_many() {
     let (distant_count, congested_count) = (count_rounds(2, 30, 30), count_rounds(2, 1, 30));
     assert!(distant_count >= 120, "{distant_count} rounds with a long round trip");
     assert!(congested_count < 100, "{congested_count} rounds with queues");
+}
+
+#[test]
+fn chain_that_exceeds_the_reservation_of_its_client_is_returned_without_records() {
+    let (mut harness, user) = (Harness::new(), find_user(1, 0));
+    let chain = Vec::from_iter((0..4).map(|index| find_document(0, index)));
+    harness.cells.write(build_grant(&chain[3], &user));
+    for pair in chain.windows(2) {
+        let groups = (0..256).map(|index| format!("group:{index:0250}").parse().unwrap());
+        let grants = groups.map(|group| DocumentChange::Grant(group, Role::Viewer));
+        let changes = grants.chain([DocumentChange::for_parent(Some(pair[1].clone()))]).collect();
+        harness.cells.write(WriteBody::Document { document: pair[0].clone(), changes });
+    }
+    let outcomes = harness.run_checks(1, &[(&chain[0], &user), (&chain[2], &user)]);
+    assert_eq!(outcomes, [Outcome::Undecided, VIEWER]);
 }

@@ -296,9 +296,10 @@ impl Harness {
 
 fn decide_check(query: &Query, results: &ResultSet) -> Outcome {
     let mut driver = CheckDriver::new(query.clone());
-    driver.record_results(std::slice::from_ref(
-        results.find_result(query.get_subject_read()).unwrap(),
-    ));
+    let Some(subject) = results.find_result(query.get_subject_read()) else {
+        return Outcome::Undecided;
+    };
+    driver.record_results(std::slice::from_ref(subject));
     match driver.decide_check(results) {
         CheckStep::Decided(result) => Outcome::Decided(result.decision),
         _ => Outcome::Undecided,

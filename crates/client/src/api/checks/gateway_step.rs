@@ -87,13 +87,14 @@ impl CheckCall<'_> {
         for _ in 0..unsent_indexes.len().min(CHUNK_CHECK_COUNT) {
             let check_index = unsent_indexes.pop_front().expect("the index is in range");
             let query = self.get_check(check_index).get_query();
-            let (item, read) = (CallItem::Check(query.to_item()), *query.get_subject_read());
+            // The charge of the largest document covers the whole chain that a gateway supplies.
+            let item = CallItem::Check(query.to_item());
+            let read = query.build_access_read(*query.get_subject_read().object());
             if !self.share.admits_reads(context, &[read]) {
                 unsent_indexes.push_back(check_index);
                 continue;
             }
-            let tag =
-                ItemTag { check_index, chunk, charge: self.share.compute_charge(context, &read) };
+            let tag = ItemTag { check_index, chunk, charge: ReadCharge::new(context, &read) };
             self.share.add_read(tag.charge);
             call.add_job(context.compute_shard(&read), tag, |reply| Work::Check(item, reply));
         }
