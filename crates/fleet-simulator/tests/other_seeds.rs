@@ -1,5 +1,5 @@
 //! The limits of `slow_nodes.rs` on the calibrated model and on other seeds. Some seeds miss them: see
-//! `journal/fleet-test-seeds.md`. Each test ends at the first such seed, and any other failed call fails it.
+//! `journal/fleet-test-seeds.md`. Each test ends at the first such seed, and any failed call fails it.
 
 use clap::Parser;
 use freshledger_fleet_simulator::{Config, Scenario, Summary, run_simulation};
@@ -8,23 +8,14 @@ const DELAYED_NODE_OPTIONS: &str = "--calibrated --slowdown delay";
 
 /// Lazily runs `scenario` for 24 seeds from `first_seed`, which has missed the limit before.
 fn run_seeds(scenario: Scenario, options: &str, first_seed: u64) -> impl Iterator<Item = Summary> {
-    run_seeds_with_failed_grants(scenario, options, first_seed)
-        .inspect(|summary| assert_eq!(summary.grants.failed_count, 0, "{summary:#?}"))
-}
-
-fn run_seeds_with_failed_grants(
-    scenario: Scenario,
-    options: &str,
-    first_seed: u64,
-) -> impl Iterator<Item = Summary> {
     let arguments = format!("simulator --scale 32 --warmup 6s {options}");
     let config = Config::parse_from(arguments.split_whitespace());
     (first_seed..first_seed + 24).map(move |seed| {
         let plan = scenario.build_plan(Config { seed, ..config });
         let summary = Summary::new(&plan, &run_simulation(&plan));
-        let Summary { checks, revocations, restores, retry_percent, .. } = summary;
-        let failed_counts = [checks, revocations, restores].map(|calls| calls.failed_count);
-        assert_eq!(failed_counts, [0; 3], "seed {seed}: {summary:#?}");
+        let Summary { checks, grants, revocations, restores, retry_percent, .. } = summary;
+        let failed_counts = [checks, grants, revocations, restores].map(|calls| calls.failed_count);
+        assert_eq!(failed_counts, [0; 4], "seed {seed}: {summary:#?}");
         assert!(retry_percent < config.slowdown.map_or(2.0, |_| 5.0), "seed {seed}: {summary:#?}");
         summary
     })
@@ -41,13 +32,9 @@ fn clients_of_a_delayed_node_wait_at_most_twice_as_long_as_others_on_every_seed(
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn no_grant_fails_beside_a_delayed_node_on_any_seed() {
-    for summary in
-        run_seeds_with_failed_grants(Scenario::SlowNodeZoneDown, DELAYED_NODE_OPTIONS, 16)
-    {
-        assert_eq!(summary.grants.failed_count, 0, "known issue: {:?}", summary.grants);
-    }
+fn no_call_fails_beside_a_delayed_node_on_a_seed_that_has_lost_a_grant() {
+    let summary = run_seeds(Scenario::SlowNodeZoneDown, DELAYED_NODE_OPTIONS, 16).next().unwrap();
+    assert!(summary.grants.call_count > 0, "{summary:#?}");
 }
 
 #[test]
