@@ -59,7 +59,9 @@ def write_hot_objects(cluster: Cluster) -> Iterator[None]:
     members = [{"action": "add"}, {"action": "remove"}]
     loops = [("document", "top", grants)]
     loops += [("group", f"group:all-{size}", members) for size in (100, 10_000)]
-    with start_agent(cluster.config_path, timeout="60s") as agent, ThreadPoolExecutor(3) as pool:
+    # Another credential's agent has its own socket and head file.
+    config_path = cluster.directory / "admin.toml"
+    with start_agent(config_path, timeout="60s") as agent, ThreadPoolExecutor(3) as pool:
         started_at, futures = time.monotonic(), [pool.submit(repeat_writes, *it) for it in loops]
         try:
             yield
@@ -126,7 +128,8 @@ def import_hierarchies(cluster: Cluster) -> None:
     rows += ["group:all-10000,group:level-2"]
     rows += [f"group:level-{GROUP_LEVEL_COUNT_MAX},user:deep-{it}" for it in sample]
     import_rows(cluster, "group,principal", rows)
-    rows = ["depth-1,top", *(f"depth-{it + 1},depth-{it}" for it in range(1, ANCESTOR_COUNT_MAX - 1))]
+    rows = ["depth-1,top"]
+    rows += [f"depth-{it + 1},depth-{it}" for it in range(1, ANCESTOR_COUNT_MAX - 1)]
     rows += [f"deep-{it},depth-{ANCESTOR_COUNT_MAX - 1}" for it in sample]
     import_rows(cluster, "document,parent", rows)
     import_rows(cluster, "document,principal,role", ["depth-1,group:all-10000,viewer"])

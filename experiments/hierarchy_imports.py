@@ -27,7 +27,8 @@ def measure_import(cluster: Cluster, name: str, header: str, rows: Iterable[str]
     started_at, cpu_seconds = time.monotonic(), read_cpu_seconds(process_ids)
     options = ["--since", str(cursor_path)] if name == "moves" else []
     run_program("import", path, "--config", cluster.config_path, "--timeout", "60s", *options)
-    seconds, cpu_seconds = time.monotonic() - started_at, read_cpu_seconds(process_ids) - cpu_seconds
+    seconds = time.monotonic() - started_at
+    cpu_seconds = read_cpu_seconds(process_ids) - cpu_seconds
     print(f"{name}: {seconds:.2f} s, {cpu_seconds:.2f} CPU s", flush=True)
 
 
