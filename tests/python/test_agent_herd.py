@@ -13,7 +13,8 @@ CLIENT_COUNT = 12
 
 def test_herd_of_agents_restores_with_a_zone_down_and_leaves_nothing() -> None:
     arguments = (
-        f"herd --interface agent --clients {CLIENT_COUNT} --arrival-window 1s --nodes 5 --shards 4 "
+        f"herd --interface agent --clients {CLIENT_COUNT} --arrival-window 1s --nodes 10 "
+        "--shards 4 "
         "--records 5000 --write-rate 100 --group-share 0.3 --warmup 0s --timeout 120s "
         "--processes 2 --json"
     )

@@ -16,6 +16,7 @@ use freshledger_wire::schedule::{Class, EstimateCost, HEAD_COST, ITEM_COST, LIST
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::dependent_proofs::DependentProofs;
 use crate::relay::Relay;
 use crate::{CallTrace, Error};
 
@@ -86,6 +87,8 @@ pub(crate) struct ShardResults {
     pub(crate) reads: Vec<ProvenRead>,
     pub(crate) writes: Vec<Option<WriteReceipt>>,
     pub(crate) leaves: Vec<ProvenLeaf>,
+    /// Those of the whole response, if the job has reads.
+    pub(crate) dependents: Option<Arc<DependentProofs>>,
 }
 
 /// A node's unverified prediction of the group reads that the request with `nonce` leads to.

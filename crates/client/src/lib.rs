@@ -14,6 +14,7 @@ mod config;
 mod credential;
 mod credential_reload;
 mod deletion_policy;
+mod dependent_proofs;
 mod duration;
 pub mod engine;
 mod error;

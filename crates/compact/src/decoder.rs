@@ -15,8 +15,9 @@ use super::primitives::Reader;
 use super::reads::ReadReader;
 use super::state_proof::read_state_proof;
 use super::{
-    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, Dictionary, HeadEncoding,
-    OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
+    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, DEPENDENT_PROOFS_TAG,
+    Dictionary, HeadEncoding, OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG,
+    TIMED_COUNT_OFFSET,
 };
 use freshledger_protocol::call::{CallPart, CheckItem, ShardProof};
 use freshledger_protocol::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
@@ -113,6 +114,10 @@ impl ResponseDecoder {
         let (id, tag) = match reader.read_value()? {
             (id, STATE_PROOFS_TAG) => return self.read_state_proofs(reader, id),
             (id, CALL_PART_TAG) => return self.read_call_part(reader, id, find_checks(id)),
+            (id, DEPENDENT_PROOFS_TAG) => {
+                let proofs = self.read_shard_proofs(reader, Some(&[]), RESPONSE_BYTES_MAX)?;
+                return Ok(ResponseFrame::new(id, Response::DependentProofs(proofs)));
+            }
             (id, tag @ (COMPACT_TAG | RELATIVE_TAG)) => (id, tag),
             _ => return decode(payload),
         };
@@ -176,25 +181,37 @@ impl ResponseDecoder {
             proof_bytes_max: RESPONSE_BYTES_MAX,
         };
         let heads = (0..reader.read_varint::<u8>()?).map(|_| self.read_certified(reader, context));
-        let (heads, mut ids) = (heads.collect::<Result<_, _>>()?, Vec::new());
-        let mut part = CallPart { round, heads, decided, refused, ..CallPart::default() };
-        for _ in 0..reader.read_varint::<u8>()? {
-            let (shard, bytes_max) = (reader.read_value()?, context.proof_bytes_max);
+        let heads = heads.collect::<Result<_, _>>()?;
+        let proofs = self.read_shard_proofs(reader, checks, context.proof_bytes_max)?;
+        let part = CallPart { round, heads, proofs, decided, refused, ..CallPart::default() };
+        Ok(ResponseFrame { id, response: Response::CallPart(Box::new(part)), credit })
+    }
+
+    /// Reads the proofs that end a frame, which may expand to `bytes_max`.
+    fn read_shard_proofs<'a>(
+        &mut self,
+        reader: &mut Reader<'a>,
+        checks: Option<&'a [CheckItem]>,
+        mut bytes_max: usize,
+    ) -> Result<Vec<ShardProof>, DecodeError> {
+        let (count, mut ids) = (reader.read_varint::<u8>()?, Vec::new());
+        let mut proofs = Vec::with_capacity(count.into());
+        for _ in 0..count {
+            let shard = reader.read_value()?;
             let state_proof =
                 read_state_proof(reader, &mut self.cache, bytes_max, |id| ids.push(id))?;
-            context.proof_bytes_max = bytes_max.saturating_sub(state_proof.len());
+            bytes_max = bytes_max.saturating_sub(state_proof.len());
             let (reads, hints) = Default::default();
-            part.proofs.push(ShardProof { shard, reads, state_proof, hints });
+            proofs.push(ShardProof { shard, reads, state_proof, hints });
         }
         let mut read_reader = ReadReader::new(checks, ids);
-        for proof in &mut part.proofs {
+        for proof in &mut proofs {
             proof.reads = read_reader.read_reads(reader)?;
         }
         if read_reader.lacks_checks {
-            part.proofs.clear();
+            proofs.clear();
         }
-        decode::<()>(reader.0)?;
-        Ok(ResponseFrame { id, response: Response::CallPart(Box::new(part)), credit })
+        decode::<()>(reader.0).map(|()| proofs)
     }
 
     fn read_state_proofs(

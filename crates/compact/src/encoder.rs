@@ -14,10 +14,10 @@ use super::primitives::Writer;
 use super::reads::ReadWriter;
 use super::state_proof::{may_prove_parent, write_state_proof};
 use super::{
-    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, HeadEncoding, OMITTED_ROOT,
-    PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
+    ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, DEPENDENT_PROOFS_TAG,
+    HeadEncoding, OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
-use freshledger_protocol::call::{CallPart, ShardProof};
+use freshledger_protocol::call::{CallPart, CheckDigests, ShardProof};
 use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer};
 use freshledger_protocol::{Certificate, Head, ShardId, encode};
 
@@ -59,6 +59,13 @@ impl ResponseEncoder {
     pub fn encode_frame(&mut self, frame: &ResponseFrame) -> Vec<u8> {
         let (id, credit) = match (frame.credit, &frame.response) {
             (Some(credit), Response::Certified(_) | Response::CallPart(_)) => (frame.id, credit),
+            (None, Response::DependentProofs(proofs)) => {
+                let mut writer =
+                    Writer(Vec::with_capacity(borsh::object_length(frame).unwrap_or(0)));
+                writer.write_value(&(frame.id, DEPENDENT_PROOFS_TAG));
+                self.write_shard_proofs(&mut writer, proofs, &[]);
+                return writer.0;
+            }
             _ => return self.encode_ancestor_proofs(frame).unwrap_or_else(|| encode(frame)),
         };
         let writer = &mut Writer(Vec::with_capacity(borsh::object_length(frame).unwrap_or(0)));
@@ -98,6 +105,15 @@ impl ResponseEncoder {
         decided.iter().for_each(|index| writer.write_varint(*index));
         writer.write_varint(heads.len() as u64);
         heads.iter().for_each(|response| self.write_certified(writer, response));
+        self.write_shard_proofs(writer, proofs, &hints.check_digests);
+    }
+
+    fn write_shard_proofs(
+        &mut self,
+        writer: &mut Writer,
+        proofs: &[ShardProof],
+        checks: &[(u32, CheckDigests)],
+    ) {
         writer.write_varint(proofs.len() as u64);
         let mut ids = Vec::new();
         for ShardProof { shard, state_proof, hints, .. } in proofs {
@@ -105,7 +121,7 @@ impl ResponseEncoder {
             let (parts, cache) = (&hints.state_proof_parts, Some(&mut self.cache));
             write_state_proof(writer, state_proof, parts, cache, |id| ids.push(id));
         }
-        let mut read_writer = ReadWriter::new(&hints.check_digests, &ids);
+        let mut read_writer = ReadWriter::new(checks, &ids);
         proofs.iter().for_each(|proof| read_writer.write_reads(writer, &proof.reads));
     }
 

@@ -32,7 +32,6 @@ pub use self::extension::{
 };
 pub use self::leaves::locate_writes;
 pub use self::primitives::{Reader, Writer};
-pub use self::state_proof::may_prove_parent;
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
 use freshledger_protocol::{ABSENT_HEAD_HASH, Head, ShardId, ShardMask, UnixTime};
 
@@ -44,6 +43,8 @@ const RELATIVE_TAG: u8 = u8::MAX - 1;
 const STATE_PROOFS_TAG: u8 = u8::MAX - 2;
 /// Marks a part of a call. Its heads are encoded as after [`COMPACT_TAG`].
 const CALL_PART_TAG: u8 = u8::MAX - 3;
+/// Marks the proofs of dependent reads.
+const DEPENDENT_PROOFS_TAG: u8 = u8::MAX - 4;
 /// Is added to the number of a certificate's signatures if each has a time.
 const TIMED_COUNT_OFFSET: u64 = 256;
 

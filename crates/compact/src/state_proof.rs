@@ -134,7 +134,7 @@ fn parse_value(input: &[u8]) -> Option<&[u8]> {
 }
 
 /// Returns `false` if no value among the `parts` of `proof` is a header with a parent. It decodes none.
-pub fn may_prove_parent(proof: &[u8], parts: &[ProofPart]) -> bool {
+pub(super) fn may_prove_parent(proof: &[u8], parts: &[ProofPart]) -> bool {
     let has_parent = |value: &[u8]| {
         value
             .get(HEADER_BYTES)

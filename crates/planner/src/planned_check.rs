@@ -94,9 +94,21 @@ impl PlannedCheck {
     }
 
     /// Lists the reads of ancestors, memberships and the account that are missing from `results`,
-    /// which answer [`Self::reads`].
-    pub fn list_dependent_reads(&self, results: &[ProvenRead]) -> Vec<Read> {
-        let mut reads = self.list_missing_reads(results, &ResultSet::default());
+    /// which answer [`Self::reads`], and from `shared_results`.
+    pub fn list_dependent_reads(
+        &self,
+        results: &[ProvenRead],
+        shared_results: &ResultSet,
+    ) -> Vec<Read> {
+        // Most documents lead to no further read, which needs no evaluation to see.
+        if let [subject, _account] = results
+            && matches!(subject.read(), Read::Access { .. })
+            && subject.header().is_none_or(|it| it.parent.is_none() && !it.has_blocks())
+            && subject.entries().iter().all(|it| !matches!(it.principal, Principal::Group(_)))
+        {
+            return Vec::new();
+        }
+        let mut reads = self.list_missing_reads(results, shared_results);
         reads.retain(|read| !matches!(read, Read::Time { .. }));
         reads
     }

@@ -23,6 +23,8 @@ pub struct EncodingHints {
     pub write_locations: Vec<Option<WriteLocation>>,
     /// The answer's part of a `Response::AncestorHints`.
     pub ancestor_chains: Vec<Vec<ObjectKey>>,
+    /// The proven documents that have a parent or an indirect grant, in ascending order.
+    pub linked_documents: Vec<ObjectKey>,
     /// The answer's part of a `Response::Links`.
     pub links: Vec<crate::call::LogLink>,
     /// The index and the digests of each check that a part decides.

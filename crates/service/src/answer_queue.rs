@@ -12,10 +12,13 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::{LeafReader, ReadError, prove_prefix};
 use freshledger_merkle::state::PageAccess;
-use freshledger_protocol::call::LogLink;
+use freshledger_protocol::call::{LogLink, ShardProof};
 use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest};
 use freshledger_protocol::{ObjectKey, ShardId, ShardMask};
-use freshledger_replica::prover::{ProveError, build_response, prefetch_for_proofs, prove_shard};
+use freshledger_replica::prover::{
+    ProveError, ProvenShard, build_response, prefetch_for_proofs, prove_dependent_reads,
+    prove_shard,
+};
 use freshledger_replica::{CertifiedRound, RequestHandle, ShardVersion};
 use freshledger_wire::{ProofParts, Response};
 
@@ -84,17 +87,28 @@ pub(crate) struct BuiltResponse {
     pub(crate) response: Response,
     pub(crate) ancestor_chains: Vec<Vec<ObjectKey>>,
     pub(crate) links: Vec<LogLink>,
+    pub(crate) dependent_proofs: Vec<ShardProof>,
 }
 
 /// The result of an [`AnswerJob`].
 pub type Answer = Result<ShardAnswer, Refusal>;
 
+/// The certificate of a batch.
+pub(crate) struct BatchRound {
+    pub(crate) round: Arc<CertifiedRound>,
+    pub(crate) nonce_index: u32,
+    /// Whether the request gets a [`Response::DependentProofs`].
+    pub(crate) follows_reads: bool,
+}
+
 /// The unsent answers of one request under one certificate.
 struct Batch {
     id: BatchId,
     handle: RequestHandle,
-    /// With the index of the nonce. `None` for a follow-up, which gets only state proofs.
-    round: Option<(Arc<CertifiedRound>, u32)>,
+    /// `None` for a follow-up, which gets only state proofs.
+    round: Option<BatchRound>,
+    /// The jobs of `answers` by shard, if the round follows reads. Otherwise it is empty.
+    answered_jobs: Vec<Option<AnswerJob>>,
     unsent_shards: ShardMask,
     unstarted: VecDeque<AnswerJob>,
     disk_jobs: Vec<AnswerJob>,
@@ -113,7 +127,11 @@ struct Batch {
 
 impl Batch {
     /// Returns the answer's length.
-    fn add_answer(&mut self, shard: ShardId, answer: Answer) -> usize {
+    fn add_answer(&mut self, job: AnswerJob, answer: Answer) -> usize {
+        let shard = job.request.shard;
+        if let Some(slot) = self.answered_jobs.get_mut(shard.index()) {
+            *slot = Some(job);
+        }
         let answer_bytes = answer.as_ref().map_or(0, count_answer_bytes);
         match answer {
             Ok(answer) => self.answers.push(answer),
@@ -143,7 +161,7 @@ impl Batch {
     }
 
     fn build_response(&self, answers: Vec<ShardAnswer>) -> Response {
-        let Some((round, nonce_index)) = &self.round else {
+        let Some(BatchRound { round, nonce_index, .. }) = &self.round else {
             let (proofs, parts) = (answers.into_iter())
                 .map(|it| ((it.head.shard, it.state_proof), it.hints.state_proof_parts))
                 .unzip();
@@ -152,8 +170,24 @@ impl Batch {
         Response::Certified(build_response(round, *nonce_index, answers))
     }
 
+    fn prove_dependents(&self, answers: &[ShardAnswer]) -> Vec<ShardProof> {
+        if self.answered_jobs.is_empty() {
+            return Vec::new();
+        }
+        let mut shards = Vec::from_iter(self.answered_jobs.iter().map(|_| None));
+        for ShardAnswer { head, hints, .. } in answers {
+            let job = self.answered_jobs[head.shard.index()].as_ref();
+            shards[head.shard.index()] = job.map(|job| ProvenShard {
+                reads: &job.request.reads,
+                linked_documents: &hints.linked_documents,
+                version: &job.version,
+            });
+        }
+        prove_dependent_reads(&shards)
+    }
+
     fn take_response(&mut self, is_urgent: bool) -> Option<BuiltResponse> {
-        let (mut ancestor_chains, mut links) = (Vec::new(), Vec::new());
+        let (mut ancestor_chains, mut links, mut dependent_proofs) = Default::default();
         let is_complete = self.answers.len() == self.unsent_shards.len();
         let (shards, response) = if let Some((shard, refusal)) = self.refusals.pop() {
             (shard.into(), Response::Refused(shard.into(), refusal))
@@ -162,9 +196,10 @@ impl Batch {
         {
             let mut answers = self.take_answers();
             for ShardAnswer { hints, .. } in &mut answers {
-                ancestor_chains.append(&mut hints.ancestor_chains);
-                links.append(&mut hints.links);
+                Vec::append(&mut ancestor_chains, &mut hints.ancestor_chains);
+                Vec::append(&mut links, &mut hints.links);
             }
+            dependent_proofs = self.prove_dependents(&answers);
             let shards = answers.iter().map(|answer| answer.head.shard).collect();
             (shards, self.build_response(answers))
         } else {
@@ -172,7 +207,7 @@ impl Batch {
         };
         self.unsent_shards = self.unsent_shards - shards;
         self.reservations.retain(|(shard, _)| !shards.contains(*shard));
-        Some(BuiltResponse { shards, response, ancestor_chains, links })
+        Some(BuiltResponse { shards, response, ancestor_chains, links, dependent_proofs })
     }
 
     /// Removes the answers that fit in one response.
@@ -232,15 +267,18 @@ impl AnswerQueue {
         &mut self,
         now: Instant,
         handle: RequestHandle,
-        round: Option<(Arc<CertifiedRound>, u32)>,
+        round: Option<BatchRound>,
         jobs: Vec<AnswerJob>,
         repeat_count: u32,
     ) {
         self.last_id += 1;
+        let follows_reads = round.as_ref().is_some_and(|round| round.follows_reads);
+        let slot_count = if follows_reads { self.newest_sizes.len() } else { 0 };
         self.batches.extend((!jobs.is_empty()).then(|| Batch {
             id: BatchId(self.last_id),
             handle,
             round,
+            answered_jobs: vec![None; slot_count],
             unsent_shards: jobs.iter().map(|job| job.request.shard).collect(),
             answers: Vec::with_capacity(jobs.len()),
             unstarted: jobs.into(),
@@ -269,7 +307,7 @@ impl AnswerQueue {
         let job = batch.disk_jobs.extract_if(.., |job| job.request.shard == shard).next()?;
         self.disk_leaf_count -= usize::from(job.request.leaf_read.is_some());
         if answer.is_err() || !batch.overtaken_shards.contains(shard) {
-            let answer_bytes = batch.add_answer(shard, answer);
+            let answer_bytes = batch.add_answer(job, answer);
             batch.reservations.push((shard, reserve_memory(batch.handle, answer_bytes)));
             self.built_bytes += answer_bytes;
             return None;
@@ -363,7 +401,7 @@ impl AnswerQueue {
             prefetched_count -= 1;
             let job = batch.unstarted.pop_front().expect("it has a front");
             match start_job(batch.handle, batch.id, &job, batch.overtaken_shards.contains(shard)) {
-                Some(answer) => self.built_bytes += batch.add_answer(shard, answer),
+                Some(answer) => self.built_bytes += batch.add_answer(job, answer),
                 None => {
                     self.disk_leaf_count += usize::from(is_leaf_read);
                     batch.disk_jobs.push(job);

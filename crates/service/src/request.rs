@@ -162,6 +162,15 @@ impl Work {
             || (!self.is_call() && reads.any(|read| matches!(read, Read::Access { .. })))
     }
 
+    /// Returns whether this asks for many documents, and for the head of every shard that their checks
+    /// can depend on.
+    pub(crate) fn is_self_contained(&self, shard_count: u8) -> bool {
+        let reads = self.list_shard_requests().flat_map(|request| &request.reads);
+        let mut documents = reads.filter(|read| matches!(read, Read::Access { .. }));
+        matches!(self, Self::Certified { shards, .. } if shards.len() == usize::from(shard_count))
+            && documents.nth(freshledger_wire::FOLLOWED_DOCUMENTS_MIN - 1).is_some()
+    }
+
     pub(crate) fn may_widen(&self) -> bool {
         self.list_writes().any(|write| !write.body.is_only_narrowing())
     }

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::ProofPart;
-use freshledger_protocol::call::{Call, CallKind, CallPart, CheckItem, LogLink};
+use freshledger_protocol::call::{Call, CallKind, CallPart, CheckItem, LogLink, ShardProof};
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, LinkRequest, Refusal};
 use freshledger_protocol::{
     ChainLink, ChainPosition, Hash, HeadEvidence, NodeId, Nonce, ObjectKey, Read, ShardId,
@@ -20,6 +20,11 @@ pub const WIRE_VERSION: u16 = 4;
 /// The version of release 0.3.0. A node sends such a client nothing that a later version adds, and
 /// refuses it from [`FormatVersion::V4`](freshledger_protocol::FormatVersion::V4) on.
 pub const WIRE_VERSION_MIN: u16 = 3;
+
+/// See [`Response::DependentProofs`].
+pub const FOLLOWED_DOCUMENTS_MIN: usize = 16;
+/// The reads of one [`Response::DependentProofs`].
+pub const DEPENDENT_READS_MAX: usize = 2_048;
 
 /// The first frame of a connection. Only a refusal answers it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -223,6 +228,10 @@ pub enum Response {
     },
     /// Precedes an answer, with the links that a client of [`Request::FollowChain`] lacks.
     ChainLinks(Vec<ChainLink>),
+    /// May precede a [`Self::Certified`], if its request names every shard of the cluster and has
+    /// [`FOLLOWED_DOCUMENTS_MIN`] or more [`Read::Access`]. It proves their ancestors and memberships at
+    /// that response's heads. Such a request gets no hints.
+    DependentProofs(Vec<ShardProof>),
 }
 
 /// The reason of a [`Refusal::Storage`] that every node of the cell gives for the same writes.

@@ -14,9 +14,9 @@ mod status;
 mod voucher;
 
 pub use frames::{
-    Declaration, FULL_CELL_REASON, FollowUpRequest, Forwarded, ForwardedRequest, Hello, ProofParts,
-    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
-    encode_certified_frame,
+    DEPENDENT_READS_MAX, Declaration, FOLLOWED_DOCUMENTS_MIN, FULL_CELL_REASON, FollowUpRequest,
+    Forwarded, ForwardedRequest, Hello, ProofParts, Request, RequestFrame, Response, ResponseFrame,
+    WIRE_VERSION, WIRE_VERSION_MIN, encode_certified_frame,
 };
 pub use greeting::Greeting;
 pub use learners::{

@@ -24,6 +24,7 @@ mod clocks;
 mod cluster;
 mod copied_directory;
 mod credentials;
+mod dependent_proofs;
 mod deploy;
 mod disk_space;
 mod durable_changes;

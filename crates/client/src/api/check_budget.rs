@@ -346,7 +346,7 @@ impl Drop for BudgetShare<'_> {
 }
 
 /// Estimates the memory of `record`.
-pub(super) fn estimate_record_bytes(record: &ProvenRead) -> usize {
+pub(crate) fn estimate_record_bytes(record: &ProvenRead) -> usize {
     RESULT_BYTES + count_record_bytes(record)
 }
 

@@ -39,6 +39,7 @@ mod write_retries;
 mod write_times;
 mod writes;
 
+pub(crate) use self::check_budget::estimate_record_bytes;
 pub use backfill::{Backfill, BackfillPosition, GroupPage};
 pub use chain_reads::AncestorHeaders;
 pub use check_budget::{BudgetedClient, CheckBudget};

@@ -58,6 +58,10 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
         self.unsent.push((shard, read, tag));
     }
 
+    pub(super) fn list_unsent_shards(&self) -> ShardMask {
+        self.unsent.iter().map(|(shard, ..)| *shard).collect()
+    }
+
     /// Returns the tags and results of some submitted reads of one shard, or `None` if none is left.
     pub(super) async fn receive_reads(
         &mut self,

@@ -108,19 +108,19 @@ impl<'a> Restore<'a> {
         follow_ups: &FollowUps<'_>,
     ) -> bool {
         let IncompleteCheck { check_index, results, dependent_reads } = incomplete;
-        let (check, first_count) = (self.checks.get_check(*check_index), results.len());
+        let first_count = results.len();
         let mut may_need_reads = true;
         while std::mem::take(&mut may_need_reads) {
             for result in dependent_reads.iter().filter_map(|read| follow_ups.find_result(read)) {
                 // Only the membership of a group without subgroups leads to no further read.
                 may_need_reads |= !matches!(result.read(), Read::Entry { .. })
                     || result.header().is_some_and(|it| it.has_subgroups());
-                check.add_dependent_read(*result.read());
+                self.checks.get_check(*check_index).add_dependent_read(*result.read());
                 results.push(result.clone());
             }
             dependent_reads.retain(|read| follow_ups.find_result(read).is_none());
             if may_need_reads {
-                *dependent_reads = check.list_dependent_reads(results);
+                *dependent_reads = self.checks.list_dependent_reads(*check_index, results);
             }
         }
         let record_bytes: usize = results[first_count..].iter().map(estimate_record_bytes).sum();
@@ -139,11 +139,9 @@ impl<'a> Restore<'a> {
         let (checks, mut incomplete_checks) = (&mut self.checks, Vec::new());
         while let Some((tags, result)) = checks.reads.call.receive_result_until(hold_deadline).await
         {
-            let reads = result.map(|results| results.reads);
             checks
-                .record_reads(tags, reads, |call, check_index, results| {
-                    let dependent_reads =
-                        call.get_check(check_index).list_dependent_reads(&results);
+                .record_reads(tags, result, |call, check_index, results| {
+                    let dependent_reads = call.list_dependent_reads(check_index, &results);
                     match dependent_reads.is_empty() {
                         true => call.finish_step(check_index, &results),
                         false => incomplete_checks.push(IncompleteCheck {

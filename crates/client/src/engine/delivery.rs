@@ -23,6 +23,7 @@ use super::requests::SentRequest;
 use super::timers::Timer;
 use super::tuning::BACKGROUND_TIMEOUT;
 use crate::Unavailable;
+use crate::dependent_proofs::DependentProofs;
 use crate::job::{Inbox, Job, Reply, ShardResults, Work};
 use crate::state::ClientState;
 
@@ -112,6 +113,7 @@ struct Recipient {
     jobs: SmallVec<[Job; 1]>,
     /// The whole response, for a [`Work::Record`].
     recorded: Option<Box<CertifiedResponse>>,
+    dependents: Option<Arc<DependentProofs>>,
 }
 
 /// A job that fetches a proof for the sequencer.
@@ -136,7 +138,7 @@ impl Deliveries {
         response: VerifiedResponse,
     ) {
         let VerifiedResponse {
-            request: SentRequest { node, sent_at, mut jobs, call, .. },
+            request: SentRequest { node, sent_at, mut jobs, call, dependent_proofs, .. },
             answers,
             mut recorded,
             remaining_proofs,
@@ -156,6 +158,10 @@ impl Deliveries {
             }
         };
         let is_direct = call.is_none();
+        let has_reads =
+            |job: &&Job| matches!(&job.work, Work::Certify(it, _) if !it.reads.is_empty());
+        let dependents =
+            DependentProofs::new(dependent_proofs, jobs.iter().filter(has_reads).count());
         let part = call.filter(|call| call.has_checks()).map(|call| {
             let jobs = std::mem::take(&mut jobs);
             self.parts.add_part(node, call, jobs, answers.len(), remaining_proofs)
@@ -173,6 +179,7 @@ impl Deliveries {
                 part,
                 jobs,
                 recorded: recorded.take(),
+                dependents: dependents.clone(),
             };
             self.sequencer.handle_answer(
                 &mut context.state.trust.lock().tracker,
@@ -262,7 +269,8 @@ impl Deliveries {
 }
 
 fn deliver_answer(context: &mut Context, recipient: Recipient, answer: CertifiedAnswer) {
-    let Recipient { jobs, mut recorded, .. } = recipient;
+    let Recipient { jobs, mut recorded, dependents, .. } = recipient;
+    dependents.iter().for_each(|proofs| proofs.record_answer(&answer));
     let head = answer.head().clone();
     let state = jobs.iter().any(|job| job.class == Class::Restore).then(|| answer.to_state());
     let mut results = answer.into_results();
@@ -274,6 +282,7 @@ fn deliver_answer(context: &mut Context, recipient: Recipient, answer: Certified
                 reads: take_last(&mut results.reads, request.reads.len()),
                 writes: take_last(&mut results.writes, request.writes.len()),
                 leaves: std::mem::take(&mut results.leaves),
+                dependents: dependents.as_ref().filter(|_| !request.reads.is_empty()).cloned(),
             }),
             Work::Record(_, reply) => {
                 recorded.take().and_then(|response| reply.send_result(*response))

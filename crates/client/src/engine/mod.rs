@@ -249,8 +249,10 @@ impl Engine {
         }
         let is_notice = matches!(frame.response, Response::Pending);
         // Hints need no quorum and end no wait, so an earlier notice stays in force.
-        let is_hint =
-            matches!(frame.response, Response::GroupHints(_) | Response::AncestorHints(_));
+        let is_hint = matches!(
+            frame.response,
+            Response::GroupHints(_) | Response::AncestorHints(_) | Response::DependentProofs(_)
+        );
         let is_pong = matches!(frame.response, Response::MemberState { is_down: false });
         let unverified = handle_response(context, cell, node, frame);
         if let Some(connection) = cell.pool.find_connection(node).filter(|_| !is_hint) {
@@ -401,15 +403,16 @@ fn queue_moved_jobs(context: &mut Context, cells: &mut [CellClient]) -> bool {
     has_jobs
 }
 
-fn handle_response(
+/// Acts on a `response` that concerns the whole connection or its watch.
+fn handle_connection_response(
     context: &mut Context,
     cell: &mut CellClient,
     node: NodeId,
-    frame: ResponseFrame,
-) -> Option<UnverifiedResponse> {
-    let ResponseFrame { id, response, credit } = frame;
+    id: u64,
+    response: &Response,
+) {
     let watched_member = cell.pool.find_watched_member(node, id);
-    match (&response, watched_member) {
+    match (response, watched_member) {
         // A client that may not have a spare keeps the connection whose node answers.
         (Response::Refused(..), Some(member)) if cell.pool.is_suspected(member, context.now) => {
             cell.close_connection(context, member, Unavailable::SilentNode(member).into());
@@ -435,6 +438,16 @@ fn handle_response(
         }
         _ => {}
     }
+}
+
+fn handle_response(
+    context: &mut Context,
+    cell: &mut CellClient,
+    node: NodeId,
+    frame: ResponseFrame,
+) -> Option<UnverifiedResponse> {
+    let ResponseFrame { id, response, credit } = frame;
+    handle_connection_response(context, cell, node, id, &response);
     let class = cell.requests.find_class(node, id)?;
     cell.credits[class] = credit.map_or(cell.credits[class], |credit| credit.max(1) as usize);
     cell.requests.usage[class].count_since_credit = 0;
@@ -451,6 +464,10 @@ fn handle_response(
         }
         Response::AncestorHints(chains) => {
             context.state.parent_hints.record_chains(&chains);
+            return None;
+        }
+        Response::DependentProofs(proofs) => {
+            cell.requests.find_request(node, id)?.dependent_proofs = proofs;
             return None;
         }
         Response::CallPart(mut part) if cell.requests.find_request(node, id)?.call.is_some() => {

@@ -103,8 +103,8 @@ impl Part {
                 }
                 Work::Certify(_, reply) if let Some(state) = state() => {
                     let (head, state) = (state.head().clone(), None);
-                    let (reads, writes, leaves) = Default::default();
-                    let results = ShardResults { head, state, reads, writes, leaves };
+                    let (reads, writes, leaves, dependents) = Default::default();
+                    let results = ShardResults { head, state, reads, writes, leaves, dependents };
                     context.wakers.extend(reply.send_result(results));
                 }
                 _ => {

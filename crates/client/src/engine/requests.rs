@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::call::CheckItem;
+use freshledger_protocol::call::{CheckItem, ShardProof};
 use freshledger_protocol::wire::CertifiedRequest;
 use freshledger_protocol::{NodeId, Nonce, ShardId, ShardMask, encode};
 use freshledger_verifier::PendingRequest;
@@ -35,6 +35,8 @@ pub(super) struct SentRequest {
     /// How long it may take, by the latencies before it was sent.
     pub(super) hedge_delay: Option<Duration>,
     pub(super) traces: RequestTraces,
+    /// Those that precede its next certified response.
+    pub(super) dependent_proofs: Vec<ShardProof>,
 }
 
 impl SentRequest {
@@ -50,7 +52,8 @@ impl SentRequest {
         usage.cost -= if self.is_stalled { 0 } else { sum_costs(&jobs) };
         let (pending, call, traces) =
             (self.pending.clone(), self.call.clone(), self.traces.clone());
-        Self { jobs, pending, call, traces, ..*self }
+        let dependent_proofs = std::mem::take(&mut self.dependent_proofs);
+        Self { jobs, pending, call, traces, dependent_proofs, ..*self }
     }
 
     pub(super) fn is_first_attempt(&self) -> bool {
@@ -194,6 +197,7 @@ impl SentRequests {
                 sent_at,
                 hedge_delay,
                 traces,
+                dependent_proofs: Vec::new(),
             },
         );
     }

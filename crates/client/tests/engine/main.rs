@@ -8,6 +8,7 @@ mod caller_checks;
 mod clock_faults;
 mod connections;
 mod credits;
+mod dependent_proofs;
 mod failover;
 mod final_deletions;
 mod gateways;

@@ -9,11 +9,11 @@ use crate::harness::{Harness, NodeState, Received, TIMEOUT_MS};
 use crate::ledger::{build_id, derive_node_key};
 use crate::runtime::CallResult;
 
-fn find_id(shard: u8, compute_key: fn(&Identifier) -> ObjectKey) -> Identifier {
+pub(crate) fn find_id(shard: u8, compute_key: fn(&Identifier) -> ObjectKey) -> Identifier {
     (0..).map(build_id).find(|id| compute_key(id).compute_shard(3) == ShardId(shard)).unwrap()
 }
 
-fn find_user() -> Principal {
+pub(crate) fn find_user() -> Principal {
     Principal::User(find_id(1, |id| ObjectKey::for_account(&Principal::User(id.clone()))))
 }
 

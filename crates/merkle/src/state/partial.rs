@@ -89,7 +89,7 @@ impl PartialTree {
             return Some(Default::default());
         }
         let root = PartialNode { nodes: &self.nodes, id: self.root };
-        prove_from_root(root, &self.root_hash, queries, PageAccess::CachedOnly).ok()
+        prove_from_root(root, &self.root_hash, queries, PageAccess::CachedOnly, &mut |_, _| {}).ok()
     }
 
     /// Returns the bytes that the tree has allocated.

@@ -15,6 +15,8 @@ use crate::Hash;
 /// Initial capacity of a proof. A check is three queries and needs under 1 KiB.
 const CAPACITY_BYTES_PER_QUERY: usize = 400;
 
+type RecordVisitor<'a> = dyn FnMut(&Key, &[u8]) + 'a;
+
 impl StateTree {
     /// Returns the proof of all `queries`, for [`verify_proof`](super::verify_proof). Their order,
     /// duplicates and overlaps do not enlarge it. For several objects, call
@@ -29,11 +31,21 @@ impl StateTree {
         queries: &[Query],
         access: PageAccess,
     ) -> Result<(Vec<u8>, Vec<ProofPart>), PageError> {
+        self.prove_and_visit(queries, access, &mut |_, _| {})
+    }
+
+    /// Like [`Self::prove_with_parts`], and passes each record of the result to `visitor`, in key order.
+    pub fn prove_and_visit(
+        &self,
+        queries: &[Query],
+        access: PageAccess,
+        visitor: &mut RecordVisitor<'_>,
+    ) -> Result<(Vec<u8>, Vec<ProofPart>), PageError> {
         let Some(root) = &self.root_node else { return Ok((Vec::new(), Vec::new())) };
         if access == PageAccess::Load {
             self.read_ahead_pages(queries.iter().map(|query| query.first));
         }
-        prove_from_root(root, &self.root_hash, queries, access)
+        prove_from_root(root, &self.root_hash, queries, access, visitor)
     }
 }
 
@@ -43,13 +55,14 @@ pub(super) fn prove_from_root(
     root_hash: &Hash,
     queries: &[Query],
     access: PageAccess,
+    visitor: &mut RecordVisitor<'_>,
 ) -> Result<(Vec<u8>, Vec<ProofPart>), PageError> {
     let (tracker, active) = QueryTracker::new(queries);
     if active.is_empty() {
         return Ok((root_hash.to_vec(), Vec::new()));
     }
     let writer = ProofWriter::with_capacity(CAPACITY_BYTES_PER_QUERY * queries.len());
-    let mut prover = Prover { tracker, writer, access };
+    let mut prover = Prover { tracker, writer, access, visitor };
     prover.expand_node(root, 0, active)?;
     Ok(prover.writer.finish())
 }
@@ -59,6 +72,7 @@ pub(super) struct Prover<'a> {
     tracker: QueryTracker<'a>,
     writer: ProofWriter,
     access: PageAccess,
+    visitor: &'a mut RecordVisitor<'a>,
 }
 
 impl Prover<'_> {
@@ -70,7 +84,9 @@ impl Prover<'_> {
         predicted: &Key,
     ) {
         self.writer.write_leaf(depth, key, value, predicted);
-        self.tracker.match_leaf(active, key);
+        if self.tracker.match_leaf(active, key) {
+            (self.visitor)(key, value);
+        }
     }
 
     fn expand_node(

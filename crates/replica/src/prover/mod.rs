@@ -3,15 +3,18 @@
 //! Every proof is made for the version's own size, never for the reader's, so appends that happen
 //! meanwhile change nothing and no leaf above the certified head is revealed.
 
+mod dependents;
 mod hints;
 mod leaves;
 
-use freshledger_compact::{locate_writes, may_prove_parent};
+use freshledger_compact::locate_writes;
 use freshledger_merkle::log::{self, LeafReader, ReadError};
 use freshledger_merkle::state::{PageAccess, PageError, Query, prefetch_paths};
 use freshledger_protocol::Read;
 use freshledger_protocol::wire::{CertifiedResponse, EncodingHints, ShardAnswer, ShardRequest};
 
+pub use self::dependents::{ProvenShard, prove_dependent_reads};
+use self::hints::LinkedDocuments;
 pub use self::hints::{
     RestoreHints, append_group_hints, append_hints, list_ancestor_chains, prefetch_for_hints,
 };
@@ -54,16 +57,15 @@ pub fn prove_shard(
     let linked_size = linked_size.min(head.size);
     let consistency_proof = log::prove_prefix(reader, linked_size, head.size)?;
 
-    let queries = list_queries(&request.reads);
+    let (queries, mut linked) = (list_queries(&request.reads), LinkedDocuments::default());
     let (state_proof, state_proof_parts) = if queries.is_empty() {
         (Vec::new(), Vec::new())
     } else {
-        version.state.prove_with_parts(&queries, access)?
+        version
+            .state
+            .prove_and_visit(&queries, access, &mut |key, it| linked.add_record(key, it))?
     };
-    let ancestor_chains = match may_prove_parent(&state_proof, &state_proof_parts) {
-        true => list_ancestor_chains(&request.reads, &version.state),
-        false => Vec::new(),
-    };
+    let ancestor_chains = linked.list_chains(&request.reads, &version.state);
 
     let leaves = leaves::collect_leaves(write_leaf_indexes, request.leaf_read, head.size, reader)?;
     let leaf_indexes: Vec<u64> = leaves.iter().map(|(index, _)| *index).collect();
@@ -82,6 +84,7 @@ pub fn prove_shard(
             state_proof_parts,
             write_locations,
             ancestor_chains,
+            linked_documents: linked.documents,
             links: Vec::new(),
         },
     })

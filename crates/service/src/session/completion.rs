@@ -11,7 +11,7 @@ use freshledger_wire::schedule::{Class, EstimateCost, REQUEST_COST};
 use freshledger_wire::{Response, ResponseFrame};
 
 use super::{Action, Backend, LiveRequest, OVERLOADED, Session, Stage};
-use crate::answer_queue::{Answer, AnswerJob, BatchId, BuiltResponse, count_bytes};
+use crate::answer_queue::{Answer, AnswerJob, BatchId, BatchRound, BuiltResponse, count_bytes};
 use crate::request::{UncertifiedShard, Work};
 use crate::service::Notification;
 use crate::stages::StageTimes;
@@ -102,8 +102,8 @@ impl<Address: Clone> Session<Address> {
             false => request.class == Class::Restore,
         };
         (request.certified_at, request.core_times) = (certified_at, Some(times));
+        let LiveRequest { repeat_count, follows_reads, .. } = *request;
         let Work::Certified { nonce, ref mut shards, .. } = request.work else { return };
-        let repeat_count = request.repeat_count;
         let mut write_leaf_indexes = write_leaf_indexes.into_iter();
         let (mut jobs, mut overtaken) = (Vec::with_capacity(versions.len()), Vec::new());
         let certified =
@@ -129,7 +129,8 @@ impl<Address: Clone> Session<Address> {
             let deadline = request.deadline.filter(|_| jobs.iter().any(has_lease));
             self.retain_versions(now, nonce, deadline, &jobs);
         }
-        self.answers.push_batch(now, handle, Some((round, nonce_index)), jobs, repeat_count);
+        let round = Some(BatchRound { round, nonce_index, follows_reads });
+        self.answers.push_batch(now, handle, round, jobs, repeat_count);
         if !overtaken.is_empty() {
             self.certify_again(handle, overtaken);
         }
@@ -288,7 +289,7 @@ impl<Address: Clone> Session<Address> {
         if self.disk_job_count > 0 {
             self.disk_busy_at = Some(now);
         }
-        let (handle, BuiltResponse { shards, response, ancestor_chains, links }) =
+        let (handle, BuiltResponse { shards, response, ancestor_chains, links, dependent_proofs }) =
             self.answers.poll_response(|handle, batch, job, is_overtaken| {
                 let request = &self.requests[&handle];
                 let LiveRequest { class, certified_at, deadline, .. } = *request;
@@ -307,11 +308,11 @@ impl<Address: Clone> Session<Address> {
                 self.disk_job_count += 1;
                 None
             })?;
-        let LiveRequest { id, class, deadline, .. } = self.requests[&handle];
-        let (admission, bytes) = (
-            &self.service.admission,
-            count_bytes(&response) + links.iter().map(count_bytes).sum::<usize>(),
-        );
+        let LiveRequest { id, class, deadline, follows_reads, .. } = self.requests[&handle];
+        let admission = &self.service.admission;
+        let bytes = count_bytes(&response)
+            + links.iter().map(count_bytes).sum::<usize>()
+            + dependent_proofs.iter().map(count_bytes).sum::<usize>();
         self.unflushed.push((
             admission.in_progress.reserve(class, bytes),
             admission.response_bytes.reserve(class, bytes),
@@ -319,20 +320,23 @@ impl<Address: Clone> Session<Address> {
         // A client's restore has had its hints before the round.
         let has_hints = !ancestor_chains.is_empty()
             && deadline.is_some()
+            && !follows_reads
             && (self.is_gateway()
                 || (class != Class::Restore && matches!(response, Response::Certified(_))));
-        let frame = self.answer_shards(now, backend, handle, shards, response);
-        if !has_hints && links.is_empty() {
-            return Some(frame);
-        }
-        self.responses.push_front(frame);
+        let mut frame = self.answer_shards(now, backend, handle, shards, response);
+        let mut prepend_response = |response| {
+            self.responses
+                .push_front(std::mem::replace(&mut frame, ResponseFrame::new(id, response)))
+        };
         if has_hints {
-            let hints = Response::AncestorHints(ancestor_chains);
-            self.responses.push_front(ResponseFrame::new(id, hints));
+            prepend_response(Response::AncestorHints(ancestor_chains));
         }
         if !links.is_empty() {
-            self.responses.push_front(ResponseFrame::new(id, Response::Links(links)));
+            prepend_response(Response::Links(links));
         }
-        self.responses.pop_front()
+        if !dependent_proofs.is_empty() {
+            prepend_response(Response::DependentProofs(dependent_proofs));
+        }
+        Some(frame)
     }
 }

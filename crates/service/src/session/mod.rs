@@ -155,6 +155,8 @@ struct LiveRequest {
     core_times: Option<CoreTimes>,
     /// Whether the gateway has answered any of its items.
     has_answer: bool,
+    /// Whether it gets a [`Response::DependentProofs`] instead of hints.
+    follows_reads: bool,
     /// `None` for a request without a schedule, which gets neither credits nor notices.
     deadline: Option<Instant>,
     _memory: Reservation,
@@ -398,6 +400,11 @@ impl<Address: Clone> Session<Address> {
             class,
             unanswered_shards: work.list_uncertified_shards(),
             cost: work.estimate_cost(),
+            follows_reads: self.wire_version == WIRE_VERSION
+                && self.credential.is_some()
+                && schedule.is_some()
+                && class != Class::Bulk
+                && work.is_self_contained(self.service.config.shard_count),
             work,
             credentials,
             stage: Stage::Unadmitted,
@@ -490,7 +497,11 @@ impl<Address: Clone> Session<Address> {
         if is_call || matches!(request.work, Work::Certified { .. }) {
             self.responses.extend(take_links_frame(&mut self.chain_follower, backend, is_call));
         }
-        if request.class == Class::Restore && request.work.has_hints() && !self.is_gateway() {
+        if request.class == Class::Restore
+            && !request.follows_reads
+            && request.work.has_hints()
+            && !self.is_gateway()
+        {
             self.unhinted_handles.push_back(handle);
         }
         self.submit_work(handle);

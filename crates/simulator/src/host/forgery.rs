@@ -61,6 +61,10 @@ impl Forger {
             Response::StateProofs(proofs, _) if random.random() => {
                 std::mem::swap(&mut self.last_proof, &mut proofs[0].1);
             }
+            Response::DependentProofs(proofs) if random.random() => {
+                std::mem::swap(&mut self.last_proof, &mut proofs[0].state_proof);
+                proofs[0].hints = Default::default();
+            }
             _ => return,
         }
         environment.increment_counter(Counter::ForgedResponse);

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::Read;
-use freshledger_verifier::CheckResult;
+use freshledger_verifier::{CheckResult, ProvenRead};
 
 use super::running_check::{CheckState, ReadTag, RunningCheck};
 use super::shared_results::SharedResults;
@@ -87,6 +87,18 @@ impl<'a> CheckCall<'a> {
         &mut self.checks[check_index].unwrap_running().check
     }
 
+    /// See [`PlannedCheck::list_dependent_reads`].
+    pub(crate) fn list_dependent_reads(
+        &mut self,
+        index: usize,
+        results: &[ProvenRead],
+    ) -> Vec<Read> {
+        self.checks[index]
+            .unwrap_running()
+            .check
+            .list_dependent_reads(results, &self.shared.results)
+    }
+
     /// Lists the reads of the steps that are in progress.
     pub(crate) fn list_pending_reads(&self) -> impl Iterator<Item = &Read> {
         self.checks.iter().flat_map(|state| match state {
@@ -113,7 +125,7 @@ impl<'a> CheckCall<'a> {
                     break;
                 }
             }
-            let Some((tags, reads)) = self.reads.receive_reads().await else { break };
+            let Some((tags, reads)) = self.reads.call.receive_result().await else { break };
             self.record_reads(tags, reads, |call, index, reads| call.finish_step(index, &reads))
                 .await;
         }

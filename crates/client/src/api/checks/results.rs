@@ -9,6 +9,7 @@ use super::running_check::{CheckState, ReadTag};
 use crate::api::check_budget::{estimate_check_bytes, estimate_record_bytes};
 use crate::api::reads::JobTags;
 use crate::call::CallContext;
+use crate::job::ShardResults;
 use crate::route::is_in_hierarchy;
 use crate::{Error, Unavailable};
 
@@ -45,10 +46,13 @@ impl CheckCall<'_> {
     pub(crate) async fn record_reads(
         &mut self,
         tags: JobTags<ReadTag>,
-        results: Result<Vec<ProvenRead>, Error>,
+        results: Result<ShardResults, Error>,
         mut handle_step: impl FnMut(&mut Self, usize, Vec<ProvenRead>),
     ) {
-        let mut shared_index = None;
+        if let Ok(ShardResults { dependents: Some(dependents), .. }) = &results {
+            self.shared.add_dependents(dependents, self.checks.len(), &mut self.share);
+        }
+        let (results, mut shared_index) = (results.map(|results| results.reads), None);
         for (result_index, tag) in tags {
             let mut result =
                 results.as_ref().map(|it| it[result_index].clone()).map_err(Error::clone);

@@ -5,7 +5,10 @@
 //! the call's memory, and leaves few checks half done at a timeout. `journal/check-rounds.md` has the
 //! measurements.
 
+use freshledger_protocol::ShardMask;
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_wire::FOLLOWED_DOCUMENTS_MIN;
 use freshledger_wire::schedule::Class;
 use smallvec::smallvec;
 
@@ -13,6 +16,8 @@ use super::CheckCall;
 use super::hinted_reads::HintedReads;
 use super::running_check::{CheckState, ReadTag};
 use crate::api::check_budget::RESULT_BYTES;
+use crate::api::reads::JobTags;
+use crate::job::Work;
 
 /// The reads of the document and of the account.
 const FIRST_STEP_READS_MAX: usize = 2;
@@ -41,7 +46,27 @@ impl CheckCall<'_> {
                 self.unstarted_indexes.push_back(check_index);
             }
         }
+        let shards = self.reads.list_unsent_shards();
         self.submit_reads();
+        self.request_other_heads(shards);
+    }
+
+    /// If the first round has most `shards` of a cluster of one cell, asks for the heads of the others.
+    /// The node then adds the ancestors and memberships to its response. No step waits for those heads.
+    fn request_other_heads(&mut self, shards: ShardMask) {
+        let (context, call) = (self.reads.call.context, &mut self.reads.call);
+        if self.checks.len() < FOLLOWED_DOCUMENTS_MIN
+            || 2 * shards.len() < context.state.shard_count.into()
+            || (context.class, context.is_direct) != (Class::Read, true)
+        {
+            return;
+        }
+        if let [cell] = &context.state.get_manifest().cells[..] {
+            for shard in (cell.shards - shards).iter() {
+                let request = ShardRequest::new(shard, 0);
+                call.add_job(shard, JobTags::new(), |reply| Work::Certify(request, reply));
+            }
+        }
     }
 
     /// Turns waiting steps, and then new checks, into jobs. A new check counts with its first step

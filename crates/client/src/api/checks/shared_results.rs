@@ -5,6 +5,7 @@
 //! newer than those reads, which would cost a step.
 
 use std::collections::HashSet;
+use std::sync::{Arc, Weak};
 
 use freshledger_protocol::{EntryPosition, ObjectKey, Read};
 use freshledger_verifier::{ProvenRead, ResultSet};
@@ -12,13 +13,16 @@ use itertools::Itertools;
 
 use super::running_check::CheckState;
 use crate::api::check_budget::{BudgetShare, estimate_record_bytes};
+use crate::dependent_proofs::DependentProofs;
 
 /// Exceeds the records of the largest check. All results are dropped when they reach it.
 const SHARED_BYTES_MAX: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct SharedResults {
-    pub(super) results: ResultSet,
+    pub(super) results: Arc<ResultSet>,
+    /// The last ones whose results were added.
+    dependents: Weak<DependentProofs>,
     /// Their part of the call's held records.
     held_bytes: usize,
     /// The size of the largest, which any evaluation may visit.
@@ -42,12 +46,41 @@ impl SharedResults {
         if self.held_bytes >= SHARED_BYTES_MAX {
             self.clear_results(share);
         }
-        let (result_bytes, replaced) =
-            (estimate_shared_bytes(result), self.results.insert_result(result.clone()));
-        let byte_count =
-            self.held_bytes + result_bytes - replaced.as_ref().map_or(0, estimate_shared_bytes);
+        let (result_bytes, replaced) = (
+            estimate_shared_bytes(result),
+            Arc::make_mut(&mut self.results).insert_result(result.clone()),
+        );
+        let byte_count = (self.held_bytes + result_bytes)
+            .saturating_sub(replaced.as_ref().map_or(0, estimate_shared_bytes));
         share.set_held_bytes(&mut self.held_bytes, byte_count);
         self.largest_bytes = self.largest_bytes.max(result_bytes);
+    }
+
+    /// Adds the results of `dependents`, which have come with one job of a call of `check_count` checks.
+    pub(super) fn add_dependents(
+        &mut self,
+        dependents: &Arc<DependentProofs>,
+        check_count: usize,
+        share: &mut BudgetShare<'_>,
+    ) {
+        let verified = dependents.verify_proofs();
+        if self.dependents.as_ptr() != Arc::as_ptr(dependents) {
+            // Hundreds of single checks can share one response, so none of them copies its results.
+            if check_count < 2 || self.held_bytes == 0 || self.held_bytes >= SHARED_BYTES_MAX {
+                self.clear_results(share);
+                self.results = Arc::clone(&verified.results);
+            } else {
+                let results = Arc::make_mut(&mut self.results);
+                verified
+                    .results
+                    .list_results()
+                    .for_each(|it| _ = results.insert_result(it.clone()));
+            }
+            self.dependents = Arc::downgrade(dependents);
+            self.largest_bytes = self.largest_bytes.max(verified.largest_bytes);
+        }
+        let byte_count = self.held_bytes + verified.bytes_per_job;
+        share.set_held_bytes(&mut self.held_bytes, byte_count);
     }
 
     fn is_needed_again(&mut self, read: &Read, checks: &[CheckState]) -> bool {
