@@ -1,9 +1,9 @@
-"""Prints the servers' CPU time for a restore, a batched check and a batched write.
+"""Prints the CPU time of the servers and of the clients for restores, checks and writes.
 
 Usage: server_cpu.py FRESHLEDGER_BENCH [SCENARIO...]
 
-It needs Linux and 32 CPUs. An output line has the scenario, the microseconds of all five nodes for
-an operation, the operations/s, and the share of each kind of thread. See journal/server-cpu.md.
+It needs Linux and 32 CPUs. An output line has the scenario, the microseconds of all nodes and of the
+clients for an operation, the operations/s, and the share of each kind of thread. See journal/server-cpu.md.
 """
 
 import json
@@ -18,17 +18,23 @@ HERD = f"herd --nodes 5 --no-fault --write-rate 0 --arrival-window {DURATION_SEC
 STREAM = f"--warmup 1s --duration {DURATION_SECONDS}s"
 CHECKS = f"checks --batch 64 --concurrency 64 --clients 64 {STREAM}"
 WRITES = f"writes --batch 256 --concurrency 64 {STREAM}"
+GATEWAYS = (
+    "checks --records 1000000 --folder-share 0.9 --batch 16 --concurrency 1000 --clients 1000 "
+    f"--warmup 3s --duration {DURATION_SECONDS}s"
+)
 # The cache holds about a quarter of the pages.
 BEYOND_CACHE = "--records 2000000 --node-setting storage.cache_mib=24"
 SCENARIOS = {
     "restores": f"{HERD} --clients 4800 --records 2000000",
     "checks": f"{CHECKS} --records 1000000",
     "writes": f"{WRITES} --records 1000000",
+    "single-checks": f"checks --clients 8 --concurrency 8 {STREAM} --records 200000",
+    "gateways-3": f"{GATEWAYS} --nodes 15",
+    "gateways-12": f"{GATEWAYS} --nodes 60",
     "uncached-restores": f"{HERD} --clients 1600 {BEYOND_CACHE}",
     "uncached-checks": f"{CHECKS} {BEYOND_CACHE}",
     "uncached-writes": f"{WRITES} {BEYOND_CACHE}",
 }
-SERVER_CPUS = "0-7"
 
 
 def read_thread_ticks() -> Counter[str]:
@@ -46,10 +52,13 @@ def read_thread_ticks() -> Counter[str]:
 
 
 def run_scenario(program: str, name: str) -> None:
-    options = f"{SCENARIOS[name]} --json --server-cpus {SERVER_CPUS} --client-cpus 8-30".split()
-    # Release 0.3.0 has no such option.
-    if b"--no-floor" in subprocess.check_output([program, options[0], "--help"]):
-        options.append("--no-floor")
+    has_gateways = name.startswith("gateways")
+    server_cpus, client_cpus = ("0-11", "12-31") if has_gateways else ("0-7", "8-30")
+    options = f"{SCENARIOS[name]} --server-cpus {server_cpus} --client-cpus {client_cpus}".split()
+    usage = subprocess.check_output([program, options[0], "--help"], text=True)
+    # Release 0.3.0 has neither option.
+    options += ["--json"] + ["--no-floor"] * ("--no-floor" in usage)
+    options += ["--route", "gateway"] * (has_gateways and "--route" in usage)
     pipe = subprocess.PIPE
     with subprocess.Popen([program, *options], stdout=pipe, stderr=pipe, text=True) as process:
         assert process.stderr is not None
@@ -62,7 +71,8 @@ def run_scenario(program: str, name: str) -> None:
     count = report["completed_count"] if "restores" in name else rate * DURATION_SECONDS
     shares = " ".join(f"{key}={value / ticks.total():.2f}" for key, value in ticks.most_common(4))
     print(
-        f"{name} {report['server_cpu_seconds'] / count * 1e6:.1f} us, {rate:.0f}/s,",
+        f"{name} {report['server_cpu_seconds'] / count * 1e6:.1f} us,",
+        f"clients {report['client_cpu_seconds'] / count * 1e6:.1f} us, {rate:.0f}/s,",
         f"p99 {report['p99_ms']} ms, failed {report['failed_count']},",
         f"wrong {report['wrong_count']}, {report['node_memory_bytes_max'] >> 20} MiB, {shares}",
     )

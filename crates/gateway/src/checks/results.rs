@@ -1,5 +1,7 @@
 //! The reads of one round, and what the cells have proven of them.
 
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use freshledger_merkle::state::PartialTree;
@@ -9,12 +11,15 @@ use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::wire::{EncodingHints, ShardAnswer};
 use freshledger_protocol::{Head, Read, ShardId, ShardMask, UnixTime};
 use freshledger_verifier::ReadResult;
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
+use hashbrown::hash_table::Entry;
+use hashbrown::{DefaultHashBuilder, HashTable};
 
 use super::instants::{RoundInstant, RoundStart};
 use crate::downstream::ShardSizes;
 use crate::upstream::Certification;
+
+/// The groups of a result with more entries are hashed once, instead of in each evaluation.
+const UNCACHED_ENTRY_COUNT_MAX: usize = 2;
 
 /// A shard at the head that is certified for the round.
 pub(super) struct CertifiedShard {
@@ -31,13 +36,33 @@ struct RoundShard {
     unsent_links: Vec<u64>,
     /// The reads of the shard's unanswered request. It has at most one.
     sent_reads: Vec<Read>,
+    /// The slots of `sent_reads`, and then those of `unsent_reads`.
+    slot_indexes: VecDeque<u32>,
+}
+
+/// A read that an item has asked for.
+#[expect(clippy::large_enum_variant, reason = "nearly every read gets its result")]
+enum Slot {
+    Requested(Read),
+    Proven(ReadResult<RoundInstant>),
+}
+
+impl Slot {
+    fn get_read(&self) -> &Read {
+        match self {
+            Self::Requested(read) => read,
+            Self::Proven(result) => result.read(),
+        }
+    }
 }
 
 pub(super) struct RoundResults {
     shards: Vec<RoundShard>,
-    /// Each read that an item has asked for, with the index of its result. Equal reads are sent once.
-    indexes: HashMap<Read, Option<u32>>,
-    results: Vec<ReadResult<RoundInstant>>,
+    /// Equal reads share a slot, and are sent once.
+    slots: Vec<Slot>,
+    /// The indexes of `slots`, so that a lookup touches little memory beside its result.
+    indexes: HashTable<u32>,
+    hasher: DefaultHashBuilder,
     pub(super) start: Arc<RoundStart>,
     /// The shards with reads or links to send, or whose head is needed.
     pub(super) unsent_shards: ShardMask,
@@ -51,8 +76,9 @@ impl RoundResults {
         Self {
             start: Arc::new(RoundStart::new(anchor_sizes)),
             shards: (0..shard_count).map(|_| RoundShard::default()).collect(),
-            indexes: HashMap::with_capacity(read_count),
-            results: Vec::with_capacity(read_count),
+            slots: Vec::with_capacity(read_count),
+            indexes: HashTable::with_capacity(read_count),
+            hasher: DefaultHashBuilder::default(),
             unsent_shards: ShardMask::EMPTY,
             certified_shards: ShardMask::EMPTY,
             signers_time: UnixTime::default(),
@@ -64,7 +90,11 @@ impl RoundResults {
     }
 
     pub(super) fn find_result(&self, read: &Read) -> Option<&ReadResult<RoundInstant>> {
-        Some(&self.results[(*self.indexes.get(read)?)? as usize])
+        let is_equal = |index: &u32| self.slots[*index as usize].get_read() == read;
+        match &self.slots[*self.indexes.find(self.hasher.hash_one(read), is_equal)? as usize] {
+            Slot::Requested(_) => None,
+            Slot::Proven(result) => Some(result),
+        }
     }
 
     pub(super) fn find_shard(&self, shard: ShardId) -> Option<&CertifiedShard> {
@@ -73,8 +103,17 @@ impl RoundResults {
 
     /// Queues `read` of `shard`, unless the round has it. Returns whether it did.
     pub(super) fn request_read(&mut self, shard: ShardId, read: Read) -> bool {
-        let Entry::Vacant(entry) = self.indexes.entry(read) else { return false };
-        entry.insert(None);
+        let get_read = |index: &u32| self.slots[*index as usize].get_read();
+        let Entry::Vacant(entry) = self.indexes.entry(
+            self.hasher.hash_one(read),
+            |index| *get_read(index) == read,
+            |index| self.hasher.hash_one(get_read(index)),
+        ) else {
+            return false;
+        };
+        let index = *entry.insert(self.slots.len() as u32).get();
+        self.slots.push(Slot::Requested(read));
+        self.shards[shard.index()].slot_indexes.push_back(index);
         self.shards[shard.index()].unsent_reads.push(read);
         self.unsent_shards.insert(shard);
         true
@@ -121,7 +160,8 @@ impl RoundResults {
     /// Takes the `proof` of the reads that were sent to `shard`. Returns their number and the bytes that
     /// they now take, or `None` if it is invalid.
     pub(super) fn add_proof(&mut self, shard: ShardId, proof: &[u8]) -> Option<(usize, usize)> {
-        let RoundShard { certified, sent_reads, .. } = &mut self.shards[shard.index()];
+        let RoundShard { certified, sent_reads, slot_indexes, .. } =
+            &mut self.shards[shard.index()];
         let (CertifiedShard { head, tree, .. }, reads) =
             (certified.as_mut()?, std::mem::take(sent_reads));
         if reads.is_empty() {
@@ -139,11 +179,12 @@ impl RoundResults {
         for (read, end) in reads.iter().zip(ends) {
             let mut own = (std::mem::replace(&mut start, end)..end).map(|index| &records[index]);
             let own = [own.next(), own.next()].map(Option::unwrap_or_default);
-            self.indexes.insert(*read, Some(self.results.len() as u32));
-            self.results.push(
-                ReadResult::decode_unproven(*read, own, true, RoundInstant::new(head, &self.start))
-                    .ok()?,
-            );
+            let instant = RoundInstant::new(head, &self.start);
+            let result = ReadResult::decode_unproven(*read, own, true, instant).ok()?;
+            if result.entries().len() > UNCACHED_ENTRY_COUNT_MAX {
+                result.cache_group_keys();
+            }
+            self.slots[slot_indexes.pop_front()? as usize] = Slot::Proven(result);
         }
         let result_bytes = reads.len() * size_of::<ReadResult<RoundInstant>>() + proof.len();
         Some((reads.len(), tree.count_allocated_bytes() - previous_bytes + result_bytes))

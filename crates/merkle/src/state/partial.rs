@@ -29,7 +29,6 @@ enum NodeId {
 
 #[derive(Clone, Debug)]
 struct Branch {
-    child_hashes: [Hash; 2],
     children: [NodeId; 2],
     /// A key with this branch's prefix. All branches above one leaf can share its key.
     key_index: u32,
@@ -45,6 +44,8 @@ struct Leaf {
 #[derive(Clone, Debug, Default)]
 struct Arena {
     branches: Vec<Branch>,
+    /// For each of `branches`. They are apart, so that a descent waits for few cache lines.
+    child_hashes: Vec<[Hash; 2]>,
     leaves: Vec<Leaf>,
     keys: Vec<Key>,
     values: Vec<u8>,
@@ -76,6 +77,7 @@ impl PartialTree {
         let lengths = self.nodes.get_lengths();
         // Nearly every branch of a proof has one hash.
         self.nodes.branches.reserve(proof.len() / size_of::<Hash>());
+        self.nodes.child_hashes.reserve(proof.len() / size_of::<Hash>());
         let (records, root) = visit_proof(&self.root_hash, queries, proof, &mut self.nodes)
             .inspect_err(|_| self.nodes.truncate(lengths))?;
         self.root = self.nodes.merge_subtrees(self.root, root);
@@ -94,8 +96,9 @@ impl PartialTree {
 
     /// Returns the bytes that the tree has allocated.
     pub fn count_allocated_bytes(&self) -> usize {
-        let Arena { branches, leaves, keys, values } = &self.nodes;
+        let Arena { branches, child_hashes, leaves, keys, values } = &self.nodes;
         branches.capacity() * size_of::<Branch>()
+            + child_hashes.capacity() * size_of::<[Hash; 2]>()
             + leaves.capacity() * size_of::<Leaf>()
             + keys.capacity() * size_of::<Key>()
             + values.capacity()
@@ -109,6 +112,7 @@ impl Arena {
 
     fn truncate(&mut self, [branch_count, leaf_count, key_count, value_bytes]: [usize; 4]) {
         self.branches.truncate(branch_count);
+        self.child_hashes.truncate(branch_count);
         self.leaves.truncate(leaf_count);
         self.keys.truncate(key_count);
         self.values.truncate(value_bytes);
@@ -160,7 +164,8 @@ impl NodeVisitor for Arena {
             [NodeId::Unexpanded, NodeId::Unexpanded] => self.push_key(key),
             _ => self.keys.len() as u32 - 1,
         };
-        self.branches.push(Branch { child_hashes: *child_hashes, children, key_index, bit_count });
+        self.branches.push(Branch { children, key_index, bit_count });
+        self.child_hashes.push(*child_hashes);
         NodeId::Branch(self.branches.len() as u32 - 1)
     }
 }
@@ -192,7 +197,8 @@ impl TrieNode for PartialNode<'_> {
 
     #[inline]
     fn get_child_hash(&self, side: usize) -> Hash {
-        self.as_branch().expect("only a branch has children").child_hashes[side]
+        let NodeId::Branch(index) = self.id else { unreachable!("only a branch has children") };
+        self.nodes.child_hashes[index as usize][side]
     }
 
     fn expand_terminal(
