@@ -114,8 +114,10 @@ impl Client {
     /// Creates the client with which a gateway [relays](Self::relay_request) its rounds. `tls` presents
     /// the node's certificate.
     pub fn for_gateway(parts: ClientParts, tls: ClientTls) -> Self {
-        let state = Arc::new(ClientState::new(parts, None));
-        let runtime = Arc::new(TokioRuntime::new(Arc::clone(&state), Some(tls)));
+        let mut state = ClientState::new(parts, None);
+        state.node_tls = Some(tls);
+        let state = Arc::new(state);
+        let runtime = Arc::new(TokioRuntime::new(Arc::clone(&state)));
         state.routes.update_inputs(|inputs| inputs.route = Route::Direct);
         Self::new(state, ClientOptions::default(), runtime)
     }
@@ -157,7 +159,7 @@ impl Client {
         }
     }
 
-    /// Lets an operator's requests reach `hosts`, and keeps the credential from the removed ones.
+    /// Lets an operator's requests and the search for a manifest reach `hosts`, and keeps the credential from the removed ones.
     pub fn add_hosts(&self, hosts: &HostList) {
         self.state.hosts.lock().merge_hosts(hosts);
     }
@@ -181,7 +183,7 @@ impl Client {
 
     fn on_tokio(parts: ClientParts, options: ClientOptions) -> Self {
         let state = Arc::new(ClientState::new(parts, options.coordinator));
-        Self::new(Arc::clone(&state), options, Arc::new(TokioRuntime::new(state, None)))
+        Self::new(Arc::clone(&state), options, Arc::new(TokioRuntime::new(state)))
     }
 
     fn new(state: Arc<ClientState>, options: ClientOptions, runtime: Arc<dyn Runtime>) -> Self {

@@ -95,7 +95,8 @@ impl HostList {
         }
     }
 
-    pub(crate) fn retain_cluster(&mut self, cluster_id: ClusterId) {
+    /// Removes the records of other clusters.
+    pub fn retain_cluster(&mut self, cluster_id: ClusterId) {
         self.enrollments.retain(|_, it| it.get_unverified().cluster_id == cluster_id);
         self.removals.retain(|_, it| it.get_unverified().cluster_id == cluster_id);
     }

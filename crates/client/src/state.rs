@@ -8,6 +8,7 @@ use freshledger_planner::ParentHints;
 use freshledger_protocol::{
     ChainLink, CredentialRole, NodeId, PublicKey, ShardId, SignedCredential, SignedManifest,
 };
+use freshledger_transport::ClientTls;
 use freshledger_verifier::{
     ForkEvidence, HeadTracker, SavedHeads, SignatureCache, SignatureCaches, TrustedManifest,
 };
@@ -40,6 +41,8 @@ pub(crate) struct ClientState {
     pub(crate) root_key: PublicKey,
     pub(crate) credential: Mutex<Arc<CurrentCredential>>,
     pub(crate) seeds: Vec<String>,
+    /// A gateway's configuration, with its node's certificate.
+    pub(crate) node_tls: Option<ClientTls>,
     /// The only coordinator to use in its cell.
     pub(crate) fixed_coordinator: Option<NodeId>,
     /// The learners that the client knows of before any greeting.
@@ -107,6 +110,7 @@ impl ClientState {
             root_key: *manifest.root_key(),
             credential: CurrentCredential::new(parts.credential).into(),
             seeds: parts.seeds,
+            node_tls: None,
             fixed_coordinator,
             learners: OnceLock::new(),
             learner_list: Mutex::default(),

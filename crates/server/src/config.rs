@@ -45,6 +45,9 @@ pub struct NodeConfig {
     pub peer_listen_address: SocketAddr,
     /// Where to serve `/metrics`, `/health` and `/ready` over plain HTTP.
     pub metrics_listen_address: SocketAddr,
+    /// `host:port` names of current nodes, which a gateway asks if it reaches no member of a cell.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seeds: Vec<String>,
     /// Limits on clients.
     #[serde(default)]
     pub clients: ClientSettings,

@@ -1,16 +1,19 @@
 //! Calls through the gateways of real nodes, and through a dedicated one.
 
-use freshledger_client::{Decision, Route};
+use std::fs;
+
+use freshledger_client::{Decision, HOSTS_FILE, HostList, Route};
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Identifier, NodeId, Principal, Role, ShardId};
+use freshledger_transport::TextFile;
 use freshledger_wire::{Request, Response};
 use futures_util::future::join_all;
 
 use crate::raw_connection::{
     RawConnection, build_grants, build_request, fetch_endpoint, fetch_node_metric,
 };
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 fn sum_metric(cluster: &TestCluster, node_count: u32, name: &str) -> u64 {
     (1..=node_count).map(|id| fetch_node_metric(cluster, NodeId(id), name).unwrap()).sum()
@@ -61,5 +64,42 @@ async fn dedicated_gateway_serves_no_shard_and_no_revoked_credential() {
     for request in [Request::GetManifest, proof] {
         let response = connection.run_request(request).await;
         assert!(matches!(response, Response::Refused(_, Refusal::Unauthorized(_))), "{response:?}");
+    }
+}
+
+#[test]
+fn gateway_finds_the_successors_of_all_members_in_its_manifest() {
+    let (cluster, gateway) = (TestCluster::start_one_shard(), NodeId(6));
+    cluster.run_script("cluster add-gateway --dir .");
+    let read_file = |name: &str| fs::read(cluster.node_directory(gateway).join(name)).ok();
+    let write_file = |name: &str, contents: &[u8]| {
+        fs::write(cluster.node_directory(gateway).join(name), contents).unwrap()
+    };
+    let (manifest, config) = (read_file("manifest").unwrap(), read_file("node.toml").unwrap());
+    let mut successors = Vec::new();
+    for node in 1..=5 {
+        let report = cluster.run_successfully(&format!("cluster replace --dir . --node {node}"));
+        successors.push(NodeId(report["id"].as_u64().unwrap() as u32));
+        cluster.run_script(&format!("cluster remove-spare --dir . --node {node}"));
+    }
+    let hosts_path = cluster.node_directory(gateway).join(HOSTS_FILE);
+    wait_until(|| {
+        HostList::load(&hosts_path).is_ok_and(|it| it.find_host(successors[4]).is_some())
+    });
+    let seed = cluster.load_node_config(successors[0]).unwrap().listen_address;
+    for has_seed in [false, true] {
+        cluster.kill_nodes(&[1, 2, 3, 4, 5, 6].map(NodeId)).unwrap();
+        write_file("manifest", &manifest);
+        if has_seed {
+            fs::remove_file(&hosts_path).unwrap();
+            write_file(
+                "node.toml",
+                &[format!("seeds = [\"{seed}\"]\n").as_bytes(), &config].concat(),
+            );
+        }
+        cluster.start_node(gateway).unwrap();
+        wait_until(|| {
+            fetch_endpoint(&cluster, gateway, "/ready").is_ok_and(|it| it.1 == "ready\n")
+        });
     }
 }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use freshledger_protocol::{Member, NodeId, decode, encode};
+use freshledger_protocol::{HostRole, Member, NodeId, decode, encode};
 use freshledger_transport::{
-    ClientTls, ConnectStep, FrameError, connect_client_socket, get_remote_node, resolve_address,
+    ClientTls, ConnectStep, FrameError, connect_client_socket, get_remote_node, read_greeting,
+    resolve_address,
 };
 use freshledger_wire::{
     Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
@@ -63,7 +64,9 @@ async fn send_frame(
     let exchange = async {
         let socket = connect_client_socket(address).await?;
         step = Some(ConnectStep::Handshake);
-        let stream = ClientTls::new(state.get_manifest().root_key()).connect(socket, node).await?;
+        let tls = state.node_tls.clone().unwrap_or_else(|| ClientTls::new(&state.root_key));
+        let mut stream = tls.connect(socket, node).await?;
+        read_greeting(&mut stream).await?;
         step = None;
         let node = get_remote_node(&stream)?;
         let mut connection = Connection::new(stream, state, wire_version)?;
@@ -113,7 +116,8 @@ impl Discovery {
     }
 }
 
-/// Asks `sample_size` members, and as many addresses of each seed, and adopts the newest manifest.
+/// Asks `sample_size` members, as many spares and learners, and as many addresses of each seed, and
+/// adopts the newest manifest.
 /// It returns early once `is_finished` holds after a response.
 pub(crate) async fn discover_manifest(
     state: &ClientState,
@@ -130,10 +134,11 @@ pub(crate) async fn discover_manifest(
             send_request(state, &address, None, request, DISCOVERY_REQUEST_TIMEOUT).await
         }))
     };
-    let members = state.get_manifest().members().map(|member| member.address.clone()).collect();
+    let members = Vec::from_iter(state.get_manifest().members().map(|it| it.address.clone()));
+    let successors = list_possible_successors(state, &members);
     let seeds: FuturesUnordered<_> = state.seeds.iter().map(|seed| resolve_seed(seed)).collect();
     let mut responses = stream::select(
-        request_manifests(members),
+        stream::select(request_manifests(members), request_manifests(successors)),
         seeds.flat_map_unordered(None, request_manifests),
     );
     while !is_finished()
@@ -150,6 +155,13 @@ pub(crate) async fn discover_manifest(
             _ => {}
         }
     }
+}
+
+/// Lists the addresses of the enrolled hosts that may have replaced the known `members`.
+fn list_possible_successors(state: &ClientState, members: &[String]) -> Vec<String> {
+    let hosts = state.hosts.lock();
+    let hosts = hosts.list_hosts().filter(|host| host.role != HostRole::Gateway);
+    hosts.map(|host| host.address.clone()).filter(|address| !members.contains(address)).collect()
 }
 
 /// Adopts each disputed manifest that three of its members hold. One node's manifest does not suffice,

@@ -26,16 +26,14 @@ use crate::state::ClientState;
 /// Dropping it closes the connections.
 pub(crate) struct TokioRuntime {
     state: Arc<ClientState>,
-    /// A gateway's configuration, with its node's certificate.
-    node_tls: Option<ClientTls>,
     /// The tasks start with the first call, so a client can be created outside a runtime. The queue
     /// holds at most one step for each waiting call.
     driver: OnceLock<(UnboundedSender<Step>, [AbortOnDropHandle<()>; 3])>,
 }
 
 impl TokioRuntime {
-    pub(crate) fn new(state: Arc<ClientState>, node_tls: Option<ClientTls>) -> Self {
-        Self { state, node_tls, driver: OnceLock::new() }
+    pub(crate) fn new(state: Arc<ClientState>) -> Self {
+        Self { state, driver: OnceLock::new() }
     }
 }
 
@@ -73,6 +71,7 @@ impl Runtime for TokioRuntime {
                 Box::new(|| SystemTime::now().into()),
             );
             let tls = self
+                .state
                 .node_tls
                 .clone()
                 .unwrap_or_else(|| ClientTls::new(&self.state.root_key).with_greeting());

@@ -1,6 +1,7 @@
 //! A process that is only a gateway. It has no shard, no data directory and no signing key.
 
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::available_parallelism;
@@ -11,6 +12,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use freshledger_client::{HOSTS_FILE, HostList};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{FormatVersion, NodeId, ShardMask, SignedCredential, SignedManifest};
 use freshledger_service::{SERVICE_TICK_INTERVAL, Service, ServiceConfig};
@@ -181,10 +183,21 @@ async fn tick_service(context: Arc<GatewayContext>) {
     }
 }
 
-/// Asks the cells in turn for the enrolled gateways and for their manifest. The file only spares a
-/// restart the search for members that have been replaced since.
+/// Replaces the file at `path`. A failure only makes a later start search longer.
+async fn save_file(contents: impl TextFile + Send + 'static, path: PathBuf) {
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || contents.save(&path)).await {
+        tracing::warn!(%error, "cannot save the gateway's copy of the membership");
+    }
+}
+
+/// Asks the cells in turn for the enrolled hosts and for their manifest. After a restart, the saved hosts
+/// lead to the successors of the members that have been replaced since.
 async fn follow_cluster(config: NodeConfig, context: Arc<GatewayContext>) {
     let (gateway, mut saved) = (&context.gateway, context.gateway.upstream.manifest());
+    let hosts_path = config.manifest_file.with_file_name(HOSTS_FILE);
+    let mut hosts = HostList::load(&hosts_path).unwrap_or_default();
+    hosts.retain_cluster(config.root_public_key.to_cluster_id());
+    gateway.add_hosts(&hosts);
     for turn in 0.. {
         let manifest = gateway.upstream.manifest();
         let shard = manifest.cells[turn % manifest.cells.len()].get_ordering_shard();
@@ -194,6 +207,14 @@ async fn follow_cluster(config: NodeConfig, context: Arc<GatewayContext>) {
         );
         if let Ok(Response::Manifest(newest)) = newest {
             gateway.update_manifest(&newest);
+        }
+        if let Ok(Response::Roster(roster)) = &roster {
+            let previous = hosts.clone();
+            hosts.merge_roster(&config.root_public_key, roster);
+            if hosts != previous {
+                gateway.add_hosts(&hosts);
+                save_file(hosts.clone(), hosts_path.clone()).await;
+            }
         }
         match roster {
             // An enrollment reaches the cells one after another, and a removal is final.
@@ -205,10 +226,7 @@ async fn follow_cluster(config: NodeConfig, context: Arc<GatewayContext>) {
             _ => {}
         }
         if manifest != saved {
-            let (signed, path) = (manifest.signed().clone(), config.manifest_file.clone());
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || signed.save(&path)).await {
-                tracing::warn!(%error, "cannot update manifest_file");
-            }
+            save_file(manifest.signed().clone(), config.manifest_file.clone()).await;
             saved = manifest;
         }
         let is_enrolled = context.is_enrolled.load(Ordering::Relaxed);

@@ -8,7 +8,7 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_client::{Client, ClientParts, RelayEvent, RelayedRequest};
+use freshledger_client::{Client, ClientParts, HostList, RelayEvent, RelayedRequest};
 use freshledger_gateway::{CallId, ConnectionId, IncomingCall, Statistics};
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::{HostRole, Nonce, ShardId, SignedCredential, SignedManifest};
@@ -50,8 +50,11 @@ impl GatewayHandle {
         let manifest = TrustedManifest::open(&config.root_public_key, manifest.clone())
             .map_err(|error| FileError::new(&config.manifest_file, error))?;
         let heads = SavedHeads::new(manifest, []);
-        let parts =
-            ClientParts { credential: SignedCredential::placeholder(), heads, seeds: Vec::new() };
+        let parts = ClientParts {
+            credential: SignedCredential::placeholder(),
+            heads,
+            seeds: config.seeds.clone(),
+        };
         let build_worker =
             |_| Worker::new(Client::for_gateway(parts.clone(), tls.build_gateway_connector()));
         let workers = Vec::from_iter((0..worker_count.max(1)).map(build_worker));
@@ -84,6 +87,11 @@ impl GatewayHandle {
     /// Takes a `manifest` that may be newer than the gateway's.
     pub(crate) fn update_manifest(&self, manifest: &SignedManifest) {
         update_manifests(&self.list_clients(), manifest);
+    }
+
+    /// Takes the `hosts` that may replace the members in the gateway's manifest.
+    fn add_hosts(&self, hosts: &HostList) {
+        self.workers.iter().for_each(|worker| worker.upstream.add_hosts(hosts));
     }
 
     /// Takes the dedicated gateways from a cell's `roster`.
