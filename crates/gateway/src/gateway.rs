@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use freshledger_protocol::call::CallKind;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
 use freshledger_verifier::TrustedManifest;
 use freshledger_wire::Response;
 
@@ -86,6 +86,12 @@ impl Gateway {
     /// Notes that `shards` of request `id` will get no answer.
     pub fn handle_failure(&mut self, id: RequestId, shards: ShardMask, refusal: Refusal) {
         let Self { context, checks, shard_lanes, .. } = self;
+        if let Refusal::Unreachable(cell_shards) = refusal {
+            let indexes = context.upstream.cell_indexes.iter().zip(0..);
+            for (&index, _) in indexes.filter(|(_, shard)| cell_shards.contains(ShardId(*shard))) {
+                context.upstream.cells[index].is_silent = true;
+            }
+        }
         // The calls of refused credentials have ended before, so the cell refuses the gateway itself.
         let refusal =
             &if let Refusal::Unauthorized(_) = refusal { Refusal::NotActive } else { refusal };

@@ -193,4 +193,7 @@ pub enum Refusal {
     /// The node does not hold the certified state that a follow-up names.
     #[error("the node holds no certified state for the nonce")]
     NotRetained,
+    /// No node of the cell with these shards accepts the gateway's connections.
+    #[error("the gateway cannot connect to a cell")]
+    Unreachable(ShardMask),
 }

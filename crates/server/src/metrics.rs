@@ -36,6 +36,7 @@ fn get_reason(refusal: &Refusal) -> &'static str {
         Refusal::Unauthorized(_) => "unauthorized",
         Refusal::Invalid(_) => "invalid",
         Refusal::NotRetained => "not_retained",
+        Refusal::Unreachable(_) => "unreachable",
     }
 }
 

@@ -77,6 +77,8 @@ pub(super) struct Connector {
     pub(super) prefers_nearest: bool,
     /// Gateways outside the serving set, which join the race once it has been slow.
     pub(super) fallback_nodes: Vec<NodeId>,
+    /// Whether any TCP connect has completed.
+    pub(super) has_connected: bool,
     /// Whether a greeting has made it go on. A second one does not.
     is_redirected: bool,
     /// Whether a notice has named another node.
@@ -105,6 +107,7 @@ impl Connector {
             third_connect_at: None,
             prefers_nearest: false,
             fallback_nodes: Vec::new(),
+            has_connected: false,
             is_redirected: false,
             has_moved_call: false,
             admission_time: None,
@@ -126,6 +129,7 @@ impl Connector {
             && let Stage::Connecting { started_at } = *stage
         {
             *stage = Stage::Connected { started_at, connect_time: now - started_at };
+            self.has_connected = true;
         }
     }
 

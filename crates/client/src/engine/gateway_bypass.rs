@@ -1,8 +1,8 @@
 //! Reaches a cell directly while the client's gateways cannot, as behind a firewall between cells.
 //!
 //! Only that cell is bypassed. A whole fleet that went direct to all cells, because one has failed, would
-//! overload the others. A refusal does not tell which cell a check needs, so the check first takes its
-//! own steps, each of whose reads has one shard.
+//! overload the others. A gateway that cannot connect names the cell. Any other refusal does not, so a
+//! check first takes its own steps, each of whose reads has one shard.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -52,6 +52,16 @@ impl Bypass {
         }
     }
 
+    /// Bypasses the cell of `shard`, which need not exist. Returns whether that is new.
+    pub(super) fn add_cell(&mut self, context: &Context, shard: ShardId) -> bool {
+        let is_new = shard.0 < context.state.shard_count && !self.shards.contains(shard);
+        if is_new {
+            self.shards = self.shards | get_cell_shards(context, shard);
+            self.probe_at = Some(context.now + BYPASS_PROBE_INTERVAL);
+        }
+        is_new
+    }
+
     /// Takes `jobs` that a gateway could not get certified for a long time. Removes those that have also
     /// failed before, or all while a cell is suspected.
     pub(super) fn take_refused_jobs(&mut self, context: &mut Context, jobs: &mut Vec<Job>) {
@@ -59,9 +69,8 @@ impl Bypass {
         for job in jobs.extract_if(.., |job| is_suspected || job.failure_count > 0) {
             if matches!(job.work, Work::Check(..)) {
                 self.suspected_until = Some(context.now + 2 * SILENCE_BACKOFF.initial);
-            } else if !self.shards.contains(job.shard) {
-                self.shards = self.shards | get_cell_shards(context, job.shard);
-                self.probe_at = Some(context.now + BYPASS_PROBE_INTERVAL);
+            } else {
+                self.add_cell(context, job.shard);
             }
             leave_gateway(context, job);
         }

@@ -13,6 +13,7 @@ use freshledger_wire::schedule::Class;
 
 use super::cell::CellClient;
 use super::context::Context;
+use super::gateway_bypass::leave_gateway;
 use super::requests::SentRequest;
 use super::timers::Timer;
 use super::tuning::{
@@ -79,6 +80,12 @@ impl CellClient {
     ) {
         // The gateway has admitted their restore.
         request.jobs.iter_mut().for_each(|job| job.announced_cost = None);
+        if let Refusal::Unreachable(shards) = refusal {
+            if shards.iter().next().is_some_and(|shard| self.bypass.add_cell(context, shard)) {
+                self.switch_gateway(context, request.node);
+            }
+            return request.jobs.into_iter().for_each(|job| leave_gateway(context, job));
+        }
         let is_slow = context.now >= request.sent_at + SILENCE_BACKOFF.initial / 2;
         let is_lasting = is_slow
             || request.jobs.iter().any(|job| job.failure_count >= GATEWAY_REFUSAL_COUNT_MAX);

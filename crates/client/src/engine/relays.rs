@@ -28,8 +28,10 @@ pub(super) struct Relays {
 
 impl CellClient {
     pub(super) fn send_relays(&mut self, context: &mut Context) {
-        for job in std::mem::take(&mut self.relays.jobs) {
-            let Work::Relay(relay) = &job.work else { unreachable!("only relays are queued here") };
+        for mut job in std::mem::take(&mut self.relays.jobs) {
+            let Work::Relay(relay) = &mut job.work else {
+                unreachable!("only relays are queued here")
+            };
             if context.now >= job.deadline {
                 continue;
             }
@@ -41,7 +43,12 @@ impl CellClient {
                 .filter(|node| self.pool.find_connection(*node).is_some())
                 .or_else(|| self.pool.route_without_delay(context, relay.unanswered_shards));
             let Some(node) = node else {
-                self.relays.jobs.push(job);
+                if self.pool.is_unreachable(context) {
+                    let shards = std::mem::take(&mut relay.unanswered_shards);
+                    (relay.sink)(RelayEvent::Failed(shards, Refusal::Unreachable(self.shards)));
+                } else {
+                    self.relays.jobs.push(job);
+                }
                 continue;
             };
             if let Some(request) = relay.find_certified() {

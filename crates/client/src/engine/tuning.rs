@@ -115,6 +115,9 @@ pub(super) const GATEWAY_RETRY_BACKOFF: Backoff = Backoff::from_millis(25, 400);
 pub(super) const GATEWAY_OVERLOAD_BACKOFF: Backoff = Backoff::from_millis(200, 3_200);
 /// A pong that arrives after its timeout multiplies that timeout by this, up to the silence timeout.
 pub(super) const PING_TIMEOUT_FACTOR: u32 = 4;
+/// A gateway reports a cell as unreachable after it has tried to connect for this long. By then it has
+/// tried every member, and its rounds have not yet failed for the cell's silence.
+pub(super) const UNREACHABLE_DELAY: Duration = Duration::from_millis(800);
 /// The interval at which a client asks its gateway whether that reaches a bypassed cell again.
 pub(super) const BYPASS_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// Items that a later call has overtaken stop using credit after this time, because their cell has stalled.

@@ -351,6 +351,18 @@ fn cell_that_no_gateway_reaches_is_asked_directly_until_one_does() {
 }
 
 #[test]
+fn cell_that_a_gateway_reports_as_unreachable_is_asked_directly_at_once() {
+    let (mut harness, _) = create_warm_harness(1);
+    harness.has_connection_limit = false;
+    let results = start_checks(&mut harness, DOCUMENT_COUNT);
+    let request = harness.take_request();
+    let refused = vec![((0..DOCUMENT_COUNT as u32).collect(), Refusal::Unreachable(ShardMask(4)))];
+    send_part(&mut harness, &request, CallPart { refused, ..CallPart::default() });
+    assert_eq!(serve_without_second_cell(&mut harness, 100), ShardId(2).into());
+    assert_allowed(&results);
+}
+
+#[test]
 fn overloaded_items_return_together_at_growing_intervals() {
     let (mut harness, _) = create_warm_harness(1);
     let _results = start_checks(&mut harness, DOCUMENT_COUNT);

@@ -11,7 +11,7 @@ use freshledger_wire::schedule::Class;
 use freshledger_wire::{FollowUpRequest, Request, Response};
 use parking_lot::Mutex;
 
-use crate::harness::Harness;
+use crate::harness::{Harness, NodeState};
 
 type Events = Arc<Mutex<Vec<RelayEvent>>>;
 
@@ -73,4 +73,21 @@ fn avoided_node_loses_its_connection() {
     relay_request(&mut harness, build_request(1));
     assert_eq!(harness.take_request().node, spare);
     assert!(!harness.connections.contains_key(&node));
+}
+
+#[test]
+fn cell_is_unreachable_only_if_no_node_accepts_a_connection() {
+    for (state, is_unreachable) in [
+        (NodeState::DropsPackets, true),
+        (NodeState::RefusesConnections, true),
+        (NodeState::Paused, false),
+    ] {
+        let mut harness = Harness::new(1);
+        harness.states[..5].fill(state);
+        relay_request(&mut harness, build_request(1));
+        harness.advance_ms(900);
+        let events = relay_request(&mut harness, build_request(2));
+        let failure = RelayEvent::Failed(ShardMask(0b11), Refusal::Unreachable(ShardMask(0b11)));
+        assert_eq!(*events.lock(), Vec::from_iter(is_unreachable.then_some(failure)), "{state:?}");
+    }
 }

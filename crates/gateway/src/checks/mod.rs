@@ -171,8 +171,10 @@ impl Checks {
         if !is_transient(refusal) {
             // Their clients may find a gateway that reaches those shards.
             let delayed = &mut self.lanes[round.class].delayed;
+            let refusal =
+                if let Refusal::Unreachable(_) = refusal { refusal } else { &Refusal::NoQuorum };
             for item in delayed.extract_if(.., |item| !(item.shards & shards).is_empty()) {
-                context.downstream.refuse_item(item.call, item.index, &Refusal::NoQuorum);
+                context.downstream.refuse_item(item.call, item.index, refusal);
             }
         }
     }

@@ -22,7 +22,7 @@ use super::timers::Timer;
 use super::tuning::{
     AVOIDANCE_DURATION, BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECTION_COUNT_MAX,
     CONNECTION_LIFETIME, MAINTENANCE_DELAY_MAX, MAINTENANCE_DELAY_MIN, SILENCE_BACKOFF,
-    SUSPICION_DELAY,
+    SUSPICION_DELAY, UNREACHABLE_DELAY,
 };
 
 pub(super) struct Pool {
@@ -138,6 +138,16 @@ impl Pool {
 
     pub(super) fn is_connected(&self) -> bool {
         self.connections.iter().any(|connection| !connection.is_down())
+    }
+
+    /// Returns whether no node has accepted a TCP connect for [`UNREACHABLE_DELAY`]. A slow, paused or
+    /// isolated node still does.
+    pub(super) fn is_unreachable(&self, context: &mut Context) -> bool {
+        self.connections.is_empty()
+            && self.connector.as_ref().is_some_and(|(it, _)| {
+                !it.has_connected
+                    && context.has_reached(Timer::Wait, it.started_at + UNREACHABLE_DELAY)
+            })
     }
 
     /// Lists each of two connections with the other one, the preferred one first.
