@@ -12,6 +12,7 @@ use freshledger_wire::schedule::Class;
 
 use super::cell::CellClient;
 use super::context::Context;
+use super::queue::JobQueue;
 use super::tuning::{BYPASS_PROBE_INTERVAL, GATEWAY_REFUSAL_COUNT_MAX, SILENCE_BACKOFF};
 use crate::job::{CallItem, Job, Work};
 
@@ -86,6 +87,21 @@ pub(super) fn leave_gateway(context: &mut Context, job: Job) {
 }
 
 impl CellClient {
+    /// Ends the bypass of this cell if `gateway` is connected to the only member that the client can reach.
+    /// A node has one connection, so the cell's own pool would never get any.
+    pub(super) fn return_jobs_to_gateway(&mut self, context: &mut Context, gateway: &mut Self) {
+        let is_member = |node| self.pool.find_member(node).is_some();
+        if !gateway.pool.list_connected_nodes().any(is_member) || !self.pool.is_unreachable(context)
+        {
+            return;
+        }
+        self.pool.stop_connector(context);
+        gateway.bypass.shards = gateway.bypass.shards - self.shards;
+        for job in Vec::from_iter(self.queues.0.iter_mut().flat_map(JobQueue::take_jobs)) {
+            context.moved_jobs.push(job.with_route(false));
+        }
+    }
+
     /// Asks the gateway for a head of each bypassed cell, if that is due. It sets no timer, so only a
     /// client in use does so.
     pub(super) fn probe_bypassed_cells(&mut self, context: &mut Context) {

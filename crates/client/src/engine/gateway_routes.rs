@@ -89,7 +89,9 @@ pub(super) fn send_jobs(
         // An unused direct connection may hold the only node that the gateways' pool can reach.
         let has_gateway = !context.state.routes.is_direct();
         let bypassed_shards = cells[gateway_index].bypass.shards;
-        for cell in &mut cells[..gateway_index] {
+        let (gateway, direct_cells) = cells.split_last_mut().expect("the gateways' client is last");
+        for cell in direct_cells {
+            cell.return_jobs_to_gateway(context, gateway);
             if has_gateway && (cell.shards & bypassed_shards).is_empty() {
                 cell.close_if_unused(context);
             }

@@ -363,6 +363,21 @@ fn cell_that_a_gateway_reports_as_unreachable_is_asked_directly_at_once() {
 }
 
 #[test]
+fn bypass_ends_if_the_gateway_is_the_only_reachable_member_of_the_cell() {
+    let (mut harness, gateway) = create_warm_harness(1);
+    harness.has_connection_limit = false;
+    harness.states.fill(NodeState::DropsPackets);
+    let shard = if gateway <= NodeId(5) { ShardId(0) } else { ShardId(2) };
+    let head = harness.start_head_call(shard.0);
+    let request = harness.take_request();
+    let refused = vec![(vec![0], Refusal::Unreachable(shard.into()))];
+    send_part(&mut harness, &request, CallPart { refused, ..CallPart::default() });
+    harness.wait_for_request();
+    assert_eq!(answer_calls(&mut harness)[0].node, gateway);
+    head.take().unwrap().unwrap();
+}
+
+#[test]
 fn overloaded_items_return_together_at_growing_intervals() {
     let (mut harness, _) = create_warm_harness(1);
     let _results = start_checks(&mut harness, DOCUMENT_COUNT);
