@@ -2,8 +2,9 @@
 
 Usage: server_cpu.py FRESHLEDGER_BENCH [SCENARIO...]
 
-It needs Linux and 32 CPUs. An output line has the scenario, the microseconds of all nodes and of the
-clients for an operation, the operations/s, and the share of each kind of thread. See journal/server-cpu.md.
+It needs Linux and 32 CPUs. An output line has the scenario, the microseconds of all nodes and of
+the clients for an operation, the operations/s, and the share of each kind of thread. See
+journal/server-cpu.md.
 """
 
 import json
