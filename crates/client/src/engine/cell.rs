@@ -47,7 +47,7 @@ pub(super) struct CellClient {
     pub(super) relays: Relays,
     pub(super) switches: Switches,
     pub(super) bypass: Bypass,
-    last_queued_at: Instant,
+    pub(super) last_queued_at: Instant,
     pub(super) queues: PerClass<JobQueue>,
     /// Failed jobs, with the time of their retry.
     delayed: Vec<(Instant, Vec<Job>)>,
@@ -127,7 +127,7 @@ impl CellClient {
         due.into_iter().flat_map(|(_, jobs)| jobs).for_each(|job| self.queue_job(context, job));
     }
 
-    fn has_jobs(&self) -> bool {
+    pub(super) fn has_jobs(&self) -> bool {
         !self.requests.is_empty()
             || !self.relays.jobs.is_empty()
             || self.queues.0.iter().any(|queue| queue.len() > 0)

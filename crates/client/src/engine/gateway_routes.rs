@@ -11,6 +11,7 @@ use super::Engine;
 use super::cell::CellClient;
 use super::context::Context;
 use super::serving_set::split_serving_set;
+use super::tuning::DIRECT_IDLE_TIMEOUT;
 use crate::ConnectionFailure;
 use crate::route::Gateways;
 
@@ -77,6 +78,22 @@ pub(super) fn reserve_nodes(context: &mut Context, cells: &[CellClient], is_for_
     context.reserved_nodes.extend(others.iter().flat_map(|cell| cell.pool.list_open_nodes()));
 }
 
+/// Closes the unused connections to gateways if one of them is a member of a cell that has jobs and no
+/// connection. It may be the only member that the client can reach.
+fn release_gateway_nodes(context: &mut Context, cells: &mut [CellClient]) {
+    let (gateway, cells) = cells.split_last_mut().expect("the gateways' client is last");
+    let is_needed = |node: NodeId| {
+        let index = context.state.get_manifest().find_host_cell(node);
+        index.and_then(|index| cells.get(index)).is_some_and(|cell| {
+            cell.has_jobs() && cell.pool.list_connected_nodes().next().is_none()
+        })
+    };
+    let is_unused = context.now >= gateway.last_queued_at + DIRECT_IDLE_TIMEOUT;
+    if is_unused && gateway.pool.list_connected_nodes().any(is_needed) {
+        gateway.close_if_unused(context);
+    }
+}
+
 /// Lets each cell, and then the gateways' client, send its jobs. Those of `held_class` wait in the cells.
 pub(super) fn send_jobs(
     context: &mut Context,
@@ -85,6 +102,7 @@ pub(super) fn send_jobs(
 ) {
     let gateway_index = cells.len() - 1;
     if context.has_direct_work {
+        release_gateway_nodes(context, cells);
         reserve_nodes(context, cells, false);
         // An unused direct connection may hold the only node that the gateways' pool can reach.
         let has_gateway = !context.state.routes.is_direct();
