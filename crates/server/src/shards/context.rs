@@ -63,6 +63,8 @@ pub(super) struct StorageContext {
     /// Lets a peer detect that this node restarted between two answers.
     pub(super) process_nonce: u64,
     pub(super) shutdown: CancellationToken,
+    pub(super) sleep_lock: parking_lot::Mutex<()>,
+    pub(super) sleepers: parking_lot::Condvar,
     pub(super) is_checkpoint_requested: AtomicBool,
     /// The length of the entries applied since the checkpoint thread last looked.
     pub(super) recently_applied_bytes: AtomicU64,
@@ -88,7 +90,7 @@ impl StorageContext {
 
     /// Reports a fatal error and stops all work, so that no later fsync can appear to succeed.
     pub(super) fn report_failure(&self, error: ShardError) {
-        self.shutdown.cancel();
+        self.begin_shutdown();
         self.send_event(ShardEvent::Failed(error));
     }
 
@@ -96,12 +98,18 @@ impl StorageContext {
         self.runtime.block_on(self.shutdown.run_until_cancelled(future)).ok_or(Cancelled)
     }
 
+    /// Ends every wait of the storage threads.
+    pub(super) fn begin_shutdown(&self) {
+        self.shutdown.cancel();
+        let _guard = self.sleep_lock.lock();
+        self.sleepers.notify_all();
+    }
+
+    /// Does not use the runtime's timer, which would wake a second thread at the start and at the end.
     pub(super) fn sleep(&self, duration: Duration) -> Result<(), Cancelled> {
-        self.block_on(async {
-            if !duration.is_zero() {
-                tokio::time::sleep(duration).await;
-            }
-        })
+        let must_wait = |(): &mut ()| !self.shutdown.is_cancelled() && !duration.is_zero();
+        self.sleepers.wait_while_for(&mut self.sleep_lock.lock(), must_wait, duration);
+        if self.shutdown.is_cancelled() { Err(Cancelled) } else { Ok(()) }
     }
 
     /// Blocks until `byte_count` bytes of entries fit on the disk. Meanwhile the replicas fall

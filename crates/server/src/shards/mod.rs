@@ -227,6 +227,8 @@ impl Shards {
             bulk_threads: bulk_threads.handle().clone(),
             process_nonce: rand::random(),
             shutdown: Default::default(),
+            sleep_lock: Default::default(),
+            sleepers: Default::default(),
             are_clients_waiting: Default::default(),
             is_checkpoint_requested: Default::default(),
             recently_applied_bytes: Default::default(),
@@ -523,7 +525,7 @@ impl Shards {
 
 impl Drop for Shards {
     fn drop(&mut self) {
-        self.context.shutdown.cancel();
+        self.context.begin_shutdown();
         self.pool.close();
         for thread in self.threads.drain(..) {
             // The panic hook has already reported a panic of the thread.

@@ -241,7 +241,7 @@ fn warmup_and_scrubs_slow_down_only_while_clients_wait() {
         let context = &node.shards.context;
         node.shards.set_clients_waiting(are_clients_waiting);
         // After the shutdown the bytes still count, but the calls do not sleep.
-        context.shutdown.cancel();
+        context.begin_shutdown();
         _ = (context.throttle_warmup(1 << 40), context.throttle_scrub(1 << 40));
         let delays = [&context.contended_limit, &context.scrub_limit]
             .map(|limit| limit.record_bytes(0, std::time::Instant::now()));
