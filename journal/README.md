@@ -192,6 +192,7 @@ The earlier designs:
 - [roofline](roofline.md): the least work of a restore, a check and a write.
 - [restore-waits](restore-waits.md): where a restore's time goes beside the fleet.
 - [fleet-packets](fleet-packets.md): the fleet's packets and wake-ups; a restore's round and proofs go first.
+- [frame-pacing](frame-pacing.md): frames and wake-ups grew with the cells; a voter now batches them by the queueing delay.
 - [loopback-tail](loopback-tail.md): a load process shared its CPU with the disk's interrupts.
 - [backup](backup.md): the backup's format, a generation that the root key signs, and heads that are not from one instant.
 - [benchmark-method](benchmark-method.md): avoiding bias in the load generator.

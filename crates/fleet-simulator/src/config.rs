@@ -8,6 +8,7 @@ use freshledger_protocol::limits::{CELL_SIZE, SHARD_COUNT_MAX};
 
 use crate::Slowdown;
 use crate::costs::{CALIBRATED_COSTS, DEFAULT_COSTS, ModelCosts};
+use crate::deployment::ZONE_COUNT;
 
 const SHARDS_PER_CELL: u32 = 22;
 
@@ -48,6 +49,9 @@ pub struct Config {
     /// Whether the nodes serve as gateways, and the clients use them
     #[arg(long, value_enum, default_value = "without-gateways")]
     pub route: ClientRoute,
+    /// Servers in each zone, whose links its nodes share. Without it, each node has a server
+    #[arg(long = "zone-servers", value_parser = value_parser!(u32).range(1..), requires = "is_calibrated")]
+    pub zone_server_count: Option<u32>,
     /// Machines that run the clients
     #[arg(long = "load-hosts", default_value_t = 16, value_parser = value_parser!(u32).range(1..=4_096))]
     pub load_host_count: u32,
@@ -143,6 +147,11 @@ impl Config {
 
     pub(crate) fn count_nodes(&self) -> u32 {
         self.count_voters() + self.cell_count * self.learner_count
+    }
+
+    /// Returns the nodes that share a server, rounded down.
+    pub(crate) fn count_server_nodes(&self) -> u32 {
+        self.zone_server_count.map_or(1, |count| (self.count_nodes() / count / ZONE_COUNT).max(1))
     }
 
     pub(crate) fn count_voters(&self) -> u32 {

@@ -39,20 +39,23 @@ pub(crate) fn get_zone(node: NodeId) -> u32 {
     get_machine_index(node) % ZONE_COUNT
 }
 
-fn build_member(id: NodeId) -> Member {
+fn build_member(config: &Config, id: NodeId) -> Member {
+    let server_count = config.zone_server_count.map_or(u32::MAX, |count| count * ZONE_COUNT);
+    let server_number = get_machine_index(id) % server_count + 1;
     Member {
         id,
         public_key: derive_key(id).public_key(),
         zone: format!("zone-{}", get_zone(id)),
-        address: format!("node-{id}:1"),
-        peer_address: format!("node-{id}:2"),
+        address: format!("node-{server_number}:{id}"),
+        peer_address: format!("peer-{id}:2"),
     }
 }
 
 fn build_manifest(config: &Config, root_key: &SigningKey) -> TrustedManifest {
     let shard_count = config.count_shards();
 
-    let members: Vec<_> = (1..=config.count_voters()).map(NodeId).map(build_member).collect();
+    let members: Vec<_> =
+        (1..=config.count_voters()).map(|id| build_member(config, NodeId(id))).collect();
     let cells = members.chunks(CELL_SIZE).zip(0..).map(|(members, first_shard)| Cell {
         epoch: FIRST_EPOCH,
         shards: (first_shard..shard_count)
@@ -77,7 +80,7 @@ fn build_learners(config: &Config, manifest: &Manifest) -> LearnerList {
     (0..config.cell_count * config.learner_count).fold(
         LearnerList::new(manifest.cluster_id),
         |list, index| {
-            let member = build_member(list.compute_unused_node_id(manifest));
+            let member = build_member(config, list.compute_unused_node_id(manifest));
             let location =
                 NodeLocation::from_member(&member, (index / config.learner_count) as usize);
             list.add_learner(location, manifest).expect("learner_count is within the limit")

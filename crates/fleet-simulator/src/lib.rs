@@ -33,6 +33,7 @@ mod simulation;
 mod summary;
 mod timeline;
 mod trace;
+mod traffic;
 
 pub use config::{ClientRoute, Config};
 pub use recording::{CallKind, CallSummary, Counter, Gauge, Recording, Utilization};
@@ -41,3 +42,4 @@ pub use simulation::run_simulation;
 pub use summary::{SettledSummary, Summary, Violation};
 pub use timeline::format_timeline;
 pub use trace::{StageSummary, TraceSummary};
+pub use traffic::TrafficSummary;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use freshledger_replica::consensus::TrafficCounts;
 use freshledger_service::StageTimes;
 use serde::Serialize;
 
@@ -55,6 +56,14 @@ pub enum Counter {
     ResponseBytes,
     /// Packets that any machine sent.
     Packets,
+    /// Those of them that have data for another member of the sender's cell.
+    PeerPackets,
+    /// Those between such members that have no data.
+    EmptyPeerPackets,
+    /// Those that have data between a gateway and a cell.
+    UpstreamPackets,
+    /// Those between a gateway and a cell that have no data.
+    EmptyUpstreamPackets,
     /// Packets that a full queue dropped.
     Drops,
     /// Segments that were sent again.
@@ -158,6 +167,8 @@ pub struct Recording {
     pub(crate) restore_stages: Vec<(Duration, StageTimes)>,
     /// That of each node during the disturbances, voters first.
     pub(crate) utilizations: Vec<Utilization>,
+    /// The frames and the bytes that voters have sent each other since the warmup, by kind.
+    pub(crate) peer_traffic: TrafficCounts,
     intervals: Vec<IntervalRecord>,
 }
 
@@ -186,7 +197,16 @@ impl Recording {
         *maximum = value.max(*maximum);
     }
 
+    /// Adds the increase from `before` to `after`.
+    pub(crate) fn add_peer_traffic(&mut self, before: &TrafficCounts, after: &TrafficCounts) {
+        for ((sum, before), after) in self.peer_traffic.iter_mut().zip(before).zip(after) {
+            sum.frame_count += after.frame_count - before.frame_count;
+            sum.byte_count += after.byte_count - before.byte_count;
+        }
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
+        self.add_peer_traffic(&TrafficCounts::default(), &other.peer_traffic);
         self.calls.extend(other.calls);
         self.restore_stages.extend(other.restore_stages);
         for (index, other) in other.intervals.into_iter().enumerate() {

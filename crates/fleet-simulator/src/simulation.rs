@@ -13,7 +13,7 @@ use crate::deployment::Deployment;
 use crate::load::LoadHost;
 use crate::machine::SharedHosts;
 use crate::node::NodeHost;
-use crate::{Plan, Recording, Utilization};
+use crate::{Counter, Plan, Recording, Utilization};
 
 struct Simulation<'a> {
     now: Duration,
@@ -42,7 +42,10 @@ impl Simulation<'_> {
         let packets: Vec<_> = outboxes.flat_map(|outbox| outbox.drain(..)).collect();
         shared_hosts.advance_time(self.step_duration);
         for (arrival_time, packet) in packets {
-            let arrival_time = shared_hosts.forward_packet(arrival_time, &packet);
+            let Some(arrival_time) = shared_hosts.forward_packet(arrival_time, &packet) else {
+                nodes[0].machine.add_count(Counter::Drops, 1);
+                continue;
+            };
             let index = packet.destination as usize;
             match index.checked_sub(nodes.len()) {
                 None => nodes[index].machine.schedule_arrival(arrival_time, packet),

@@ -8,7 +8,10 @@ use serde::Serialize;
 use crate::costs::STALL_DURATION_MAX;
 use crate::recording::INTERVAL;
 use crate::timeline::split_period;
-use crate::{CallKind, CallSummary, Counter, Gauge, Plan, Recording, TraceSummary, Utilization};
+use crate::{
+    CallKind, CallSummary, Counter, Gauge, Plan, Recording, TraceSummary, TrafficSummary,
+    Utilization,
+};
 
 /// The length of the periods that are compared: the end of the warmup, and the end of the cooldown.
 const COMPARISON_DURATION: Duration = Duration::from_secs(2);
@@ -103,6 +106,8 @@ pub struct Summary {
     pub learner_utilization: Utilization,
     /// The elections of the whole run that no fault explains.
     pub unexplained_election_count: u64,
+    /// The packets and frames of all machines.
+    pub traffic: TrafficSummary,
     /// Present if [`Config::is_traced`](crate::Config::is_traced).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace: Option<TraceSummary>,
@@ -151,6 +156,7 @@ impl Summary {
             drop_count: sum_counter(Counter::Drops),
             memory_bytes_max: recording.find_maximum(Gauge::MemoryBytes, period),
             unexplained_election_count: count_unexplained_elections(plan, recording),
+            traffic: TrafficSummary::new(plan, recording, period),
             trace: plan.config.is_traced.then(|| TraceSummary::new(recording, period)),
         }
     }

@@ -131,6 +131,15 @@ impl Node {
         })
     }
 
+    /// Returns the monotonic time until which the runtime should let inputs accumulate after a flush.
+    /// Waking a thread costs more than most inputs do, so a congested voter takes them in batches.
+    pub fn get_batch_time(&self) -> Duration {
+        match &self.role {
+            Role::Voter(voter) => voter.consensus.get_batch_time(),
+            Role::Learner(..) => Duration::ZERO,
+        }
+    }
+
     /// Starts a client's request. Unless it is canceled, each of its shards ends in exactly one
     /// [`Output::Certified`] or [`Output::Refused`] within about `request_timeout`.
     ///

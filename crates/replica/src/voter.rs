@@ -147,4 +147,8 @@ impl RaftAccess for Consensus {
     fn get_quorum_delay(&self) -> Duration {
         Consensus::get_quorum_delay(self)
     }
+
+    fn get_send_time(&self) -> Duration {
+        Consensus::get_send_time(self)
+    }
 }

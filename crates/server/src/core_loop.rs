@@ -61,6 +61,18 @@ fn read_run_queue_time() -> Option<Duration> {
     Some(Duration::from_nanos(statistics.run_delay))
 }
 
+/// Blocks the runtime until `end`, so that neither a socket nor another thread has to wake it.
+async fn accumulate_inputs(end: Instant) {
+    if Instant::now() < end {
+        // The peer tasks write their frames.
+        tokio::task::yield_now().await;
+        std::thread::sleep(end.saturating_duration_since(Instant::now()));
+        // The runtime polls the sockets, and then the peer tasks read them.
+        tokio::task::yield_now().await;
+        tokio::task::yield_now().await;
+    }
+}
+
 pub(crate) struct CoreLoop {
     node: Node,
     clock: Clock,
@@ -152,6 +164,9 @@ impl CoreLoop {
             // The peer tasks share this thread, and must run even if the queue never empties.
             if is_batch_full || !queue.is_empty() {
                 tokio::task::yield_now().await;
+            }
+            if !is_batch_full {
+                accumulate_inputs(self.clock.0 + self.node.get_batch_time()).await;
             }
         }
         // The peer tasks write the frames of the last flush.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
+use freshledger_client::engine::split_serving_set;
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{Manifest, NodeId};
 
@@ -25,6 +26,15 @@ impl HostShare {
         Self::from_addresses(node, &Vec::from_iter(addresses))
     }
 
+    /// Returns the share of `node` among the host's gateways, if it is one. It then has the host's clients.
+    pub(crate) fn find_for_gateway(node: NodeId, manifest: &Manifest) -> Option<Self> {
+        let (serving, _) = split_serving_set(manifest, &[]);
+        let gateways =
+            manifest.members().filter(|it| serving.iter().any(|other| other.id == it.id));
+        let addresses = Vec::from_iter(gateways.map(|it| (it.id, it.peer_address.as_str())));
+        addresses.iter().any(|(id, _)| *id == node).then(|| Self::from_addresses(node, &addresses))
+    }
+
     pub(crate) fn from_addresses(node: NodeId, peer_addresses: &[(NodeId, &str)]) -> Self {
         let is_on_same_host = |address: &str, other: &str| get_host(address) == get_host(other);
         let own = peer_addresses.iter().find(|(id, _)| *id == node);
@@ -32,6 +42,10 @@ impl HostShare {
             peer_addresses.iter().filter(|(_, other)| is_on_same_host(own, other)).count()
         });
         Self { node_count }
+    }
+
+    pub(crate) fn count_nodes(self) -> u32 {
+        self.node_count as u32
     }
 
     pub(crate) fn divide_memory(self, host_bytes: u64) -> u64 {

@@ -13,6 +13,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use freshledger_protocol::{Chain, Manifest, MovePhase, ShardMove};
 use freshledger_replica::NodeMetrics;
+use freshledger_replica::consensus::{ConsensusCounters, TrafficCount, TrafficKind};
 use freshledger_service::Load;
 use freshledger_wire::{
     ClockStatus, DiskSurvey, HealingBlocker, HealingStatus, HostStatus, NodeStatus, ReplicaState,
@@ -23,7 +24,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -152,6 +153,7 @@ async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, 
             );
         }
         register_core_metrics(registry, &metrics);
+        register_traffic(registry, &metrics.consensus);
         register_storage_metrics(registry, &context);
         register_load(registry, context.service.get_load());
         register_statistics(registry, context.gateway.get_statistics());
@@ -351,6 +353,21 @@ fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
             ("format_version", "The active format version", format_version.0.into()),
         ],
     );
+}
+
+fn register_traffic(registry: &mut Registry, counters: &ConsensusCounters) {
+    let interval = ConstGauge::new(counters.frame_interval.as_secs_f64());
+    registry.register("peer_frame_interval_seconds", "Least time between frames", interval);
+    let mut register_by_kind = |name, help, get_value: fn(&TrafficCount) -> u64| {
+        let family = Family::<[(&str, &str); 1], Counter>::default();
+        for ((_, label), count) in TrafficKind::ALL.into_iter().zip(&counters.traffic) {
+            family.get_or_create(&[("kind", label)]).inc_by(get_value(count));
+        }
+        registry.register(name, help, family);
+    };
+    register_by_kind("peer_frames", "Frames sent to members", |count| count.frame_count);
+    register_by_kind("peer_messages", "Messages in those frames", |count| count.message_count);
+    register_by_kind("peer_bytes", "Length of those messages", |count| count.byte_count);
 }
 
 fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {

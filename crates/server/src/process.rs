@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshledger_protocol::{FormatVersion, HostRole};
+use freshledger_protocol::{FormatVersion, HostRole, Manifest};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, StartupError, Tuning};
 use freshledger_replica::{Node, ShardVersion};
@@ -122,7 +122,7 @@ fn run_threads(
         root_key: config.root_public_key,
         manifest: context.manifests.get_newest().signed.clone(),
         cell_index,
-        tuning: Tuning::default(),
+        tuning: Tuning { host_node_count: host_share.count_nodes(), ..Tuning::default() },
         seed: rand::random(),
         now: clock.read_time(),
         wal: replay,
@@ -303,7 +303,7 @@ fn open_context(
             config,
             &dialer.manifests.get_newest().signed,
             &dialer.tls,
-            count_client_threads(config, host_share) / THREADS_PER_GATEWAY_WORKER,
+            count_client_threads(config, manifest, host_share) / THREADS_PER_GATEWAY_WORKER,
         )?,
         metrics,
     };
@@ -330,7 +330,8 @@ fn find_host_share(host: &Host, dialer: &PeerDialer) -> HostShare {
     HostShare::new(dialer.node, &dialer.manifests.get_newest().contents, &followers)
 }
 
-fn count_client_threads(config: &NodeConfig, host_share: HostShare) -> usize {
+fn count_client_threads(config: &NodeConfig, manifest: &Manifest, host_share: HostShare) -> usize {
+    let host_share = HostShare::find_for_gateway(config.id, manifest).unwrap_or(host_share);
     let default_count = host_share.get_core_count().min(CLIENT_THREAD_COUNT_DEFAULT_MAX);
     config.clients.thread_count.map_or(default_count, NonZeroUsize::get)
 }
@@ -343,7 +344,8 @@ fn start_client_runtime(
 ) -> Result<Runtime, NodeError> {
     let client_listener = bind_listener("listen_address", config.listen_address)?;
     let metrics_listener = bind_listener("metrics_listen_address", config.metrics_listen_address)?;
-    let thread_count = count_client_threads(config, host_share);
+    let thread_count =
+        count_client_threads(config, &context.manifests.get_newest().contents, host_share);
     let niceness = rustix::process::getpriority_process(None).map_err(io::Error::from)?
         + CLIENT_THREAD_NICENESS;
     let runtime = Builder::new_multi_thread()

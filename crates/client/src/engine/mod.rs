@@ -55,6 +55,7 @@ use self::delivery::{Deliveries, UnverifiedBody, deliver_proof};
 pub use self::delivery::{UnverifiedResponse, VerifiedResponse};
 use self::gateway_routes::{open_connections, reserve_nodes, send_jobs};
 use self::restore::{GreetingBarrier, deliver_hints, deliver_state_proofs};
+pub use self::serving_set::split_serving_set;
 pub use self::timers::Timer;
 use self::timers::TimerTable;
 use self::tuning::AVOIDANCE_DURATION;

@@ -223,6 +223,7 @@ impl<Timer> Machine<Timer> {
 
     fn send_packet(&mut self, packet: Packet) {
         self.add_count(Counter::Packets, 1);
+        packet.find_counter().into_iter().for_each(|counter| self.add_count(counter, 1));
         let Some(sent_at) = self.queue_on_link(&packet) else { return };
         let mut delay = self.rng.random_range(self.config.get_costs().propagation_delay);
         if self.slowdown == Some(Slowdown::Delay) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshledger_wire::schedule::{CallHeader, CallNotice};
 
-use crate::{Config, costs};
+use crate::{Config, Counter, costs};
 
 /// The IP and TCP headers, with timestamps.
 pub(super) const HEADER_BYTES: usize = 52;
@@ -139,6 +139,17 @@ impl Packet {
         } else {
             1
         }
+    }
+
+    /// Returns the counter of its kind, unless it is on a client's connection.
+    pub(super) fn find_counter(&self) -> Option<Counter> {
+        let counters = match self.connection.client_index {
+            None => [Counter::PeerPackets, Counter::EmptyPeerPackets],
+            Some(GATEWAY_INDEX) => [Counter::UpstreamPackets, Counter::EmptyUpstreamPackets],
+            Some(_) => return None,
+        };
+        let is_probe = matches!(self.payload, Payload::Probe(_));
+        (!is_probe).then(|| counters[usize::from(self.find_segment().is_none())])
     }
 
     pub(super) fn is_syn(&self) -> bool {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshledger_protocol::{NodeId, ShardMask, Signed};
-use freshledger_replica::consensus::Startup;
+use freshledger_replica::consensus::{Startup, Tuning};
 use freshledger_replica::{Node, Output, RequestHandle, Time};
 use freshledger_service::Completion;
 use rand::RngExt;
@@ -41,6 +41,7 @@ pub(super) struct CoreThread {
     silent_peers: Vec<NodeId>,
     wakeup: Wakeup,
     busy_until: Duration,
+    batch_time: Duration,
 }
 
 impl CoreThread {
@@ -55,7 +56,10 @@ impl CoreThread {
             signing_key: derive_key(id),
             root_key: *deployment.manifest.root_key(),
             manifest: deployment.manifest.signed().clone(),
-            tuning: Default::default(),
+            tuning: Tuning {
+                host_node_count: machine.config.count_server_nodes(),
+                ..Tuning::default()
+            },
             seed: machine.rng.random(),
             now: read_clock(machine),
             wal: storage.replay_wal(),
@@ -87,13 +91,15 @@ impl CoreThread {
             silent_peers: Vec::new(),
             wakeup: Wakeup::default(),
             busy_until: machine.now,
+            batch_time: machine.now,
         };
         thread.schedule_batch(machine, machine.now);
         thread
     }
 
     fn schedule_batch(&mut self, machine: &mut NodeMachine, time: Duration) {
-        machine.schedule_wakeup(&mut self.wakeup, time.max(self.busy_until), Timer::RunCore);
+        let time = time.max(self.busy_until).max(self.batch_time);
+        machine.schedule_wakeup(&mut self.wakeup, time, Timer::RunCore);
     }
 
     pub(super) fn queue_input(&mut self, machine: &mut NodeMachine, input: CoreInput) {
@@ -143,6 +149,9 @@ impl CoreThread {
         outputs.into_iter().for_each(|output| self.execute_output(machine, storage, output));
 
         let after = self.node.metrics();
+        if machine.now >= machine.config.warmup {
+            machine.recording.add_peer_traffic(&before.consensus.traffic, &after.consensus.traffic);
+        }
         let (old, new) = (before.certification, after.certification);
         let statement_count = after.consensus.statement_count - before.consensus.statement_count;
         let signature_count = new.signature_count - old.signature_count + statement_count;
@@ -158,6 +167,9 @@ impl CoreThread {
             Counter::Transfers,
             after.consensus.transfer_count - before.consensus.transfer_count,
         );
+        if self.inputs.is_empty() {
+            self.batch_time = self.node.get_batch_time();
+        }
         let next_time =
             if self.inputs.is_empty() { self.node.next_deadline() } else { machine.now };
         self.schedule_batch(machine, next_time.max(machine.now + costs::THREAD_WAKEUP));

@@ -46,6 +46,11 @@ pub(crate) trait RaftAccess: LogAccess {
     fn get_quorum_delay(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// Returns the time before which a proposal would wait for its frame.
+    fn get_send_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// What a learner's coordinator needs from its connections to the voters.

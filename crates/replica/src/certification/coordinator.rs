@@ -36,6 +36,8 @@ pub(super) struct Coordinator {
     trip_count: u32,
     /// The last result of [`RaftAccess::get_quorum_delay`].
     quorum_delay: Duration,
+    /// The last result of [`RaftAccess::get_send_time`]. A round that starts then has newer heads.
+    send_time: Duration,
     /// Floors that were not reached within `lag_timeout`. Their shards are refused until they are.
     overdue_floors: BTreeMap<ShardId, CommittedHead>,
 }
@@ -49,6 +51,7 @@ impl Coordinator {
             last_restore_start: RoundStart::default(),
             trip_count: 1,
             quorum_delay: Duration::ZERO,
+            send_time: Duration::ZERO,
             overdue_floors: BTreeMap::new(),
         }
     }
@@ -93,7 +96,7 @@ impl Coordinator {
         raft: &mut impl RaftAccess,
         requests: &mut Requests,
     ) {
-        self.quorum_delay = raft.get_quorum_delay();
+        (self.quorum_delay, self.send_time) = (raft.get_quorum_delay(), raft.get_send_time());
         self.overdue_floors.retain(|_, floor| !context.has_reached(floor));
         for index in 0..self.rounds.len() {
             let (earlier_rounds, later_rounds) = self.rounds.split_at_mut(index);
@@ -116,7 +119,7 @@ impl Coordinator {
     pub(super) fn next_deadline(&self, context: &Context, requests: &Requests) -> Option<Duration> {
         // An outstanding reply causes a flush anyway, but that of a delayed member comes too late.
         let is_idle = !self.rounds.iter().any(Round::is_awaiting_replies);
-        let needs_timer = is_idle || !self.quorum_delay.is_zero();
+        let needs_timer = is_idle || !self.quorum_delay.is_zero() || self.send_time > context.now;
         let start_time = self.find_start_time(context, requests).filter(|_| needs_timer);
         self.rounds.iter().map(Round::next_deadline).chain(start_time).min()
     }
@@ -155,7 +158,7 @@ impl Coordinator {
             _ if requests.has_queued_read() => last.spacing.max(context.tuning.pipeline_spacing),
             _ => last.spacing.max(context.tuning.write_pipeline_spacing),
         };
-        Some(last.started_at + spacing)
+        Some(self.send_time.max(last.started_at + spacing))
     }
 
     fn start_round(

@@ -1,6 +1,7 @@
 //! The state that all replicas of a node share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshledger_protocol::limits::CANCELED_WRITE_VALIDITY_MAX;
 use freshledger_protocol::wire::Refusal;
@@ -21,6 +22,7 @@ use super::outbox::Outbox;
 use super::pacing::Pacer;
 use super::placement::FailureDetector;
 use super::slow_members::SlowMembers;
+use super::traffic::TrafficCounts;
 use super::wal_tracker::WalTracker;
 use crate::{BrokenVariant, HeadComparison, RequestHandle, Time};
 
@@ -40,6 +42,10 @@ pub struct ConsensusCounters {
     pub snapshot_count: u64,
     /// Statements of quorum sizes that this node signed.
     pub statement_count: u64,
+    /// What this node has sent to the other members.
+    pub traffic: TrafficCounts,
+    /// The present least time between its frames, which is no total.
+    pub frame_interval: Duration,
 }
 
 pub(super) struct Context {

@@ -145,6 +145,13 @@ impl DelayMeter {
             .saturating_sub(Duration::from_micros(2 * u64::from(CONGESTED_MICROS)))
     }
 
+    /// Returns the part of the usual round trip to the fastest peer that its distance does not explain.
+    pub(super) fn find_queueing_delay(&self) -> Duration {
+        let distance = self.peers.values().filter_map(|samples| samples.distance).min();
+        let round_trip = Duration::from_micros(self.fastest_round_trips.find_median().into());
+        distance.map_or(Duration::ZERO, |distance| round_trip.saturating_sub(distance))
+    }
+
     /// Records the ping of `tick`, and updates the report. `sync_age` is that of the oldest unsynced record.
     pub(super) fn record_heartbeat(&mut self, tick: u64, now: Duration, sync_age: Duration) {
         self.pings.truncate(TIMED_PING_COUNT - 1);

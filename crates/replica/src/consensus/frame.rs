@@ -55,16 +55,6 @@ pub(super) enum PeerMessage {
     Health(HealthReport),
 }
 
-impl PeerMessage {
-    /// Returns whether the message may wait briefly for a frame that is sent anyway.
-    pub(super) fn is_deferrable(&self) -> bool {
-        matches!(
-            self,
-            Self::Forward(..) | Self::Commit(..) | Self::ReportRequest(_) | Self::Report(_)
-        )
-    }
-}
-
 /// A member's state at the instant at which it answers a [`PeerMessage::ReportRequest`].
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct MemberReport {

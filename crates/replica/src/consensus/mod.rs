@@ -15,6 +15,7 @@ mod fence_record;
 mod fences;
 mod frame;
 mod frame_access;
+mod frame_pacing;
 mod healing;
 mod incarnation;
 mod learners;
@@ -38,6 +39,7 @@ mod slow_members;
 mod startup;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod transitions;
 mod tuning;
 mod upgrade;
@@ -47,6 +49,7 @@ mod wal_tracker;
 
 use std::time::Duration;
 
+use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{Cell, NodeId, ShardId, ShardMask};
 use freshledger_wire::{NodeStatus, ReplicaState, StatusDetails};
 
@@ -68,6 +71,7 @@ use self::recovery::RecoveryRound;
 use self::replica_set::ReplicaSet;
 pub use self::slow_members::MemberQueueWaits;
 pub use self::startup::{Startup, StartupError};
+pub use self::traffic::{TrafficCount, TrafficCounts, TrafficKind};
 pub use self::tuning::Tuning;
 use self::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS, RETRY_TICKS};
 use self::upgrade::PeerSupport;
@@ -314,9 +318,26 @@ impl Consensus {
         }
     }
 
-    /// Queues a certification message for the next flush.
+    /// Queues a certification message for the next frame. An absent peer gets a proposal only if no
+    /// quorum answers without it.
     pub fn send(&mut self, to: NodeId, message: CertificationMessage) {
-        self.context.outbox.send(to, PeerMessage::Certification(message));
+        let is_needless = matches!(message, CertificationMessage::Proposal(_))
+            && self.context.detector.is_absent(to, self.context.tick)
+            && self.list_answering_peers().count() + 1 >= QUORUM;
+        if !is_needless {
+            self.context.outbox.send(to, PeerMessage::Certification(message));
+        }
+    }
+
+    /// See [`Node::get_batch_time`](crate::Node::get_batch_time).
+    pub fn get_batch_time(&self) -> Duration {
+        let Context { outbox, now, .. } = &self.context;
+        outbox.pacer.get_batch_time(now.monotonic).min(self.next_tick_time)
+    }
+
+    /// Returns the time before which only heartbeats and elections cause a frame.
+    pub(crate) fn get_send_time(&self) -> Duration {
+        self.context.outbox.pacer.get_send_time()
     }
 
     /// Emits the effects of all inputs since the previous call.
@@ -370,6 +391,7 @@ impl Consensus {
         }
         self.context.outbox.finish_flush(self.context.wal.next_sequence() - 1);
         self.context.outbox.schedule_frames(now, self.context.pacer.spacing());
+        self.context.pacer.set_send_time(self.get_send_time());
         if is_incarnation_durable {
             self.attach_size_reports();
             self.context.outbox.emit_frames(
@@ -490,7 +512,9 @@ impl Consensus {
 
     /// Returns the totals since the process started.
     pub fn counters(&self) -> ConsensusCounters {
-        self.context.counters
+        let Context { outbox, counters, .. } = &self.context;
+        let frame_interval = outbox.pacer.get_interval();
+        ConsensusCounters { traffic: outbox.traffic, frame_interval, ..*counters }
     }
 
     fn emit_record(&mut self, record: &WalRecord, outputs: &mut Vec<Output>) {

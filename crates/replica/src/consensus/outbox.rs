@@ -9,7 +9,9 @@ use std::time::Duration;
 use freshledger_protocol::{FormatVersion, NodeId, ShardMask, encode};
 
 use super::frame::{ManifestStamp, PeerMessage, VersionStamp};
+use super::frame_pacing::FramePacer;
 use super::incarnation::IncarnationVector;
+use super::traffic::{TrafficCounts, TrafficKind};
 use crate::Output;
 
 /// Messages for one peer that may wait for a stalled WAL. Further ones are dropped.
@@ -24,6 +26,8 @@ struct PeerQueue {
     awaiting_flush: Option<PeerMessage>,
     /// Whether the next flush sends a frame, even one without messages.
     is_frame_due: bool,
+    /// Whether `sendable` holds a message that waits only for the [`FramePacer`].
+    has_paced_message: bool,
     /// When the last frame was sent.
     sent_at: Duration,
 }
@@ -31,11 +35,27 @@ struct PeerQueue {
 impl PeerQueue {
     fn push(&mut self, required_sequence: u64, synced_sequence: u64, message: PeerMessage) {
         if required_sequence <= synced_sequence {
-            self.is_frame_due |= !message.is_deferrable();
-            self.sendable.push(message);
+            self.push_sendable(message);
         } else if self.withheld.len() < WITHHELD_COUNT_MAX {
             self.withheld.push((required_sequence, message));
         }
+    }
+
+    fn push_sendable(&mut self, message: PeerMessage) {
+        match TrafficKind::from_message(&message) {
+            // Heartbeats measure the delay that sets the pace.
+            TrafficKind::Heartbeat | TrafficKind::Control => self.is_frame_due = true,
+            TrafficKind::Forward | TrafficKind::Commit | TrafficKind::Report => {}
+            _ => self.has_paced_message = true,
+        }
+        self.sendable.push(message);
+    }
+
+    /// Returns when the messages need a frame, apart from the [`FramePacer`]. Deferrable messages alone
+    /// need one only if the peer has had none for `spacing`.
+    fn find_due_time(&self, spacing: Duration) -> Option<Duration> {
+        let due_time = if self.has_paced_message { Duration::ZERO } else { self.sent_at + spacing };
+        (!self.sendable.is_empty() && !self.is_frame_due).then_some(due_time)
     }
 }
 
@@ -45,6 +65,8 @@ pub(super) struct Outbox {
     synced_sequence: u64,
     /// When the first deferred message must be sent.
     deadline: Option<Duration>,
+    pub(super) pacer: FramePacer,
+    pub(super) traffic: TrafficCounts,
 }
 
 impl Outbox {
@@ -80,11 +102,11 @@ impl Outbox {
     pub(super) fn release_synced(&mut self, sequence: u64) {
         self.synced_sequence = sequence;
         for queue in self.queues.values_mut() {
-            for (_, message) in queue.withheld.extract_if(.., |(required, _)| *required <= sequence)
-            {
-                queue.is_frame_due |= !message.is_deferrable();
-                queue.sendable.push(message);
+            let mut withheld = std::mem::take(&mut queue.withheld);
+            for (_, message) in withheld.extract_if(.., |(required, _)| *required <= sequence) {
+                queue.push_sendable(message);
             }
+            queue.withheld = withheld;
         }
     }
 
@@ -96,20 +118,22 @@ impl Outbox {
         self.queues.clear();
     }
 
-    /// Decides which peers get a frame now. Deferrable messages alone cause one only if the peer has
-    /// had none for `spacing`.
+    /// Decides which peers get a frame now. `spacing` is that of deferrable messages.
     pub(super) fn schedule_frames(&mut self, now: Duration, spacing: Duration) {
-        let deadlines =
-            self.queues.values_mut().filter(|queue| !queue.sendable.is_empty()).filter_map(
-                |queue| {
-                    queue.is_frame_due |= now >= queue.sent_at + spacing;
-                    if queue.is_frame_due {
-                        queue.sent_at = now;
-                    }
-                    (!queue.is_frame_due).then(|| queue.sent_at + spacing)
-                },
-            );
-        self.deadline = deadlines.min();
+        let (send_time, mut has_paced_frame) = (self.pacer.get_send_time(), false);
+        self.deadline = None;
+        for queue in self.queues.values_mut() {
+            match queue.find_due_time(spacing).map(|time| time.max(send_time)) {
+                Some(time) if time <= now => (queue.is_frame_due, has_paced_frame) = (true, true),
+                time => self.deadline = self.deadline.into_iter().chain(time).min(),
+            }
+            if queue.is_frame_due {
+                (queue.sent_at, queue.has_paced_message) = (now, false);
+            }
+        }
+        if has_paced_frame {
+            self.pacer.record_frames(now);
+        }
     }
 
     pub(super) fn has_due_frame(&self) -> bool {
@@ -150,18 +174,29 @@ impl Outbox {
             }
             let mut remaining = &queue.sendable[..];
             while std::mem::take(&mut queue.is_frame_due) || !remaining.is_empty() {
-                let mut byte_count = 0;
-                let fits = |message: &&PeerMessage| {
-                    let has_capacity = byte_count < FRAME_BYTES_TARGET;
-                    byte_count += borsh::object_length(message).expect("lengths fit in a u32");
-                    has_capacity
-                };
-                let (messages, rest) =
-                    remaining.split_at(remaining.iter().take_while(fits).count());
+                let (messages, rest) = remaining.split_at(fill_frame(remaining, &mut self.traffic));
                 outputs.push(Output::Send { to, frame: encode_frame(messages) });
                 remaining = rest;
             }
             queue.sendable.clear();
         }
     }
+}
+
+/// Returns how many of `messages` the next frame holds, and adds that frame to `traffic`.
+fn fill_frame(messages: &[PeerMessage], traffic: &mut TrafficCounts) -> usize {
+    let (mut frame_kind, mut frame_bytes, mut message_count) = (TrafficKind::Control, 0, 0);
+    while frame_bytes < FRAME_BYTES_TARGET
+        && let Some(message) = messages.get(message_count)
+    {
+        let kind = TrafficKind::from_message(message);
+        let byte_count = borsh::object_length(message).expect("lengths fit in a u32");
+        traffic[kind as usize].message_count += 1;
+        traffic[kind as usize].byte_count += byte_count as u64;
+        frame_kind = frame_kind.min(kind);
+        frame_bytes += byte_count;
+        message_count += 1;
+    }
+    traffic[frame_kind as usize].frame_count += 1;
+    message_count
 }

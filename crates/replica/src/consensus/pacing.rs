@@ -37,6 +37,7 @@ pub(super) struct Pacer {
     append_spacing: Duration,
     /// When the node last appended. All shards append at that instant, and share its frames.
     appended_at: Duration,
+    send_time: Duration,
     /// The shards whose commands wait for the next append.
     held_shards: ShardMask,
 }
@@ -58,6 +59,10 @@ impl Pacer {
         // The limit keeps one pause of the process from counting for long.
         let thread_wait = thread_wait.min(SATURATED_THREAD_WAIT * 4);
         self.average_thread_wait = (self.average_thread_wait * 3 + thread_wait) / 4;
+    }
+
+    pub(super) fn get_thread_wait(&self) -> Duration {
+        self.average_thread_wait
     }
 
     /// Returns whether the node is in a burst and lacks CPU time.
@@ -83,9 +88,18 @@ impl Pacer {
         self.append_spacing = self.spacing.mul_f64(factor);
     }
 
+    /// Takes the time before which no frame leaves, so that an earlier append would gain nothing.
+    pub(super) fn set_send_time(&mut self, send_time: Duration) {
+        self.send_time = send_time;
+    }
+
+    fn get_append_time(&self) -> Duration {
+        self.send_time.max(self.appended_at + self.append_spacing)
+    }
+
     /// Returns whether `shard` may append now. Otherwise [`Self::take_due_shards`] returns it later.
     pub(super) fn admit_append(&mut self, shard: ShardId, now: Duration) -> bool {
-        let is_admitted = now == self.appended_at || now >= self.appended_at + self.append_spacing;
+        let is_admitted = now == self.appended_at || now >= self.get_append_time();
         if is_admitted {
             self.appended_at = now;
         } else {
@@ -102,7 +116,7 @@ impl Pacer {
     }
 
     pub(super) fn next_deadline(&self) -> Option<Duration> {
-        (!self.held_shards.is_empty()).then(|| self.appended_at + self.append_spacing)
+        (!self.held_shards.is_empty()).then(|| self.get_append_time())
     }
 }
 

@@ -206,6 +206,11 @@ impl FailureDetector {
             || tick >= self.frame_ticks.get(&peer).unwrap_or(&0) + SILENCE_TICKS
     }
 
+    /// Returns whether no frame of `peer` has arrived for an election timeout.
+    pub(super) fn is_absent(&self, peer: NodeId, tick: u64) -> bool {
+        tick >= self.frame_ticks.get(&peer).unwrap_or(&0) + ELECTION_TICKS
+    }
+
     pub(super) fn record_failure(&mut self, peer: NodeId) {
         let health = self.peers.entry(peer).or_default();
         (health.expiry_tick, health.silence_tick) = (0, 0);

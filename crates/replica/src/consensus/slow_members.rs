@@ -198,6 +198,12 @@ impl Consensus {
         let sync_age = context.tuning.tick_interval() * sync_ticks as u32;
         context.delays.record_fastest_round_trip(context.detector.get_round_trip(now));
         context.delays.record_heartbeat(tick, now, sync_age);
+        let delay = context.delays.find_queueing_delay();
+        context.outbox.pacer.record_delays(
+            delay,
+            context.pacer.get_thread_wait(),
+            context.tuning.host_node_count,
+        );
         let was_slow = context.slow_members.is_slow(node);
         // A node that lacks CPU looks healthy without clients, so only their return shows that it is not.
         if was_slow {

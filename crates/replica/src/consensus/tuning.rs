@@ -34,6 +34,8 @@ pub struct Tuning {
     pub batch_spacing_unit: Duration,
     /// Upper bound of that spacing, which a burst multiplies. Zero turns pacing off.
     pub batch_spacing_max: Duration,
+    /// The nodes on this node's host, itself included. More of them each send fewer frames into a queue.
+    pub host_node_count: u32,
 }
 
 impl Default for Tuning {
@@ -47,6 +49,7 @@ impl Default for Tuning {
             unpaced_command_count: 32,
             batch_spacing_unit: Duration::from_micros(200),
             batch_spacing_max: Duration::from_millis(4),
+            host_node_count: 1,
         }
     }
 }
