@@ -6,9 +6,9 @@
 mod harness;
 
 use freshledger_fuzz::{Edit, apply_edits};
-use freshledger_wire::schedule::{Class};
-use freshledger_wire::{FollowUpRequest, Request, RequestFrame, ResponseFrame};
 use freshledger_protocol::{DocumentChange, NodeId, Nonce, ShardId, ShardMask, decode, encode};
+use freshledger_wire::schedule::Class;
+use freshledger_wire::{FollowUpRequest, Request, RequestFrame, ResponseFrame};
 use harness::{Harness, build_reads, build_request, build_schedule, build_writes};
 
 fn build_frame(kind: usize) -> RequestFrame {

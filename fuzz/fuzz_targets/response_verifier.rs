@@ -9,11 +9,11 @@ use std::sync::LazyLock;
 
 use freshledger_fuzz::{Edit, apply_edits};
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_wire::{Response, ResponseFrame};
 use freshledger_protocol::{EntryPosition, LeafRead, Read, encode};
 use freshledger_verifier::{
     Acceptance, CertifiedAnswer, HeadTracker, PendingRequest, SignatureCache,
 };
+use freshledger_wire::{Response, ResponseFrame};
 use ledger::{
     SHARD, TestConnection, TestLedger, build_access, build_read_request, generate_nonce, parse_body,
 };

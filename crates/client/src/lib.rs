@@ -51,12 +51,13 @@ pub use fork_report_state::ForkReport;
 pub use freshledger_listing::{
     DocumentQuery, ListedChild, ListedGroup, PAGE_ITEM_COUNT_MAX, PrincipalQuery,
 };
+pub use freshledger_planner::Explanation;
 pub use freshledger_proof::log::Frontier;
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{
-    CertifiedHead, CheckResult, DecidingGrant, Decision, DenialReason, Explanation, ForkEvidence,
-    ForkKind, InvalidProof, ListedEntry, Listing, PreviousCursor, ProvenLeaf, ProvenRead,
-    SavedCheck, SavedHeads, SavedHistory, TrustedHead, TrustedManifest, WriteRequest,
+    CertifiedHead, CheckResult, DecidingGrant, Decision, DenialReason, ForkEvidence, ForkKind,
+    InvalidProof, ListedEntry, Listing, PreviousCursor, ProvenLeaf, ProvenRead, SavedCheck,
+    SavedHeads, SavedHistory, TrustedHead, TrustedManifest, WriteRequest,
 };
 pub use frontier_file::save_frontiers;
 pub use host_list::{HOSTS_FILE, HostList};

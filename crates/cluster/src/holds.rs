@@ -16,7 +16,7 @@ use freshledger_protocol::{
     SignedManifest,
 };
 use freshledger_transport::{ENROLLMENT_FILE, PrivateKey, SIGNING_KEY_FILE, TextFile};
-use freshledger_wire::MembershipChange;
+use freshledger_wire::{MembershipChange, MovePlan};
 
 use crate::directory::NEXT_MANIFEST_FILE;
 use crate::files::is_present;

@@ -7,6 +7,7 @@ use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{Cell, FormatVersion, InputError, Manifest, NodeId, Signed};
 use freshledger_transport::{ENROLLMENT_FILE, TextFile};
+use freshledger_wire::MovePlan;
 
 use crate::error::WithPath;
 use crate::files::{is_present, require_empty_directory};

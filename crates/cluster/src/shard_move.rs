@@ -13,7 +13,7 @@ use std::time::Duration;
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::{CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{Cell, InputError, Manifest, MovePhase, NodeId};
-use freshledger_wire::ReplicaState;
+use freshledger_wire::{MovePlan, ReplicaState};
 
 use crate::cell_changes::require_chained;
 use crate::directory::{NEXT_MANIFEST_FILE, NODES_DIRECTORY};

@@ -7,6 +7,7 @@
 
 #![forbid(unsafe_code)]
 
+mod explanation;
 mod next_reads;
 mod parent_hints;
 mod planned_check;
@@ -14,6 +15,7 @@ mod proof_reads;
 mod record_bytes;
 mod sequencer;
 
+pub use explanation::Explanation;
 pub use parent_hints::{HintTable, ParentHints};
 pub use planned_check::PlannedCheck;
 pub use proof_reads::list_proof_reads;

@@ -16,10 +16,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::Key;
 
-use crate::account_filter::build_filter_write;
 use crate::{
     Entry, EntryPosition, GranteePrefix, Identifier, ObjectKey, ObjectKind, Principal, ShardId,
-    WriteBody,
 };
 
 /// A reverse record or a departure record. It is encoded like the [`Entry`] of a group with the id
@@ -117,7 +115,7 @@ impl Edge {
 pub struct IndexState {
     /// An addition of a member or a move with a lower base is stale, because it may lack its records.
     pub base_size_min: u64,
-    /// The id of the newest backfill, or of a later [reset](crate::RecoveryReset).
+    /// The id of the newest backfill, or of a later reset.
     pub id: [u8; 16],
     /// Whether every membership of this shard's accounts and groups has its reverse record.
     pub is_complete: bool,
@@ -260,9 +258,4 @@ impl IndexWrite {
         };
         added.iter().chain(pruned.iter().map(|(edge, _)| edge))
     }
-}
-
-/// Returns a write that only adds a leaf to `shard`, under any format version.
-pub fn build_empty_write(shard: ShardId, shard_count: u8) -> WriteBody {
-    build_filter_write(shard, shard_count, ["empty".to_owned()].into_iter())
 }

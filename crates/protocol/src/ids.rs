@@ -151,3 +151,8 @@ impl Sub for ShardMask {
         Self(self.0 & !other.0)
     }
 }
+
+impl CredentialId {
+    /// The id that the members record for their own resets. No credential has it.
+    pub const RECOVERY: Self = Self(0);
+}

@@ -32,7 +32,6 @@ pub mod principal_index;
 mod quorum_sizes;
 mod read;
 mod record;
-mod recovery_reset;
 mod replacement;
 mod shard_move;
 mod signature_batch;
@@ -58,7 +57,7 @@ pub use head::{ABSENT_HEAD_HASH, Head};
 pub use header::{
     EXTENSION_BIT, Header, HeaderExtension, ObjectStatus, PARENT_FLAG, Parent, Version,
 };
-pub use hierarchy::{Edge, IndexScope, IndexState, IndexWrite, ReverseRecord, build_empty_write};
+pub use hierarchy::{Edge, IndexScope, IndexState, IndexWrite, ReverseRecord};
 pub use identifier::Identifier;
 pub use identity::{Enrollment, Hold, HostRole, IDENTITY_ID_STEP, Identity, Release, Removal};
 pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId, ShardMask};
@@ -69,7 +68,6 @@ pub use principal::{Principal, Role};
 pub use quorum_sizes::{GreetingSizes, SignedSizes, SizeStatement};
 pub use read::{EntryPosition, LeafRead, Read};
 pub use record::{BlockRecord, Entry, ObjectKey, ObjectKind, UntrashRecord};
-pub use recovery_reset::{AppliedResets, DiscardedHistory, RecoveryReset};
 pub use replacement::Replacement;
 pub use shard_move::{MovePhase, ShardMove};
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};

@@ -6,10 +6,7 @@ use freshledger_proof::state::{Key, Query};
 
 use crate::account_filter::{FilterStage, Fingerprint};
 use crate::limits::{ACCESS_RECORD_LIMIT, CHECK_PAGE_MAX};
-use crate::{
-    CredentialRole, GranteePrefix, Identifier, IndexState, ObjectKey, ObjectKind, Principal,
-    ShardId, principal_index,
-};
+use crate::{GranteePrefix, Identifier, IndexState, ObjectKey, ObjectKind, Principal, ShardId};
 
 /// The position of a record inside its object: the last 33 bytes of its state key.
 #[derive(
@@ -223,19 +220,6 @@ impl Read {
         Self::Reverse { object, start: EntryPosition::FIRST_DEPARTURE, limit }
     }
 
-    /// Returns whether a node of release 0.3.0 cannot decode this.
-    pub fn needs_version_5(&self) -> bool {
-        matches!(
-            self,
-            Self::Block { .. }
-                | Self::Blocks { .. }
-                | Self::Reverse { .. }
-                | Self::Subgroups { .. }
-                | Self::Children { .. }
-                | Self::Grants { .. }
-        )
-    }
-
     /// Returns the most records that a listing returns, or `None` for any other read.
     pub fn get_limit(&self) -> Option<u32> {
         match *self {
@@ -262,26 +246,6 @@ impl Read {
                 0
             }
             _ => self.get_limit().unwrap_or(0) as usize,
-        }
-    }
-
-    /// Returns the least role that may send this read.
-    pub fn get_required_role(&self) -> CredentialRole {
-        match *self {
-            Self::Header { .. }
-            | Self::Entry { .. }
-            | Self::Access { .. }
-            | Self::Mark { .. }
-            | Self::Time { .. }
-            | Self::Block { .. }
-            | Self::Reverse { .. }
-            | Self::Subgroups { .. }
-            | Self::List { object: principal_index::OBJECT, .. } => CredentialRole::Checker,
-            Self::List { .. }
-            | Self::Accounts { .. }
-            | Self::Blocks { .. }
-            | Self::Children { .. }
-            | Self::Grants { .. } => CredentialRole::Reader,
         }
     }
 

@@ -4,12 +4,11 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::account_filter::FilterChange;
 use crate::limits::{HINTED_ANCESTORS_MAX, HINTED_GROUPS_MAX, WRITE_CHANGES_MAX};
 use crate::{
-    Access, Assignment, CredentialId, CredentialRole, DocumentChange, Edge, EntryPosition,
-    FormatVersion, GroupChange, Identifier, IndexWrite, InputError, LinkHash, ObjectKey,
-    ObjectStatus, Principal, Read, RequestId, ShardId, Version,
+    Access, Assignment, CredentialId, DocumentChange, Edge, EntryPosition, FormatVersion,
+    GroupChange, Identifier, IndexWrite, InputError, LinkHash, ObjectKey, ObjectStatus, Principal,
+    Read, RequestId, ShardId, Version,
 };
 
 /// A write as a client sends it. A retry repeats it byte for byte.
@@ -247,26 +246,6 @@ impl WriteBody {
             Assignment::Parent(..) => false,
             Assignment::Block(_, is_blocked) => is_blocked,
         })
-    }
-
-    /// Returns the lowest credential role that may send this write.
-    pub fn required_role(&self) -> CredentialRole {
-        let is_raise = |change| matches!(change, FilterChange::Raise(_));
-        match self {
-            Self::RevokeCredential { .. } | Self::ActivateFormat { .. } => CredentialRole::Admin,
-            Self::Index(write)
-                if matches!(
-                    **write,
-                    IndexWrite::Begin { .. }
-                        | IndexWrite::Complete { .. }
-                        | IndexWrite::IndexGrants { .. }
-                ) =>
-            {
-                CredentialRole::Admin
-            }
-            _ if FilterChange::list_changes(self).any(is_raise) => CredentialRole::Admin,
-            _ => CredentialRole::Writer,
-        }
     }
 
     /// Checks the rules that do not depend on the ledger's state.

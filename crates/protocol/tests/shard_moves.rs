@@ -4,7 +4,7 @@ use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
     Cell, ClusterId, Epoch, Manifest, Member, NodeId, PublicKey, ShardId, ShardMask, decode, encode,
 };
-use freshledger_wire::{LearnerList, NodeLocation};
+use freshledger_wire::{LearnerList, MovePlan, NodeLocation};
 use sha2::{Digest, Sha256};
 
 fn build_member(id: u32) -> Member {

@@ -15,9 +15,10 @@ use freshledger_merkle::log::{self, LeafReader};
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, Certificate, DISCARDED_HISTORY_REASON, DiscardedHistory, Hash, Head, HeadEvidence,
-    Manifest, NodeSignature, RoundStatement, ShardId,
+    Cell, Certificate, DISCARDED_HISTORY_REASON, Hash, Head, HeadEvidence, Manifest, NodeSignature,
+    RoundStatement, ShardId,
 };
+use freshledger_wire::DiscardedHistory;
 
 use crate::BrokenVariant;
 

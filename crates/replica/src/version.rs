@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use freshledger_merkle::log::Frontier;
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{AppliedResets, FormatVersion, Head, RequestId};
-use freshledger_wire::Roster;
+use freshledger_protocol::{FormatVersion, Head, RequestId};
+use freshledger_wire::{AppliedResets, Roster};
 
 /// The index of a Raft entry. An entry yields any number of leaves, so this is never a log size.
 ///

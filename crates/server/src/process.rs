@@ -14,7 +14,7 @@ use freshledger_service::{Service, ServiceConfig};
 use freshledger_transport::{
     ENROLLMENT_FILE, FileError, NodeTls, PrivateKey, TextFile, TlsIdentity,
 };
-use freshledger_wire::Voucher;
+use freshledger_wire::{MovePlan, Voucher};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};

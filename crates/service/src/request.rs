@@ -10,7 +10,7 @@ use freshledger_protocol::{
 };
 use freshledger_replica::{ClientRequest, EncodedWrite, VerifiedCredential};
 use freshledger_wire::schedule::{Class, EstimateCost, HEAD_COST, REQUEST_COST};
-use freshledger_wire::{FollowUpRequest, MembershipChange, SignedLearnerList};
+use freshledger_wire::{FollowUpRequest, MembershipChange, RequiredRole, SignedLearnerList};
 
 use crate::service::Service;
 
@@ -218,7 +218,7 @@ impl Work {
     }
 
     pub(crate) fn find_required_role(&self) -> CredentialRole {
-        let write_roles = self.list_writes().map(|write| write.body.required_role());
+        let write_roles = self.list_writes().map(|write| write.body.get_required_role());
         match self {
             Self::Query(
                 Query::InstallManifest(_) | Query::InstallLearners(_) | Query::ChangeMembership(_),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{Manifest, MovePhase, NodeId};
+use freshledger_wire::MovePlan;
 use rand::RngExt;
 
 use crate::deployment::{build_chained_member, build_member, sign_manifest};

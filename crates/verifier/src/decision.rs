@@ -77,34 +77,10 @@ pub struct CheckResult {
 }
 
 impl CheckResult {
-    /// Returns the JSON fields that explain the decision for an action that needs `required_role`.
-    pub fn to_explanation(&self, required_role: Role) -> Explanation {
-        let is_too_low = self.decision.require_role(required_role) != self.decision;
-        Explanation {
-            grant: self.grant.clone(),
-            role_if_untrashed: self.get_role_if_untrashed(),
-            reason: self.reason.or(is_too_low.then_some(DenialReason::RoleTooLow)),
-            ancestor: self.ancestor.clone(),
-        }
-    }
-
     /// For a trashed document, returns the role that the principal would have outside the trash.
     pub fn get_role_if_untrashed(&self) -> Option<Role> {
         Some(self.grant.as_ref().filter(|_| self.decision == Decision::Trashed)?.role)
     }
-}
-
-/// The result of [`CheckResult::to_explanation`]. Its JSON omits each field that does not apply.
-#[derive(Debug, Clone, Serialize)]
-pub struct Explanation {
-    #[serde(skip_serializing_if = "Option::is_none")]
-    grant: Option<Box<DecidingGrant>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    role_if_untrashed: Option<Role>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<DenialReason>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    ancestor: Option<Identifier>,
 }
 
 /// A grant that gives a principal its highest role.
@@ -135,7 +111,7 @@ pub enum DenialReason {
     /// No other reason applies. The account may be deleted, suspended or blocked as well.
     #[error("no grant applies")]
     NoGrant,
-    /// The action needs a higher role. Only an [`Explanation`], or a check with a sufficient role, has it.
+    /// The action needs a higher role. Only an explanation, or a check with a sufficient role, has it.
     #[error("the role is too low")]
     RoleTooLow,
     /// A membership, or a grant to the principal or to `anyone`, has expired.

@@ -57,9 +57,7 @@ pub use call::{PendingCall, RemainingProofs, SignatureCaches, VerifiedPart};
 pub use certified_head::CertifiedHead;
 pub use certified_state::CertifiedState;
 pub use conclusion::Conclusion;
-pub use decision::{
-    CheckResult, DecidingGrant, Decision, DenialReason, Explanation, TooManyGroups,
-};
+pub use decision::{CheckResult, DecidingGrant, Decision, DenialReason, TooManyGroups};
 pub use driver::{CheckDriver, CheckStep};
 pub use error::{InvalidProof, VerifyError};
 pub use evaluator::{

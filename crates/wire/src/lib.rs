@@ -4,9 +4,13 @@
 
 #![forbid(unsafe_code)]
 
+pub mod filter_changes;
 mod frames;
 mod greeting;
 mod learners;
+mod move_plan;
+mod recovery_reset;
+mod required_role;
 mod roster;
 pub mod schedule;
 mod slow_members;
@@ -22,6 +26,9 @@ pub use greeting::Greeting;
 pub use learners::{
     CELL_LEARNER_COUNT_MAX, Endpoint, LearnerList, NodeLocation, NodeRole, SignedLearnerList,
 };
+pub use move_plan::MovePlan;
+pub use recovery_reset::{AppliedResets, DiscardedHistory, RecoveryReset};
+pub use required_role::RequiredRole;
 pub use roster::{Decision, MembershipChange, Roster};
 pub use slow_members::{AvoidedShares, SlowCause, SlowMember};
 pub use status::{

@@ -1,11 +1,11 @@
 //! The product's wire types, filled with arbitrary bytes at the sizes of real proofs.
 
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardAnswer, ShardRequest};
-use freshledger_wire::{Request, RequestFrame, Response, ResponseFrame};
 use freshledger_protocol::{
     Certificate, EntryPosition, Head, NodeId, NodeSignature, Nonce, ObjectKey, ObjectKind, Read,
     ShardId, ShardMask, Signature,
 };
+use freshledger_wire::{Request, RequestFrame, Response, ResponseFrame};
 
 /// With the consistency proofs, this gives the 284 KB that a restore receives from three cells in
 /// `freshledger-bench herd`.

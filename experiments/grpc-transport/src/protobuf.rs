@@ -16,9 +16,9 @@ fn parse_hashes(bytes: Vec<u8>) -> Result<Vec<Hash>> {
 }
 
 pub fn convert_request(
-    wire::RequestFrame { id, request, .. }: wire::RequestFrame,
+    freshledger_wire::RequestFrame { id, request, .. }: freshledger_wire::RequestFrame,
 ) -> CertifiedRequest {
-    let wire::Request::Certified(request) = request else { unreachable!("no workload sends it") };
+    let freshledger_wire::Request::Certified(request) = request else { unreachable!("no workload sends it") };
     let convert_read = |read: &protocol::Read| Read {
         object: encode(read.object()),
         position: match read {
@@ -40,7 +40,7 @@ pub fn convert_request(
     }
 }
 
-pub fn parse_request(request: CertifiedRequest) -> Result<wire::RequestFrame> {
+pub fn parse_request(request: CertifiedRequest) -> Result<freshledger_wire::RequestFrame> {
     let parse_read = |read: Read| {
         let object = decode(&read.object)?;
         Ok(match read.position {
@@ -60,10 +60,10 @@ pub fn parse_request(request: CertifiedRequest) -> Result<wire::RequestFrame> {
         is_bulk: request.is_bulk,
         shards: request.shards.into_iter().map(parse_shard).collect::<Result<_>>()?,
     };
-    Ok(wire::RequestFrame {
+    Ok(freshledger_wire::RequestFrame {
         declaration: Default::default(),
         id: request.id,
-        request: wire::Request::Certified(certified),
+        request: freshledger_wire::Request::Certified(certified),
         schedule: None,
     })
 }
@@ -92,8 +92,8 @@ pub fn parse_head(
     })
 }
 
-pub fn convert_response(frame: wire::ResponseFrame) -> CertifiedResponse {
-    let wire::Response::Certified(response) = frame.response else {
+pub fn convert_response(frame: freshledger_wire::ResponseFrame) -> CertifiedResponse {
+    let freshledger_wire::Response::Certified(response) = frame.response else {
         unreachable!("no workload sends it")
     };
     let convert_signature = |signature: protocol::NodeSignature| NodeSignature {
@@ -120,7 +120,7 @@ pub fn convert_response(frame: wire::ResponseFrame) -> CertifiedResponse {
     }
 }
 
-pub fn parse_response(response: CertifiedResponse) -> Result<wire::ResponseFrame> {
+pub fn parse_response(response: CertifiedResponse) -> Result<freshledger_wire::ResponseFrame> {
     let parse_signature = |signature: NodeSignature| {
         Ok(protocol::NodeSignature {
             time: None,
@@ -157,9 +157,9 @@ pub fn parse_response(response: CertifiedResponse) -> Result<wire::ResponseFrame
         heads_proof: parse_hashes(response.heads_proof)?,
         answers: response.answers.into_iter().map(parse_answer).collect::<Result<_>>()?,
     };
-    Ok(wire::ResponseFrame {
+    Ok(freshledger_wire::ResponseFrame {
         id: response.id,
-        response: wire::Response::Certified(certified),
+        response: freshledger_wire::Response::Certified(certified),
         credit: None,
     })
 }

@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use freshledger_protocol::limits::{REQUEST_BYTES_MAX, RESPONSE_BYTES_MAX};
-use freshledger_wire::{RequestFrame, ResponseFrame};
 use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream};
+use freshledger_wire::{RequestFrame, ResponseFrame};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{ReadHalf, WriteHalf};

@@ -31,10 +31,10 @@ use freshledger_merkle::log::{self, LeafReader, MemoryTree};
 use freshledger_merkle::state::{self, PageAccess};
 use freshledger_proof::state::compute_proof_root;
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardAnswer, ShardRequest};
-use freshledger_wire::{Response, ResponseFrame};
 use freshledger_protocol::*;
 use freshledger_replica::CertifiedRound;
 use freshledger_replica::prover::{build_response, prove_shard};
+use freshledger_wire::{Response, ResponseFrame};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp, Zipf};
@@ -264,7 +264,7 @@ impl<'a> Client<'a> {
         totals.add_value("borsh: leaves", answer.leaves.iter().map(|(_, leaf)| leaf.len()).sum());
         totals.add_value("borsh: leaves proofs", 32 * answer.leaves_proof.len());
         let extension =
-            log::split_prefix_proof(known_size, proof, version.frontier.as_ref().unwrap());
+            freshledger_compact::split_prefix_proof(known_size, proof, version.frontier.as_ref().unwrap());
         let extension = extension.filter(|_| self.linked_shards.contains(shard));
         self.linked_shards.insert(shard);
         totals.add_value(
@@ -299,7 +299,7 @@ impl<'a> Client<'a> {
         let nonces = Vec::from_iter((0..ROUND_NONCE_COUNT).map(|_| Nonce(self.rng.random())));
         let nonce_tree =
             Arc::new(MemoryTree::from_leaf_hashes(nonces.iter().map(Nonce::hash_leaf).collect()));
-        let heads_tree = Arc::new(build_heads_tree(SHARD_COUNT, &heads));
+        let heads_tree = Arc::new(freshledger_merkle::build_heads_tree(SHARD_COUNT, &heads));
         let signatures = (1..=3).map(|node| NodeSignature {
             time: None,
             node: NodeId(node),

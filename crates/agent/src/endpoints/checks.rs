@@ -71,7 +71,7 @@ impl CheckOutput {
         Self {
             decision: result.decision.require_role(required_role).as_str(),
             role: result.decision.role().filter(|_| !matches!(detail, Detail::Decisions(_))),
-            explanation: result.to_explanation(required_role),
+            explanation: Explanation::new(result, required_role),
             version: (detail == Detail::Versions).then_some(result.version),
             shard: result.shard,
             size: result.size,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use freshledger_client::{CheckResult, Decision, DenialReason, Error};
+use freshledger_client::{CheckResult, Decision, DenialReason, Error, Explanation};
 use freshledger_protocol::{Identifier, Principal, Role};
 use freshledger_transport::{FileAccess, write_file_atomically};
 use serde_json::{Value, json};
@@ -139,7 +139,7 @@ pub(crate) fn build_check_json(
         "size": result.size,
         "nonce": hex::encode(result.nonce.0),
     });
-    if let Value::Object(fields) = json!(result.to_explanation(required_role)) {
+    if let Value::Object(fields) = json!(Explanation::new(result, required_role)) {
         fields.into_iter().for_each(|(name, value)| json[name] = value);
     }
     if let (Value::Object(fields), true) = (&mut json, is_decision_only) {

@@ -2,12 +2,13 @@
 
 use freshledger_client::Decision;
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
+use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
     GroupChange, Identifier, NodeId, ObjectKey, Principal, Read, RequestId, ShardId, Write,
     WriteBody,
 };
+use freshledger_wire::filter_changes::FilterChange;
 
 use crate::raw_connection::{RawConnection, find_document};
 use crate::support::TestCluster;

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use freshledger_protocol::{Manifest, NodeId, ShardId, SignedManifest};
 use freshledger_transport::{PrivateKey, TextFile};
+use freshledger_wire::MovePlan;
 
 use crate::raw_connection::find_document;
 use crate::support::{

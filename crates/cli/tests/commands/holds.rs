@@ -4,7 +4,7 @@ use freshledger_client::{ClientConfig, ClientOptions};
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::{Hold, Member, NodeId, Signed};
 use freshledger_transport::{PrivateKey, TextFile};
-use freshledger_wire::MembershipChange;
+use freshledger_wire::{MembershipChange, MovePlan};
 
 use crate::support::{TIMEOUT, TestCluster, list_field, open_client};
 

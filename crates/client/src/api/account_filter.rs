@@ -3,13 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshledger_protocol::account_filter::{
-    CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
-};
+use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{ObjectKey, Read, ShardId, ShardMask};
 use freshledger_verifier::{PendingWrite, ProvenRead};
+use freshledger_wire::filter_changes::{CHANGE_FINGERPRINTS_MAX, FilterChange};
 use freshledger_wire::schedule::Class;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 

@@ -6,9 +6,10 @@
 use freshledger_protocol::{
     CredentialRole, Edge, EntryPosition, FormatVersion, Identifier, IndexScope, IndexState,
     IndexWrite, InputError, LeafContent, LeafRead, ObjectKey, ObjectKind, Principal, Read,
-    Rejection, ShardId, build_empty_write, principal_index,
+    Rejection, ShardId, principal_index,
 };
 use freshledger_verifier::InvalidProof;
+use freshledger_wire::filter_changes::build_empty_write;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 

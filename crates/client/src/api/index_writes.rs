@@ -3,8 +3,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use freshledger_protocol::{IndexWrite, ObjectKey, Read, ShardId, WriteBody, build_empty_write};
+use freshledger_protocol::{IndexWrite, ObjectKey, Read, ShardId, WriteBody};
 use freshledger_verifier::PendingWrite;
+use freshledger_wire::filter_changes::build_empty_write;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 

@@ -7,6 +7,7 @@ use freshledger_protocol::{
     ObjectStatus, Principal, Read, ShardId, ShardMask,
 };
 use freshledger_verifier::{CertifiedHead, ProvenLeaf, ProvenRead};
+use freshledger_wire::RequiredRole;
 use std::time::Instant;
 
 use super::checks::CheckCall;

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
-use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, SHARD_WRITES_MAX};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{CredentialRole, Outcome, RequestId, ShardId, Write, WriteBody};
 use freshledger_verifier::{
     HistorySearch, PendingWrite, WriteDecision, WriteProof, WriteReceipt, WriteRequest,
 };
+use freshledger_wire::RequiredRole;
+use freshledger_wire::filter_changes::FilterChange;
 use freshledger_wire::schedule::Class;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -176,7 +177,7 @@ impl<'a> WritePipeline<'a> {
         let body = request.body();
         body.validate()?;
         FilterChange::validate_absence(body)?;
-        self.context.state.check_role(body.required_role())?;
+        self.context.state.check_role(body.get_required_role())?;
         if self.client.get_deletion_policy() == DeletionPolicy::Override {
             self.context.state.check_role(CredentialRole::Admin)?;
         }

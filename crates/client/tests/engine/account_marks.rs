@@ -1,8 +1,9 @@
 //! The marks that precede a deletion in a cluster that still serves clients of release 0.3.0.
 
-use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
+use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
 use freshledger_protocol::{FormatVersion, ObjectKey, ShardId, WriteBody};
 use freshledger_replica::state_machine::Bucket;
+use freshledger_wire::filter_changes::FilterChange;
 
 use crate::ancestor_hints::find_user;
 use crate::harness::{Harness, Received, TIMEOUT_MS};

@@ -7,6 +7,7 @@ use freshledger_client::{Error, Receipt, Unavailable};
 use freshledger_protocol::limits::ATTEMPT_LIFETIME_MAX;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Chain, DocumentChange, NodeId, RequestId, ShardId, WriteBody};
+use freshledger_wire::MovePlan;
 
 use crate::caller_checks::{build_harness, stop_nodes};
 use crate::harness::{Harness, NodeState, Received, build_member};

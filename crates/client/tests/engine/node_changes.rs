@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Chain, NodeId};
-use freshledger_wire::Response;
+use freshledger_wire::{MovePlan, Response};
 
 use crate::harness::{Harness, NodeState, build_member};
 use crate::ledger::derive_node_key;

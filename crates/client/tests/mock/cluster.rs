@@ -17,7 +17,7 @@ use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, FrameReader, FrameWriter, NodeTls, PrivateKey, TextFile,
     TlsIdentity,
 };
-use freshledger_wire::{Hello, Request, RequestFrame, Response, ResponseFrame};
+use freshledger_wire::{Hello, MovePlan, Request, RequestFrame, Response, ResponseFrame};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};

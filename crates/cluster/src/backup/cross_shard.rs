@@ -8,14 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_client::HostList;
-use freshledger_protocol::account_filter::{
-    ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
-};
+use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
     CredentialId, FormatVersion, Leaf, LeafContent, Manifest, MembershipCommand, ObjectKey,
-    ObjectKind, Outcome, RecoveryReset, ShardId, ShardMask, WriteBody,
+    ObjectKind, Outcome, ShardId, ShardMask, WriteBody,
 };
+use freshledger_wire::RecoveryReset;
+use freshledger_wire::filter_changes::{ActivationId, CHANGE_FINGERPRINTS_MAX, FilterChange};
 
 #[derive(Debug, Default)]
 pub(super) struct CrossShardState {
@@ -147,7 +147,8 @@ impl CrossShardState {
 
 #[cfg(test)]
 mod tests {
-    use freshledger_protocol::{DiscardedHistory, Principal, RequestId, Write};
+    use freshledger_protocol::{Principal, RequestId, Write};
+    use freshledger_wire::DiscardedHistory;
 
     use super::*;
 

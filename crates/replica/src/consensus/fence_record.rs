@@ -9,8 +9,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{DiscardedHistory, Head, NodeId, RecoveryReset, ShardId, ShardMask};
-use freshledger_wire::ReplicaState;
+use freshledger_protocol::{Head, NodeId, ShardId, ShardMask};
+use freshledger_wire::{DiscardedHistory, RecoveryReset, ReplicaState};
 use rand::RngExt;
 
 use super::Consensus;

@@ -33,7 +33,7 @@ use freshledger_protocol::{
     Cell, FormatVersion, Manifest, ManifestError, NodeId, PublicKey, ShardId, ShardMask,
     SignedManifest, encode,
 };
-use freshledger_wire::ReplicaState;
+use freshledger_wire::{MovePlan, ReplicaState};
 
 use super::Consensus;
 use super::configuration::Configuration;

@@ -22,10 +22,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Command, CredentialId, DiscardedHistory, Head, RecoveryReset, RequestId, ShardId, ShardMask,
-    Write, encode,
+    Command, CredentialId, Head, RequestId, ShardId, ShardMask, Write, encode,
 };
-use freshledger_wire::ReplicaState;
+use freshledger_wire::{DiscardedHistory, RecoveryReset, ReplicaState};
 use rand::RngExt;
 
 use super::Consensus;

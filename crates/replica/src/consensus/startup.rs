@@ -7,7 +7,7 @@ use freshledger_protocol::{
     Cell, ClusterId, FormatVersion, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest,
     SigningKey,
 };
-use freshledger_wire::Voucher;
+use freshledger_wire::{MovePlan, Voucher};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 

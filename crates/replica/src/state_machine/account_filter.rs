@@ -5,14 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshledger_merkle::state::{Key, PageError, Query};
-use freshledger_protocol::account_filter::{
-    ActivationId, FilterChange, FilterStage, Fingerprint, compute_last_filter_key,
-    compute_permit_key,
+use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
+use freshledger_protocol::{FormatVersion, Header, ObjectKey, ShardId, WriteBody, decode, encode};
+use freshledger_wire::filter_changes::{
+    ActivationId, FilterChange, compute_last_filter_key, compute_permit_key,
 };
-use freshledger_protocol::{
-    AppliedResets, FormatVersion, Header, ObjectKey, RecoveryReset, ShardId, WriteBody, decode,
-    encode,
-};
+use freshledger_wire::{AppliedResets, RecoveryReset};
 
 use super::plan::{read_record, write_record};
 use super::{Batch, Bucket};

@@ -6,11 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::state::{Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    AppliedResets, ChainLink, EntryPosition, Epoch, EpochStatement, FormatVersion, Head,
-    LeafContent, MemberKeys, MembershipCommand, NodeId, ObjectKey, Signature, SignedManifest,
-    decode, encode,
+    ChainLink, EntryPosition, Epoch, EpochStatement, FormatVersion, Head, LeafContent, MemberKeys,
+    MembershipCommand, NodeId, ObjectKey, Signature, SignedManifest, decode, encode,
 };
-use freshledger_wire::Roster;
+use freshledger_wire::{AppliedResets, Roster};
 
 use super::roster::{RosterRules, load_roster, store_roster};
 use super::{Batch, StateMachine};

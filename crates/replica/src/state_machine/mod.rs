@@ -29,9 +29,9 @@ use freshledger_merkle::log::{self, Frontier, LeafBatch, LogAppender};
 use freshledger_merkle::state::{ChangeBuffer, Editor, Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    AppliedResets, Command, CredentialId, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId,
+    Command, CredentialId, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId,
 };
-use freshledger_wire::Roster;
+use freshledger_wire::{AppliedResets, Roster};
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
 pub use replay::ReplayError;
 pub use restore::{RestoreError, WindowSnapshot};

@@ -3,8 +3,9 @@
 use freshledger_merkle::state::PageError;
 use freshledger_protocol::{
     CredentialId, FormatVersion, Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome,
-    RecoveryReset, Rejection, Write, WriteBody,
+    Rejection, Write, WriteBody,
 };
+use freshledger_wire::RecoveryReset;
 
 use super::account_filter::lacks_permit;
 use super::plan::{Assignments, Plan, WriteKeys, extend_header, read_record, write_record};

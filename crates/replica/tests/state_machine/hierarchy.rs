@@ -5,11 +5,12 @@ use freshledger_protocol::DocumentChange::*;
 use freshledger_protocol::Outcome::*;
 use freshledger_protocol::Rejection::*;
 use freshledger_protocol::{
-    BlockRecord, Command, CredentialId, DiscardedHistory, DocumentChange, Edge, EntryPosition,
-    FormatVersion, GroupChange, Header, HeaderExtension, IndexScope, IndexState, IndexWrite,
-    ObjectKey, Principal, RecoveryReset, ReverseRecord, Role, ShardId, WriteBody, decode,
+    BlockRecord, Command, CredentialId, DocumentChange, Edge, EntryPosition, FormatVersion,
+    GroupChange, Header, HeaderExtension, IndexScope, IndexState, IndexWrite, ObjectKey, Principal,
+    ReverseRecord, Role, ShardId, WriteBody, decode,
 };
 use freshledger_replica::state_machine::StateMachine;
+use freshledger_wire::{DiscardedHistory, RecoveryReset};
 
 use crate::shard::{TestShard, build_body, build_id, build_user};
 

@@ -5,13 +5,15 @@ use freshledger_protocol::Outcome::{self, Changed, Rejected, Unchanged};
 use freshledger_protocol::Rejection::{AccountDeleted, StaleBase};
 use freshledger_protocol::Role::{Editor, Owner, Viewer};
 use freshledger_protocol::WriteBody::{self, DeleteAccount, ResumeAccount, SuspendAccount};
-use freshledger_protocol::account_filter::{ActivationId, FilterChange, FilterStage};
+use freshledger_protocol::account_filter::FilterStage;
 use freshledger_protocol::{
     Command, CredentialId, EntryPosition, FormatVersion, GroupChange, NewParent, ObjectKey,
-    Principal, Read, RecoveryReset, ShardId, UnixTime, Write,
+    Principal, Read, ShardId, UnixTime, Write,
 };
 use freshledger_replica::prover::{RestoreHints, append_hints};
 use freshledger_replica::state_machine::StateMachine;
+use freshledger_wire::RecoveryReset;
+use freshledger_wire::filter_changes::{ActivationId, FilterChange};
 
 use crate::shard::{TestShard, WRITER, build_body, build_id, build_user};
 

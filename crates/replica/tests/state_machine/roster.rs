@@ -4,7 +4,7 @@ use freshledger_protocol::MembershipCommand::{Decide, Enroll, LinkEpoch, Members
 use freshledger_protocol::*;
 use freshledger_replica::ShardVersion;
 use freshledger_replica::state_machine::StateMachine;
-use freshledger_wire::Roster;
+use freshledger_wire::{MovePlan, Roster};
 
 use crate::shard::TestShard;
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use freshledger_protocol::{Cell, Manifest, NodeId, ShardId};
 use freshledger_transport::{NodeTls, TlsStream, resolve_address};
+use freshledger_wire::MovePlan;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, timeout};

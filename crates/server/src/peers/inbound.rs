@@ -8,6 +8,7 @@ use std::time::Duration;
 use freshledger_protocol::{Epoch, Manifest, NodeId};
 use freshledger_replica::consensus::PEER_FRAME_BYTES_MAX;
 use freshledger_transport::{ConnectStep, FrameReader, TlsStream};
+use freshledger_wire::MovePlan;
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};

@@ -10,7 +10,7 @@ use freshledger_protocol::limits::SHARD_READS_MAX;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{CredentialRole, ShardId, SignedCredential};
 use freshledger_replica::{RequestHandle, ShardVersion, VerifiedCredential};
-use freshledger_wire::{Forwarded, ForwardedRequest, Response, ResponseFrame};
+use freshledger_wire::{Forwarded, ForwardedRequest, RequiredRole, Response, ResponseFrame};
 
 use super::{Backend, Session};
 use crate::request::{UncertifiedShard, Work};
@@ -46,7 +46,7 @@ impl ForwardedCredentials {
         for UncertifiedShard { request, forwarded_writers, .. } in shards {
             for write in &request.writes {
                 let writer = writers.next().flatten().ok_or_else(build_refusal)?;
-                let role = write.body.required_role();
+                let role = write.body.get_required_role();
                 if writer.as_ref().is_some_and(|writer| writer.get_credential().role < role) {
                     let reason =
                         format!("the credential of a forwarded write lacks the role {role}");

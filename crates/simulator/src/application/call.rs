@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use freshledger_client::{Client, Error, Receipt, Restored, WriteRequest};
-use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::{
     DocumentChange, GroupChange, Identifier, ObjectKey, Outcome, Principal, Read, RequestId, Write,
     WriteBody, compute_expiry,
 };
 use freshledger_verifier::{CheckResult, Decision, ProvenRead, SavedHeads};
+use freshledger_wire::filter_changes::FilterChange;
 use futures_util::future::AbortHandle;
 use rand::RngExt;
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use freshledger_client::engine::Action;
 use freshledger_client::{ClientOptions, ClientParts, Route, Statistics};
-use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::call::{self, CallKind};
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, Refusal, ShardRequest};
 use freshledger_protocol::{NodeId, Nonce, ShardId, decode};
 use freshledger_verifier::SavedHeads;
+use freshledger_wire::filter_changes::FilterChange;
 use freshledger_wire::{Request, RequestFrame, Response, ResponseFrame};
 use futures_util::future::{AbortHandle, Abortable, Aborted};
 use rand::RngExt;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use freshledger_replica::Mark;
+use freshledger_wire::MovePlan;
 use rand::RngExt;
 
 use super::disk::WalRecord;

@@ -1,11 +1,13 @@
 //! The account filter's records: its permits, its stages, and its end in format 5.
 
-use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
+use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
     CredentialRole, FormatVersion, Leaf, LeafContent, LeafRead, ObjectKey, Outcome, Read, decode,
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
+use freshledger_wire::RequiredRole;
+use freshledger_wire::filter_changes::FilterChange;
 
 use crate::ledger::*;
 
@@ -79,8 +81,8 @@ fn filter_leaves_are_unchanged_group_writes_whose_version_decides_a_replay() {
 #[test]
 fn only_an_admin_raises_the_stage() {
     let changes = [FilterChange::Permit([0; 32]), FilterChange::Raise(FilterStage::Marking)];
-    let roles =
-        [1, 2].map(|count| FilterChange::build_write(SHARD, 1, &changes[..count]).required_role());
+    let roles = [1, 2]
+        .map(|count| FilterChange::build_write(SHARD, 1, &changes[..count]).get_required_role());
     assert_eq!(roles, [CredentialRole::Writer, CredentialRole::Admin]);
 }
 

@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{Epoch, Manifest, ShardId};
 use freshledger_verifier::*;
+use freshledger_wire::MovePlan;
 
 use crate::ledger::*;
 

@@ -11,7 +11,7 @@ use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, MemoryLog, MemoryTree};
 use freshledger_merkle::state::PageAccess;
 use freshledger_planner::PlannedCheck;
-use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
+use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, LinkRequest, ShardAnswer, ShardRequest,
 };
@@ -20,6 +20,7 @@ use freshledger_replica::prover::{build_response, prove_shard};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CertifiedRound, CommittedEntry, EntryData, RaftPosition};
 use freshledger_verifier::*;
+use freshledger_wire::filter_changes::FilterChange;
 use freshledger_wire::{Response, ResponseFrame};
 
 pub(crate) const SHARD: ShardId = ShardId(0);

@@ -23,7 +23,7 @@ fn run_check(ledger: &mut TestLedger, client_ms: u64) -> (CheckResult, usize) {
 
 fn explain_check(script: &str) -> (Decision, Value) {
     let (result, _) = run_check(&mut TestLedger::new(8, script), 0);
-    (result.decision, json!(result.to_explanation(Role::Viewer)))
+    (result.decision, json!(freshledger_planner::Explanation::new(&result, Role::Viewer)))
 }
 
 fn build_grant(principal: &str, role: &str, inherited_from: Option<&str>) -> Value {

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    Epoch, FormatVersion, Identity, NodeId, RecoveryReset, ShardId, ShardMask, Signature, Signed,
-    SignedManifest, SignedSizes, decode, encode,
+    Epoch, FormatVersion, Identity, NodeId, ShardId, ShardMask, Signature, Signed, SignedManifest,
+    SignedSizes, decode, encode,
 };
-use freshledger_wire::{AvoidedShares, SignedLearnerList};
+use freshledger_wire::{AvoidedShares, RecoveryReset, SignedLearnerList};
 
 use super::history_check::RootPrefix;
 use crate::Output;

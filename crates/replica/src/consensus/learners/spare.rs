@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{Identity, NodeId, Signed, SignedManifest, encode};
-use freshledger_wire::HostState;
+use freshledger_wire::{HostState, MovePlan};
 
 use super::HostAction;
 use super::follower::Follower;

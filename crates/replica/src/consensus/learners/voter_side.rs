@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::{
-    Cell, Command, FormatVersion, NodeId, PublicKey, RecoveryReset, ShardId, SignedCredential,
-    SignedManifest, Write, decode,
+    Cell, Command, FormatVersion, NodeId, PublicKey, ShardId, SignedCredential, SignedManifest,
+    Write, decode,
 };
-use freshledger_wire::{AvoidedShares, Endpoint, Greeting, SignedLearnerList};
+use freshledger_wire::{
+    AvoidedShares, Endpoint, Greeting, RecoveryReset, RequiredRole, SignedLearnerList,
+};
 
 use super::feed::Feed;
 use super::message::{
@@ -80,7 +82,7 @@ impl LearnerPeers {
         let Ok(Command::Write(id, Write { body, .. })) = decode(command) else { return false };
         let is_authorized = |signed| {
             let credential = self.credentials.verify(signed).map(|it| it.get_credential());
-            credential.is_ok_and(|it| it.id == id && it.role >= body.required_role())
+            credential.is_ok_and(|it| it.id == id && it.role >= body.get_required_role())
         };
         RecoveryReset::list_resets(id, &body).next().is_none()
             && body.validate().is_ok()

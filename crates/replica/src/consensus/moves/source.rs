@@ -1,6 +1,7 @@
 //! What a member of a source cell does for the destination: reports, entries and statements.
 
-use freshledger_protocol::{DiscardedHistory, NodeId, ShardId, ShardMask};
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
+use freshledger_wire::DiscardedHistory;
 
 use crate::BrokenVariant;
 use crate::consensus::clock::ClockReading;

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{
-    Cell, Epoch, Manifest, MovePhase, NodeId, PublicKey, RecoveryReset, ShardId, ShardMask,
-    ShardMove, Signature,
+    Cell, Epoch, Manifest, MovePhase, NodeId, PublicKey, ShardId, ShardMask, ShardMove, Signature,
 };
+use freshledger_wire::{MovePlan, RecoveryReset};
 
 use super::copying_phase::CopyingWitnesses;
 use super::deferred_entries::DeferredEntries;

@@ -18,8 +18,8 @@ mod snapshot;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use freshledger_protocol::{AppliedResets, Cell, Hash, Head, NodeId, ShardId};
-use freshledger_wire::{ReplicaState, ReplicaStatus, Roster};
+use freshledger_protocol::{Cell, Hash, Head, NodeId, ShardId};
+use freshledger_wire::{AppliedResets, ReplicaState, ReplicaStatus, Roster};
 
 use raft::{Config, INVALID_ID, Raft, StateRole};
 

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use freshledger_merkle::log::hash_leaf;
 use freshledger_merkle::state::StateTree;
 use freshledger_protocol::{
-    AppliedResets, Command, CredentialId, Epoch, FormatVersion, Hash, Head, NodeId, RecoveryReset,
-    ShardId, decode,
+    Command, CredentialId, Epoch, FormatVersion, Hash, Head, NodeId, ShardId, decode,
 };
-use freshledger_wire::Voucher;
+use freshledger_wire::{AppliedResets, RecoveryReset, Voucher};
 
 use crate::consensus::{Consensus, WalReplay};
 use crate::{CommittedEntry, EntryData, Mark, Output, RaftPosition, ShardVersion};

@@ -1,6 +1,7 @@
 //! The reset that follows a recovery from three damaged disks.
 
-use freshledger_protocol::{DiscardedHistory, NodeId, RecoveryReset, ShardMask};
+use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_wire::{DiscardedHistory, RecoveryReset};
 
 use super::cluster::{Cluster, NODES, SHARD};
 use crate::consensus::frame::PeerMessage;

@@ -1,6 +1,6 @@
 //! The leaf that a shard appends after a recovery in which it may have lost acknowledged writes.
 //!
-//! The lost writes may include marks of the [account filter](crate::account_filter), or its
+//! The lost writes may include marks of the [account filter](freshledger_protocol::account_filter), or its
 //! activation. So a reset lowers the stage `Complete`, and checks stop relying on the filter. From
 //! then on the shard stores marks and requires permits. It does not raise a stage to `Required`,
 //! which tells clients that all other shards store marks too.
@@ -9,16 +9,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::Key;
+use freshledger_protocol::account_filter::build_filter_key;
+use freshledger_protocol::{CredentialId, Head, ShardId, WriteBody, decode, encode};
 
-use crate::account_filter::{RESET_SECTION, build_filter_key, build_filter_write, list_arguments};
-use crate::{CredentialId, Head, ShardId, WriteBody, decode, encode};
+use crate::filter_changes::{RESET_SECTION, build_filter_write, list_arguments};
 
 const CHANGE_NAME: &str = "reset";
-
-impl CredentialId {
-    /// The id that the members record for their own resets. No credential has it.
-    pub const RECOVERY: Self = Self(0);
-}
 
 /// Bounds the heads of a history that an operator has discarded. The default bounds none.
 #[derive(
