@@ -124,3 +124,26 @@ def test_subgroups_restrictions_and_blocks_decide_checks(agent: Agent, document:
     lines = agent.post("/v1/changes", since=cursor, all=True)
     assert changes in [line.get("changes") for line in lines]
     assert "add_reverse" in [line.get("operation") for line in lines]
+
+
+def test_required_role_decides_single_writes_and_batches(agent: Agent, document: str) -> None:
+    other, user = f"{document}-other", f"user:{document}"
+    guard = {"actor": user, "require_role": "editor"}
+    share = {"document": document, "principal": "user:eve", "role": "viewer"}
+    assert agent.post("/v1/grant", 409, **share, **guard)["rejection"] == "missing_role"
+    assert agent.post("/v1/revoke-all", 409, document=document, **guard)["error"] == "rejected"
+    agent.post("/v1/grant", document=document, principal=user, role="editor")
+    assert agent.post("/v1/grant", **share, **guard)["changed"]
+    writes = [build_write(document, build_grant(f"user:{index}")) for index in range(100)]
+    writes += [build_write(other, build_grant("anyone")), writes[0] | {"require_role": "owner"}]
+    results = agent.post("/v1/writes", 409, writes=writes, **guard)["results"]
+    assert [result.get("rejection") for result in results] == [None] * 100 + ["missing_role"] * 2
+    assert agent.get_decision(other, "user:eve") == "denied"
+
+    suspension = {"kind": "suspend_account", "account": user}
+    agent.post("/v1/writes", 400, writes=[suspension], **guard)
+    agent.post("/v1/group/add", 400, group="group:staff", principal=user, **guard)
+    agent.post("/v1/grant", 400, **share, require_role="editor")
+    agent.post("/v1/grant", 400, **share, actor=user, require_role=None)
+    summary = agent.post("/v1/revoke-all", document=document, **guard, **{"except": [user]})
+    assert summary["revoked_count"] == 101

@@ -48,7 +48,7 @@ def test_record_example_has_the_documented_hashes():
     assert f"shard {keys.get_shard(document, 64)} of 64" in example
     assert keys.hash_principal(alice).hex() in example
     body = records.DocumentBody("report", [records.Grant(alice, records.Role.EDITOR)])
-    write = records.Write(b"\xaa" * 16, 5, records.ExpectedVersion(4), None, body)
+    write = records.Write(b"\xaa" * 16, 5, records.ExpectedVersion(4), None, None, body)
     leaf = records.Leaf(1, 1000, records.WriteContent(7, write, records.Changed(), 4))
     assert log_tree.hash_leaf(encode_value(leaf)).hex() in example
 

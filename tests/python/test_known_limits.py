@@ -31,7 +31,7 @@ def open_wire_client(cluster, document):
 
 def send_write(client, body, request_id=None, base_size=None):
     base_size = client.head.size if base_size is None else base_size
-    write = records.Write(request_id or os.urandom(16), base_size, None, None, body)
+    write = records.Write(request_id or os.urandom(16), base_size, None, None, None, body)
     return client.fetch_answer(writes=[write]).writes[0]
 
 

@@ -77,7 +77,7 @@ class DocumentClient:
     def build_write(self, changes, if_version=None):
         assert self.head is not None
         body = records.DocumentBody(self.document, changes)
-        return records.Write(os.urandom(16), self.head.size, if_version, None, body)
+        return records.Write(os.urandom(16), self.head.size, if_version, None, None, body)
 
     def write_changes(self, changes, if_version=None):
         return self.fetch_answer(writes=[self.build_write(changes, if_version)]).writes[0]
@@ -334,3 +334,28 @@ def test_restore_gets_hints_and_a_follow_up_under_its_certificate(client, parent
                 follow_up = next(responses)
     (state,) = verify_reads(reads[1:], client.head, follow_up.proofs[0].proof)
     assert [entry.role for entry in state.entries] == [Role.VIEWER, Role.EDITOR]
+
+
+def test_indexes_of_listings_name_the_grant_and_the_child(cluster, client):
+    grantee, child = User(client.document), f"{client.document}-child"
+    start = Position(0, bytes(32))
+    client.write_changes([Grant(grantee, Role.EDITOR)])
+    cluster.run_client("set-parent", child, client.document)
+    position = keys.get_position(grantee)
+    prefix = bytes([128 + position.section]) + position.digest[:7]
+    index = records.Object(7, prefix + bytes(16) + client.shard.to_bytes(8, "little"))
+    reads = [messages.GrantsRead(index, start, 10), messages.ChildrenRead(client.object, start, 10)]
+    grants, children = client.fetch_answer(reads=reads).reads
+    assert grants.entries == [records.Entry(records.Group(client.document), Role.EDITOR, None)]
+    assert [entry.principal for entry in children.entries] == [records.Group(child)]
+    client.assert_every_altered_byte_is_rejected()
+
+
+def test_leaf_holds_the_checked_role_of_its_actor(cluster, client):
+    client.write_changes([Grant(User("ann"), Role.OWNER)])
+    arguments = ["trash", client.document, "--actor", "user:ann", "--require-role", "editor"]
+    index = cluster.run_client(*arguments)["leaf_index"]
+    leaf = client.fetch_answer(leaf_read=LeafRead(messages.RangeRead(index, 1))).leaves[index]
+    actor = leaf.content.write.checked_actor
+    assert (actor.principal, actor.role, actor.grantee) == (User("ann"), Role.EDITOR, User("ann"))
+    assert actor.valid_until_ms > leaf.timestamp_ms

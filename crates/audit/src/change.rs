@@ -50,7 +50,10 @@ impl Serialize for Change {
                 serialize_outcome(&mut map, *outcome)?;
                 map.serialize_entry("credential", credential)?;
                 if let Some(actor) = &write.actor {
-                    map.serialize_entry("actor", actor)?;
+                    map.serialize_entry("actor", &actor.principal)?;
+                }
+                if let Some(condition) = write.get_role_condition() {
+                    map.serialize_entry("require_role", &condition.role)?;
                 }
                 map.serialize_entry("request_id", &hex::encode(write.request_id.0))?;
                 map.serialize_entry("previous_leaf_index", previous_leaf_index)?;

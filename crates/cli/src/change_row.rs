@@ -19,7 +19,10 @@ pub(crate) fn format_change_row(Change { index, leaf, .. }: &Change) -> String {
     let result = match &leaf.content {
         LeafContent::Write { credential, write, outcome, .. } => {
             let (outcome, body) = (format_outcome(*outcome), format_body(&write.body));
-            let actor = write.actor.as_ref().map(|actor| format!(" (actor {})", quote_id(actor)));
+            let actor = write.actor.as_ref().map(|actor| {
+                let role = actor.condition.as_ref().map(|it| format!(" as {}", it.role));
+                format!(" (actor {}{})", quote_id(&actor.principal), role.unwrap_or_default())
+            });
             write!(row, "{credential}\t{outcome}\t{body}{}", actor.unwrap_or_default())
         }
         LeafContent::Membership(command) => write!(row, "none\tchanged\tmembership\t{command}"),

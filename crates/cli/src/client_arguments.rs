@@ -53,6 +53,23 @@ impl ActorArgument {
     }
 }
 
+// Likewise without a doc comment.
+#[derive(Debug, Args)]
+pub(crate) struct RoleArgument {
+    /// Write only if --actor has at least this role on the document
+    #[arg(long, value_name = "ROLE", requires = "actor")]
+    require_role: Option<String>,
+}
+
+impl RoleArgument {
+    /// Returns a clone of `client` whose writes require the role, if there is one.
+    pub(crate) fn build_client(&self, client: &Client) -> Result<Client, InputError> {
+        let role = self.require_role.as_deref().map(str::parse).transpose();
+        let role = role.map_err(|error| InputError { field: "require_role", ..error })?;
+        Ok(role.map_or_else(|| client.clone(), |role| client.with_required_role(role)))
+    }
+}
+
 impl ClientArguments {
     pub(crate) fn new(config: PathBuf, timeout: Duration) -> Self {
         Self { config: Some(config), timeout, node: None, no_fork_report: false }

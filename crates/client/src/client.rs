@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_protocol::{
-    InputError, NodeId, Principal, ShardId, SignedCredential, SignedManifest,
+    InputError, NodeId, Principal, Role, ShardId, SignedCredential, SignedManifest,
 };
 use freshledger_transport::{ClientTls, TextFile};
 use freshledger_verifier::{SavedHeads, TrustedManifest};
@@ -59,6 +59,7 @@ pub struct Client {
     pub(crate) has_prepared_moves: bool,
     deletion_policy: DeletionPolicy,
     actor: Option<Arc<Principal>>,
+    required_role: Option<Role>,
     trace: Option<CallTrace>,
 }
 
@@ -201,6 +202,7 @@ impl Client {
             has_prepared_moves: false,
             deletion_policy: DeletionPolicy::default(),
             actor: None,
+            required_role: None,
             trace: None,
         }
     }
@@ -284,6 +286,15 @@ impl Client {
     /// Clients before format version 3 cannot read a history or a range of the log with such a leaf.
     pub fn with_actor(&self, actor: Principal) -> Self {
         Self { actor: Some(Arc::new(actor)), ..self.clone() }
+    }
+
+    /// Returns a clone that gives each of its writes [`with_required_role`](crate::WriteRequest::with_required_role).
+    pub fn with_required_role(&self, role: Role) -> Self {
+        Self { required_role: Some(role), ..self.clone() }
+    }
+
+    pub(crate) fn get_required_role(&self) -> Option<Role> {
+        self.required_role
     }
 
     pub(crate) fn get_actor(&self) -> Option<&Principal> {

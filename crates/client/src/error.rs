@@ -79,6 +79,14 @@ pub enum Unavailable {
     /// The shard's indexes may lack records, so no listing could be proven complete.
     #[error("{}", ListingError::IncompleteIndex(*.0))]
     IncompleteIndex(ShardId),
+    /// A block or a revocation of all grants has applied to a folder, but lacks a leaf on some shard.
+    #[error(
+        "access is narrowed, but an earlier write with a required role may still apply below the document: {0}"
+    )]
+    MissingBarrier(Box<Unavailable>),
+    /// The call would have ended before those leaves were due.
+    #[error("less than 650 ms of the timeout were left")]
+    ShortTimeout,
     /// The node refused the request.
     #[error("node {0}: {1}")]
     Refused(NodeId, Refusal),

@@ -670,7 +670,7 @@ impl<C: ShardClient> ShardImport<C> {
                 base_size: self.checked_size,
                 if_version: None,
                 body,
-                actor: self.context.actor.clone(),
+                actor: self.context.actor.as_deref().cloned().map(Into::into),
             };
             let add_expiry = |it| compute_reissue_id(&write, TEMPORARY_ID_PREFIX).with_expiry(it);
             Write { request_id: expiry_ms.map_or(write.request_id, add_expiry), ..write }
@@ -748,8 +748,13 @@ fn build_write(
     let body = build_body(rows.iter().map(|pending| &pending.row), &context.hierarchy);
     let id_prefix = if rows[0].is_temporary { TEMPORARY_ID_PREFIX } else { REQUEST_ID_PREFIX };
     let request_id = generate_request_id(id_prefix);
-    let mut write =
-        Write { request_id, base_size, if_version: None, body, actor: context.actor.clone() };
+    let mut write = Write {
+        request_id,
+        base_size,
+        if_version: None,
+        body,
+        actor: context.actor.as_deref().cloned().map(Into::into),
+    };
     if let Some(expiry_ms) = expiry_ms.filter(|_| rows.iter().any(|pending| pending.is_contended)) {
         match (guards.find_key(&rows[0].row.key), &write.body) {
             (Some(guard_key), _) => add_guard(&mut write.body, guard_key),

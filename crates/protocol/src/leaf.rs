@@ -170,6 +170,12 @@ pub enum Rejection {
     /// The edge of a [`ConfirmAbsent`](crate::IndexWrite::ConfirmAbsent) exists.
     #[error("the membership or the link to the parent exists")]
     Present,
+    /// The leaf's timestamp is outside the validity of the write's [`RoleCondition`](crate::RoleCondition).
+    #[error("the check of the actor's role has expired")]
+    Expired,
+    /// No leaf holds this. The client reports it for a proven check.
+    #[error("the actor lacks the required role")]
+    MissingRole,
 }
 
 /// An old member's statement that it applied the epoch leaf and signs no older epoch again.

@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 pub mod account_filter;
+mod actor;
 pub mod call;
 mod certificate;
 mod chain;
@@ -41,6 +42,7 @@ pub mod wire;
 mod wire_hints;
 mod write;
 
+pub use actor::{Actor, RoleCondition};
 pub use certificate::{Certificate, NodeSignature, RoundStatement};
 pub use chain::{Chain, ChainLink, ChainPosition, MemberKeys, Transition, TransitionReason};
 pub use change::{Access, Assignment, DocumentChange, GroupChange, NewParent};

@@ -4,11 +4,12 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::actor::CONDITION_TAG;
 use crate::limits::{HINTED_ANCESTORS_MAX, HINTED_GROUPS_MAX, WRITE_CHANGES_MAX};
 use crate::{
-    Access, Assignment, CredentialId, DocumentChange, Edge, EntryPosition, FormatVersion,
+    Access, Actor, Assignment, CredentialId, DocumentChange, Edge, EntryPosition, FormatVersion,
     GroupChange, Identifier, IndexWrite, InputError, LinkHash, ObjectKey, ObjectStatus, Principal,
-    Read, RequestId, ShardId, Version,
+    Read, RequestId, RoleCondition, ShardId, Version,
 };
 
 /// A write as a client sends it. A retry repeats it byte for byte.
@@ -22,19 +23,16 @@ pub struct Write {
     pub base_size: u64,
     /// If set, the write applies only if the object has exactly this version.
     pub if_version: Option<Version>,
-    /// The principal on whose behalf the writer says that it acts. It decides nothing.
-    pub actor: Option<Box<Principal>>,
+    /// The principal on whose behalf the writer says that it acts.
+    pub actor: Option<Box<Actor>>,
     /// The object and its changes.
     pub body: WriteBody,
 }
 
-/// Precedes an actor. No [`WriteBody`] has this tag, so a write without an actor takes no byte for it.
-const ACTOR_TAG: u8 = 0x80;
-
 impl BorshSerialize for Write {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.request_id, self.base_size, self.if_version).serialize(writer)?;
-        self.actor.iter().try_for_each(|actor| (ACTOR_TAG, actor).serialize(writer))?;
+        self.actor.iter().try_for_each(|actor| actor.serialize(writer))?;
         self.body.serialize(writer)
     }
 }
@@ -43,9 +41,8 @@ impl BorshDeserialize for Write {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (request_id, base_size, if_version, mut tag) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let mut actor = None;
-        if tag == ACTOR_TAG {
-            actor = Some(Box::new(Principal::deserialize_reader(reader)?));
+        let actor = Actor::read_after_tag(reader, tag)?;
+        if actor.is_some() {
             tag = u8::deserialize_reader(reader)?;
         }
         let body = borsh::de::EnumExt::deserialize_variant(reader, tag)?;
@@ -58,7 +55,22 @@ impl Write {
     /// write and a shard adds no leaf for it.
     pub fn required_version(&self) -> FormatVersion {
         let version = self.body.required_version();
-        if self.actor.is_some() { version.max(FormatVersion::V3) } else { version }
+        version.max(match &self.actor {
+            Some(actor) if actor.condition.is_some() => FormatVersion::V5,
+            Some(_) => FormatVersion::V3,
+            None => FormatVersion::V1,
+        })
+    }
+
+    /// Returns the condition on the actor's role, if there is one.
+    pub fn get_role_condition(&self) -> Option<&RoleCondition> {
+        self.actor.as_ref()?.condition.as_ref()
+    }
+
+    /// Returns whether the encoding of a write starts with one that has such a condition. It decodes no id.
+    pub fn has_role_condition(mut encoding: &[u8]) -> bool {
+        <(RequestId, u64, Option<Version>, u8)>::deserialize(&mut encoding)
+            .is_ok_and(|(.., tag)| tag == CONDITION_TAG)
     }
 }
 

@@ -469,6 +469,14 @@ fn records_and_writes_of_format_version_3() {
          650001000000640300000005000209000000000000000601000000660100000000070707070707070707070707\
          070707070707070707070707070707070707070707",
     );
+    assert!(!Write::has_role_condition(&encode(&write)));
+    assert_eq!(decode(&encode(&write)).as_ref(), Ok(&write));
+    let condition =
+        RoleCondition { role: Role::Owner, grantee: Principal::Anyone, valid_until_ms: 9 };
+    let actor = Actor { principal: build_user(), condition: Some(condition) };
+    assert_hex(encode(&actor), "810105000000616c69636503000900000000000000");
+    let write = Write { actor: Some(Box::new(actor)), ..write };
+    assert!(Write::has_role_condition(&encode(&write)));
     assert_eq!(decode(&encode(&write)), Ok(write));
     assert_hex(
         encode(&GroupChange::AddUntil(build_user(), UnixTime(9))),

@@ -29,6 +29,12 @@ macro_rules! define_variants {
 }
 
 define_variants! {
+    /// A write with a required role applies however old its check is.
+    RoleNeverExpires,
+    /// Such a write applies although the grant that gave the role has been written since its check.
+    IgnoredGrantee,
+    /// A leader appends such a write without a reading of the members' clocks after its arrival.
+    UnconfirmedRoleTime,
     /// A write is acknowledged when Raft commits it, without a certificate.
     AcknowledgeAtRaftCommit,
     /// A replica signs a head below its floor.

@@ -48,6 +48,14 @@ pub enum Counter {
     FormatActivation,
     /// A shard's backfill has ended.
     CompletedIndex,
+    /// A write with a required role took effect.
+    GuardedWrite,
+    /// Such a write was rejected as expired.
+    ExpiredRole,
+    /// Such a write was rejected for another reason.
+    RejectedGuardedWrite,
+    /// A client refused such a write.
+    MissingRole,
     /// A document got departure records.
     Departure,
     /// A document rejected departure records.

@@ -32,6 +32,9 @@ pub enum Property {
     FinalDeletion,
     /// A membership has its reverse record for as long as it exists.
     Superset,
+    /// No write with a required role is ordered over 650 ms after its actor lost that role, or takes effect
+    /// after a block or a revocation of all grants has taken it and returned.
+    RequiredRole,
     /// A write holds the actor that its caller stated.
     Actor,
     /// Results agree with one sequential history that respects real time.

@@ -39,6 +39,10 @@ define_variants! {
     UncheckedReissue,
     /// An attempt's lifetime grows with the previous attempt's latency, without a limit.
     UnboundedAttemptLifetime,
+    /// The reissue of a write with a required role does not depend on its check.
+    ReissueWithoutCheck,
+    /// A block or a revocation of all grants returns while a checked write to a descendant may still apply.
+    ReturnWithoutBarrier,
     /// A revocation of all grants only lists them and revokes each.
     UnfencedRevokeAll,
     /// It has no second pass for the unexpired attempts of canceled calls.

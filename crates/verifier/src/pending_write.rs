@@ -3,7 +3,7 @@
 //! An attempt is retried byte for byte. A write gets a new identity only for a [`WriteProof`] that no
 //! copy of the old one was or can be applied:
 //!
-//! - Its leaf records a stale base or departure records, which every duplicate gets too.
+//! - Its leaf records a stale base, departure records or an expired check, which every duplicate gets too.
 //! - A certified head is beyond its window, and the object's history since its base lacks it.
 //!
 //! Without an expiry, any narrowing of the object since the base rejects an attempt, whatever the
@@ -23,12 +23,14 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{ATTEMPT_LIFETIME_MAX, CLOCK_ERROR_MAX, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{
-    Assignment, InputError, ObjectStatus, Outcome, Read, Rejection, RequestId, Write, WriteBody,
-    compute_expiry,
+    Assignment, InputError, ObjectStatus, Outcome, Principal, Read, Rejection, RequestId, Role,
+    RoleCondition, UnixTime, Write, WriteBody, compute_expiry,
 };
 
 use crate::write_conditions::ConditionProof;
-use crate::{BrokenVariant, ProvenRead, RetrySearch, WriteProof, WriteReceipt, WriteRequest};
+use crate::{
+    BrokenVariant, DecidingGrant, ProvenRead, RetrySearch, WriteProof, WriteReceipt, WriteRequest,
+};
 
 /// An attempt with an expiry lives this long plus about two round trips, and at most
 /// [`ATTEMPT_LIFETIME_MAX`]. Its caller may be canceled or killed long before the deadline.
@@ -155,6 +157,8 @@ pub struct PendingWrite {
     identity: Option<(RequestId, u64)>,
     /// For the next attempt only.
     condition_proof: Option<ConditionProof>,
+    /// Likewise, with the highest base.
+    role_proof: Option<(RoleCondition, u64)>,
     expired_at: Option<Instant>,
     has_expiry: bool,
     /// [`AttemptBase::is_recent`] of the newest attempt, or `true` if the caller chose the base.
@@ -173,6 +177,7 @@ impl PendingWrite {
             request,
             identity: None,
             condition_proof: None,
+            role_proof: None,
             expired_at: None,
             has_expiry: false,
             is_base_recent: false,
@@ -213,6 +218,33 @@ impl PendingWrite {
         }
         let fixed_base_size = self.request.identity.map(|(_, base_size)| base_size);
         self.condition_proof = Some(ConditionProof::new(self.body(), fixed_base_size, results)?);
+        Ok(())
+    }
+
+    /// Returns the actor and the role, if a check of them must precede each attempt.
+    pub fn get_required_role(&self) -> Option<(&Principal, Role)> {
+        Some((&self.request.actor.as_ref()?.principal, self.request.required_role?))
+    }
+
+    /// Permits one attempt if `grant`, from a check of [`Self::get_required_role`], has that role. Before
+    /// that check began, the document's shard had `size`, and three clocks of its cell had reached `time`.
+    pub fn prove_role(
+        &mut self,
+        grant: Option<&DecidingGrant>,
+        size: u64,
+        time: UnixTime,
+    ) -> Result<(), Rejection> {
+        let (actor, role) = self.get_required_role().expect("the write requires a role");
+        let grantee = match grant.filter(|grant| grant.role >= role) {
+            Some(grant) => &grant.principal,
+            None if BrokenVariant::ReissueWithoutCheck.is_enabled() && self.rejection_index > 0 => {
+                actor
+            }
+            None => return Err(Rejection::MissingRole),
+        };
+        let valid_until_ms = time.0.saturating_add(ATTEMPT_LIFETIME_MAX.as_millis() as u64);
+        self.role_proof =
+            Some((RoleCondition { role, grantee: grantee.clone(), valid_until_ms }, size));
         Ok(())
     }
 
@@ -317,6 +349,7 @@ impl PendingWrite {
         for write in writes {
             assert!(write.identity.is_none(), "a reissue needs a proof for the previous attempt");
             let base_size = write.take_condition_proof().into_base_size(base.size);
+            let base_size = base_size.min(write.take_role_proof());
             let (request_id, base_size) =
                 write.request.identity.unwrap_or((generate_id(), base_size));
             let (timed_id, expired_at) = write.add_time(request_id, base, now, deadline).unzip();
@@ -331,6 +364,17 @@ impl PendingWrite {
         let proof = self.condition_proof.take();
         let proof = proof.or_else(|| ConditionProof::for_unconditional(self.body()));
         proof.expect("each attempt needs a new proof of the write's conditions")
+    }
+
+    /// Gives the actor its condition, if it needs one. Returns the highest base.
+    fn take_role_proof(&mut self) -> u64 {
+        let (Some(actor), Some(_)) = (&mut self.request.actor, self.request.required_role) else {
+            return u64::MAX;
+        };
+        let (condition, size) =
+            self.role_proof.take().expect("each attempt needs a new check of the role");
+        actor.condition = Some(condition);
+        size
     }
 
     /// Returns `request_id` with an expiry or else a send time, and when that stops counting.
@@ -414,6 +458,9 @@ impl PendingWrite {
                     self.rejection_index = receipt.leaf_index;
                     self.rejection =
                         self.is_base_recent.then(|| TimeSample::new(receipt.timestamp_ms, attempt));
+                }
+                Outcome::Rejected(Rejection::Expired) if self.needs_base() => {
+                    self.rejection_index = receipt.leaf_index;
                 }
                 Outcome::Rejected(rejection) => return WriteDecision::Rejected(rejection),
                 _ => return WriteDecision::Applied { receipt, size },

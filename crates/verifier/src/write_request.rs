@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freshledger_protocol::{
-    DocumentChange, GroupChange, NewParent, Principal, RequestId, UnixTime, Version, Write,
-    WriteBody,
+    Actor, DocumentChange, GroupChange, InputError, NewParent, Principal, RequestId, Role,
+    UnixTime, Version, Write, WriteBody,
 };
 
 /// One atomic write to one object.
@@ -12,7 +12,8 @@ use freshledger_protocol::{
 pub struct WriteRequest {
     pub(crate) body: WriteBody,
     pub(crate) if_version: Option<Version>,
-    pub(crate) actor: Option<Box<Principal>>,
+    pub(crate) actor: Option<Box<Actor>>,
+    pub(crate) required_role: Option<Role>,
     /// The `request_id` and `base_size`, if the caller chose them.
     pub(crate) identity: Option<(RequestId, u64)>,
     /// The `request_id` of the one reissue of a write with an `identity`.
@@ -41,14 +42,44 @@ impl WriteRequest {
     /// Records in the write's leaf on whose behalf it is made.
     #[must_use]
     pub fn with_actor(self, actor: Principal) -> Self {
-        Self { actor: Some(Box::new(actor)), ..self }
+        Self { actor: Some(actor.into()), ..self }
     }
 
     /// Like [`Self::with_actor`], unless the request has an actor or was made from a [`Write`].
     pub fn set_default_actor(&mut self, actor: &Principal) {
         if self.identity.is_none() {
-            self.actor.get_or_insert_with(|| Box::new(actor.clone()));
+            self.actor.get_or_insert_with(|| actor.clone().into());
         }
+    }
+
+    /// Makes a document's write fail as [`MissingRole`](freshledger_protocol::Rejection::MissingRole)
+    /// unless its actor has at least `role` on that document. `docs/guide/permissions.md` has the bounds.
+    #[must_use]
+    pub fn with_required_role(self, role: Role) -> Self {
+        Self { required_role: Some(role), ..self }
+    }
+
+    /// Like [`Self::with_required_role`], unless the request requires a higher role.
+    pub fn raise_required_role(&mut self, role: Role) {
+        self.required_role = self.required_role.max(Some(role));
+    }
+
+    /// Fails if the request has a required role that cannot be checked.
+    pub fn validate_required_role(&self) -> Result<(), InputError> {
+        let reason = match self.actor.as_ref().map(|actor| &actor.principal) {
+            _ if self.required_role.is_none() => return Ok(()),
+            _ if !matches!(self.body, WriteBody::Document { .. }) => {
+                "only a document's write can have one"
+            }
+            _ if self.has_identity() => "a write with a fixed request_id cannot have one",
+            None => "it needs an actor",
+            // Whoever can list the document knows that hash.
+            Some(Principal::Link(link)) if link.is_listed() => {
+                "the actor needs its link's token, not the listed hash"
+            }
+            Some(_) => return Ok(()),
+        };
+        Err(InputError::new("require_role", reason))
     }
 
     /// Returns the last parent that the request sets, to fill in its hints, unless the request was made from a [`Write`].
@@ -134,6 +165,7 @@ impl From<WriteBody> for WriteRequest {
             body,
             if_version: None,
             actor: None,
+            required_role: None,
             identity: None,
             reissue_id: None,
             relative_expiries: Vec::new(),

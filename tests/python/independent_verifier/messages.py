@@ -71,6 +71,16 @@ class SubgroupsRead(ListRead):
     pass
 
 
+@dataclass(frozen=True)
+class ChildrenRead(ListRead):
+    pass
+
+
+@dataclass(frozen=True)
+class GrantsRead(ListRead):
+    pass
+
+
 Read = (
     HeaderRead
     | EntryRead
@@ -83,6 +93,8 @@ Read = (
     | BlocksRead
     | ReverseRead
     | SubgroupsRead
+    | ChildrenRead
+    | GrantsRead
 )
 
 

@@ -557,6 +557,14 @@ class Actor:
 
 
 @dataclass
+class CheckedActor:
+    principal: Principal
+    role: Role
+    grantee: Principal
+    valid_until_ms: U64
+
+
+@dataclass
 class ExpectedVersion:
     version: U64 | None
 
@@ -567,6 +575,8 @@ class Write:
     base_size: U64
     if_version: ExpectedVersion | None
     actor: Annotated[Actor | None, Omissible(b"\x80")]
+    # At most one of the two is present.
+    checked_actor: Annotated[CheckedActor | None, Omissible(b"\x81")]
     body: (
         DocumentBody
         | GroupBody
@@ -600,6 +610,7 @@ class Rejection(IntEnum):
     PARENT_CHANGED = 7
     CONTENDED = 8
     PRESENT = 9
+    EXPIRED = 10
 
 
 @dataclass

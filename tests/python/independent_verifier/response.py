@@ -14,7 +14,9 @@ from .messages import (
     BlockRead,
     BlocksRead,
     CertifiedResponse,
+    ChildrenRead,
     EntryRead,
+    GrantsRead,
     Head,
     HeaderRead,
     HistoryRead,
@@ -169,6 +171,12 @@ def build_queries(read: Read) -> list[Query]:
             return [Query(header, header, 1), _build_section_query(read, 3)]
         case SubgroupsRead():
             return [Query(header, header, 1), _build_section_query(read, 1)]
+        case ChildrenRead():
+            return [Query(header, header, 1), _build_section_query(read, 128)]
+        case GrantsRead(target, start, limit):
+            prefix = bytes([target.digest[0] | 128]) + target.digest[1:8]
+            page = ListRead(Object(7, prefix + bytes(24)), start, limit)
+            return [Query(INDEX_STATE_KEY, INDEX_STATE_KEY, 1), _build_section_query(page, 0)]
         case ReverseRead(target):
             section = 6 if target.kind == 0 else 4
             return [Query(INDEX_STATE_KEY, INDEX_STATE_KEY, 1), _build_section_query(read, section)]

@@ -4,7 +4,7 @@ use serde::Deserialize;
 
 use super::writes::Writer;
 use crate::deadline::Deadline;
-use crate::input::{Document, Grantee, Group, Member};
+use crate::input::{Document, Grantee, Group, Member, RoleName};
 use crate::json_types::Optional;
 use crate::response::{ApiResult, build_success};
 
@@ -16,6 +16,8 @@ pub(crate) struct RevokeAllInput {
     except: Vec<Grantee>,
     #[serde(default)]
     keep_inherited: bool,
+    #[serde(default)]
+    require_role: Optional<RoleName>,
     #[serde(default)]
     actor: Optional<Grantee>,
     #[serde(default)]
@@ -37,6 +39,8 @@ pub(crate) struct RemoveAllInput {
 pub(crate) async fn handle_revoke_all(writer: Writer<'_>, input: RevokeAllInput) -> ApiResult {
     let except = Vec::from_iter(input.except.into_iter().map(|grantee| grantee.0));
     let client = writer.build_client(input.deadline_ms, input.actor, true)?;
+    let client =
+        input.require_role.0.map(|role| client.with_required_role(role.0)).unwrap_or(client);
     Ok(build_success(&match input.keep_inherited {
         true => client.revoke_own_grants(&input.document.0, &except).await?,
         false => client.revoke_all(&input.document.0, &except).await?,

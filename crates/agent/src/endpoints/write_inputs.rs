@@ -16,6 +16,7 @@ use crate::json_types::{Keyword, Optional, RawFields, ScalarObject};
 pub(crate) struct WriteOptions {
     if_version: IfVersion,
     actor: Optional<Grantee>,
+    require_role: Optional<RoleName>,
     pub(super) deadline_ms: Deadline,
     /// The index of each change whose `expires_at` is a duration, and that duration.
     relative_expiries: Vec<(usize, Duration)>,
@@ -37,6 +38,9 @@ impl WriteOptions {
         if let Some(version) = self.if_version.0 {
             request = request.if_version(version);
         }
+        if let Some(role) = self.require_role.0 {
+            request = request.with_required_role(role.0);
+        }
         match self.actor.0 {
             Some(actor) => request.with_actor(actor.0),
             None => request,
@@ -57,14 +61,16 @@ macro_rules! define_input {
             #[serde(default)]
             actor: Optional<Grantee>,
             #[serde(default)]
+            require_role: Optional<RoleName>,
+            #[serde(default)]
             deadline_ms: Deadline,
         }
 
         impl $name {
             pub(super) fn into_parts(self) -> ($($type,)* WriteOptions) {
-                let Self { $($field,)* if_version, actor, deadline_ms } = self;
+                let Self { $($field,)* if_version, actor, require_role, deadline_ms } = self;
                 let relative_expiries = Vec::new();
-                ($($field,)* WriteOptions { if_version, actor, deadline_ms, relative_expiries })
+                ($($field,)* WriteOptions { if_version, actor, require_role, deadline_ms, relative_expiries })
             }
         }
     };
@@ -187,6 +193,8 @@ pub(crate) struct WritesInput {
     pub(super) exact_ids: bool,
     #[serde(default)]
     pub(super) actor: Optional<Grantee>,
+    #[serde(default)]
+    pub(super) require_role: Optional<RoleName>,
     #[serde(default)]
     pub(super) deadline_ms: Deadline,
 }

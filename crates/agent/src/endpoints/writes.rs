@@ -124,11 +124,15 @@ pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> Api
     let writer = Writer { has_exact_ids: input.exact_ids, ..writer };
     let mut requests = Vec::with_capacity(input.writes.0.len());
     for (index, write) in input.writes.0.into_iter().enumerate() {
-        let request = build_batch_item(write, writer.has_exact_ids);
+        let request = build_batch_item(write, writer.has_exact_ids).and_then(|mut request| {
+            input.actor.0.iter().for_each(|actor| request.set_default_actor(&actor.0));
+            input.require_role.0.iter().for_each(|role| request.raise_required_role(role.0));
+            request.validate_required_role().map(|()| request)
+        });
         requests.push(request.map_err(|error| build_item_error(index, error))?);
     }
     let is_narrowing = requests.iter().all(|request| request.body().is_only_narrowing());
-    let client = writer.build_client(input.deadline_ms, input.actor, is_narrowing)?;
+    let client = writer.build_client(input.deadline_ms, Optional(None), is_narrowing)?;
     let outage = refuse_new_short_links(&client, input.deadline_ms, &requests).await?;
     let errors = Vec::from_iter(
         requests.iter().map(|it| outage.clone().filter(|_| !it.body().is_only_narrowing())),

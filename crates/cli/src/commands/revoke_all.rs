@@ -4,7 +4,7 @@ use clap::Args;
 use freshledger_client::{RevocationSummary, TargetStatus};
 use freshledger_protocol::{Identifier, InputError, Principal};
 
-use crate::client_arguments::{ActorArgument, ClientArguments};
+use crate::client_arguments::{ActorArgument, ClientArguments, RoleArgument};
 use crate::output::Report;
 use crate::quoting::quote_id;
 use crate::unknown_target::ReadTarget;
@@ -21,6 +21,8 @@ pub(crate) struct RevokeAllArguments {
     keep_inherited: bool,
     #[command(flatten)]
     actor: ActorArgument,
+    #[command(flatten)]
+    role: RoleArgument,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -52,11 +54,12 @@ impl Exceptions {
 }
 
 pub(crate) fn run_revoke_all(arguments: &RevokeAllArguments) -> anyhow::Result<Report> {
-    let RevokeAllArguments { document, exceptions, keep_inherited, actor, client } = arguments;
+    let RevokeAllArguments { document, exceptions, keep_inherited, actor, role, client } =
+        arguments;
     let document = parse_document(document)?;
     let except = exceptions.parse_principals(Principal::parse_listed)?;
     let summary = client.run_operation(async |client| {
-        let client = actor.build_client(client)?;
+        let client = role.build_client(&actor.build_client(client)?)?;
         Ok(match keep_inherited {
             true => client.revoke_own_grants(&document, &except).await?,
             false => client.revoke_all(&document, &except).await?,

@@ -5,11 +5,11 @@ use std::str::FromStr;
 use clap::Args;
 use freshledger_client::{Client, DeletionPolicy, ParsedExpiry, Receipt, WriteRequest};
 use freshledger_protocol::{
-    DocumentChange, Identifier, ObjectKey, ObjectStatus, Principal, Version, WriteBody,
+    DocumentChange, Identifier, InputError, ObjectKey, ObjectStatus, Principal, Version, WriteBody,
 };
 use serde_json::json;
 
-use crate::client_arguments::{ActorArgument, ClientArguments};
+use crate::client_arguments::{ActorArgument, ClientArguments, RoleArgument};
 use crate::output::{Report, print_diagnostic};
 use crate::quoting::quote_id;
 use crate::unknown_target::describe_write_target;
@@ -21,6 +21,8 @@ pub(crate) struct DocumentWriteArguments {
     document: String,
     #[command(flatten)]
     condition: WriteCondition,
+    #[command(flatten)]
+    role: RoleArgument,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -116,9 +118,7 @@ pub(crate) fn run_grant(arguments: &GrantArguments) -> anyhow::Result<Report> {
     let (write, expiry) = (&arguments.write, arguments.expires);
     let change =
         DocumentChange::for_grant(principal, arguments.role.parse()?, expiry.map(|it| it.time));
-    let document = parse_document(&write.document)?;
-    let body = WriteBody::Document { document, changes: vec![change] };
-    submit_write(&write.client, &write.condition, body, expiry)
+    submit_change(write, change, expiry, DeletionPolicy::default())
 }
 
 pub(crate) fn run_set_parent(arguments: &SetParentArguments) -> anyhow::Result<Report> {
@@ -130,11 +130,9 @@ pub(crate) fn move_document(
     MoveArguments { write, override_deletion }: &MoveArguments,
     change: DocumentChange,
 ) -> anyhow::Result<Report> {
-    let document = parse_document(&write.document)?;
-    let body = WriteBody::Document { document, changes: vec![change] };
     let policy =
         if *override_deletion { DeletionPolicy::Override } else { DeletionPolicy::default() };
-    submit_with_policy(&write.client, &write.condition, body, None, policy)
+    submit_change(write, change, None, policy)
 }
 
 pub(crate) fn run_revoke(arguments: &RevokeArguments) -> anyhow::Result<Report> {
@@ -161,9 +159,19 @@ pub(crate) fn change_document(
     arguments: &DocumentWriteArguments,
     change: DocumentChange,
 ) -> anyhow::Result<Report> {
-    let document = parse_document(&arguments.document)?;
-    let body = WriteBody::Document { document, changes: vec![change] };
-    submit_write(&arguments.client, &arguments.condition, body, None)
+    submit_change(arguments, change, None, DeletionPolicy::default())
+}
+
+fn submit_change(
+    DocumentWriteArguments { document, condition, role, client }: &DocumentWriteArguments,
+    change: DocumentChange,
+    expiry: Option<ParsedExpiry>,
+    deletion_policy: DeletionPolicy,
+) -> anyhow::Result<Report> {
+    let body = WriteBody::Document { document: parse_document(document)?, changes: vec![change] };
+    let configure_client =
+        |client: Client| role.build_client(&client.with_deletion_policy(deletion_policy));
+    submit_with_client(client, condition, body, expiry, configure_client)
 }
 
 /// `expiry` is that of the only change in `body`.
@@ -173,15 +181,15 @@ pub(crate) fn submit_write(
     body: WriteBody,
     expiry: Option<ParsedExpiry>,
 ) -> anyhow::Result<Report> {
-    submit_with_policy(client, condition, body, expiry, DeletionPolicy::default())
+    submit_with_client(client, condition, body, expiry, Ok)
 }
 
-fn submit_with_policy(
+fn submit_with_client(
     client: &ClientArguments,
     condition: &WriteCondition,
     body: WriteBody,
     expiry: Option<ParsedExpiry>,
-    deletion_policy: DeletionPolicy,
+    configure_client: impl FnOnce(Client) -> Result<Client, InputError>,
 ) -> anyhow::Result<Report> {
     let relative_expiry = expiry.and_then(|expiry| Some((0, expiry.duration?)));
     let mut request = WriteRequest::from(body.clone()).with_relative_expiries(relative_expiry);
@@ -190,8 +198,7 @@ fn submit_with_policy(
     }
     let (Receipt { shard, leaf_index, size, is_changed, target }, warning) =
         client.run_operation(async |client| {
-            let client =
-                condition.actor.build_client(client)?.with_deletion_policy(deletion_policy);
+            let client = configure_client(condition.actor.build_client(client)?)?;
             let client = if condition.exact_ids { client.with_exact_ids() } else { client };
             let receipt = client.write(request).await?;
             Ok((receipt, find_parent_warning(&client, &body).await))

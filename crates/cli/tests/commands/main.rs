@@ -81,6 +81,7 @@ mod records;
 mod refused_credential;
 mod removed_nodes;
 mod replace;
+mod required_roles;
 mod restore_after_rollback;
 mod restore_guards;
 mod restored_parents;

@@ -4,7 +4,22 @@ use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{CredentialRole, FormatVersion, LeafRead, ShardId, WriteBody};
 use futures_util::future::try_join_all;
 
+use crate::call::CallContext;
 use crate::{Client, Error};
+
+impl CallContext<'_> {
+    pub(super) async fn fetch_format_version(
+        self,
+        shard: ShardId,
+    ) -> Result<Option<FormatVersion>, Error> {
+        let request = ShardRequest::new(self.validate_shard(shard)?, 0);
+        let size = self.certify_request(request).await?.head.size;
+        let Some(start) = size.checked_sub(1) else { return Ok(None) };
+        let page = self.read_leaves(shard, LeafRead::Range { start, count: 1 }).await?;
+        let leaf = page.leaves.first().map(|leaf| leaf.decode().map_err(Error::InvalidProof));
+        Ok(leaf.transpose()?.map(|leaf| leaf.format_version))
+    }
+}
 
 impl Client {
     /// Returns the certified version of the newest leaf of `shard`, or `None` if its log is empty.
@@ -13,13 +28,7 @@ impl Client {
         &self,
         shard: ShardId,
     ) -> Result<Option<FormatVersion>, Error> {
-        let context = self.begin_call();
-        let request = ShardRequest::new(context.validate_shard(shard)?, 0);
-        let size = context.certify_request(request).await?.head.size;
-        let Some(start) = size.checked_sub(1) else { return Ok(None) };
-        let page = context.read_leaves(shard, LeafRead::Range { start, count: 1 }).await?;
-        let leaf = page.leaves.first().map(|leaf| leaf.decode().map_err(Error::InvalidProof));
-        Ok(leaf.transpose()?.map(|leaf| leaf.format_version))
+        self.begin_call().fetch_format_version(shard).await
     }
 
     /// Activates [`FormatVersion::NEWEST`] on every shard. Needs an admin.

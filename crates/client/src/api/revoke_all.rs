@@ -47,6 +47,9 @@ impl Client {
     /// [`CANCELED_WRITE_VALIDITY_MAX`], and refuses a timeout that is no longer. It revokes the
     /// present grants at its start. It is not atomic: after [`Error::OutcomeUnknown`], repeat it.
     ///
+    /// No write applies afterward that rests on a [required role](Self::with_required_role) from those grants.
+    /// For a document with children, that needs every cell.
+    ///
     /// A document that inherits grants is not private, so the call then ends with [`Error::InheritedAccess`].
     pub async fn revoke_all(
         &self,
@@ -122,13 +125,19 @@ impl Client {
         }
         let passes = async {
             revocation.revoke_listed_entries(&mut summary).await?;
+            let (first_count, mut narrowed_at) = (summary.revoked_count, pipeline.read_clocks());
             if BrokenVariant::SinglePassRevokeAll.is_enabled() {
                 return Ok(());
             }
             let runtime = pipeline.context.runtime;
             fenced_at.sleep_until(runtime, expired_at, CANCELED_WRITE_VALIDITY_MAX).await;
             revocation.commit_fence().await?;
-            revocation.revoke_listed_entries(&mut summary).await
+            revocation.revoke_listed_entries(&mut summary).await?;
+            if summary.revoked_count > first_count {
+                narrowed_at = pipeline.read_clocks();
+            }
+            let documents = Vec::from_iter(revocation.fence.find_document().cloned());
+            pipeline.commit_barrier(&documents, narrowed_at).await.into_iter().collect()
         };
         match passes.await {
             Ok(()) => Ok(summary),

@@ -58,7 +58,7 @@ impl<'a> WritePipeline<'a> {
                         Some(key) => awaited_writes.entry(self.compute_cell_mask(key)).or_default(),
                         None => &mut writes,
                     };
-                    group.push((shard, self.begin_write(index, request)));
+                    group.push((shard, PendingWrite::new(index, request)));
                 }
                 Err(error) => results[index] = Some(Err(error)),
             }

@@ -23,7 +23,9 @@ use super::hierarchy_steps::{HierarchySteps, Preparation};
 use super::move_guard::MoveGuard;
 use super::parents::find_move;
 use super::parents::needs_hierarchies;
+use super::required_roles::CHUNK_CHECK_COUNT_MAX;
 use super::reverse_index::SharedRecords;
+use super::role_barrier::find_blocked_document;
 use super::stray_ids::{StrayId, list_stray_ids};
 use super::write_base::Base;
 use super::write_conditions::ConditionResults;
@@ -84,15 +86,33 @@ impl<'a> WritePipeline<'a> {
         Self { context, ..self }
     }
 
-    pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
-        let search = self.prepare_retry_search(&request);
-        self.resolve_refusal(search, self.send_one(request).await).await
+    pub(super) async fn write_one(self, mut request: WriteRequest) -> Result<Receipt, Error> {
+        self.apply_defaults(&mut request);
+        let (search, blocked) =
+            (self.prepare_retry_search(&request), find_blocked_document(&request));
+        let mut results = [self.resolve_refusal(search, self.send_one(request).await).await];
+        if let Some(document) = blocked {
+            Box::pin(self.finish_blocks(vec![(0, document)], &mut results)).await;
+        }
+        let [result] = results;
+        result
+    }
+
+    fn apply_defaults(self, request: &mut WriteRequest) {
+        self.client.get_actor().inspect(|actor| request.set_default_actor(actor));
+        self.client.get_required_role().inspect(|role| request.raise_required_role(*role));
     }
 
     pub(super) async fn write_many(
         self,
-        requests: Vec<WriteRequest>,
+        mut requests: Vec<WriteRequest>,
     ) -> Vec<Result<Receipt, Error>> {
+        requests.iter_mut().for_each(|request| self.apply_defaults(request));
+        let blocks = requests
+            .iter()
+            .enumerate()
+            .filter_map(|(index, it)| Some((index, find_blocked_document(it)?)));
+        let blocks = Vec::from_iter(blocks);
         let searches = requests.iter().map(|request| self.prepare_retry_search(request));
         let searches = Vec::from_iter(searches.enumerate().filter(|(_, search)| search.is_some()));
         let mut results = self.send_in_deletion_order(requests).await;
@@ -101,6 +121,9 @@ impl<'a> WritePipeline<'a> {
         });
         for (index, result) in join_all(Vec::from_iter(resolutions)).await {
             results[index] = result;
+        }
+        if !blocks.is_empty() {
+            Box::pin(self.finish_blocks(blocks, &mut results)).await;
         }
         results
     }
@@ -123,17 +146,12 @@ impl<'a> WritePipeline<'a> {
             known_chains = validation.known_chains;
         }
         let sender = self.with_known_chains(known_chains.as_ref());
-        let write = self.begin_write(0, request);
+        let write = PendingWrite::new(0, request);
         let results = match is_account_write(write.body()) {
             true => Box::pin(self.change_accounts(vec![(shard, write)])).await,
             false => sender.write_to_shard(shard, [write].into()).await,
         };
         unwrap_single(results).1
-    }
-
-    pub(super) fn begin_write(self, index: usize, mut request: WriteRequest) -> PendingWrite {
-        self.client.get_actor().inspect(|actor| request.set_default_actor(actor));
-        PendingWrite::new(index, request)
     }
 
     pub(super) async fn write_to_shards(
@@ -176,6 +194,7 @@ impl<'a> WritePipeline<'a> {
     pub(super) fn validate_write(self, request: &WriteRequest) -> Result<ShardId, Error> {
         let body = request.body();
         body.validate()?;
+        request.validate_required_role()?;
         FilterChange::validate_absence(body)?;
         self.context.state.check_role(body.get_required_role())?;
         if self.client.get_deletion_policy() == DeletionPolicy::Override {
@@ -278,6 +297,12 @@ impl<'a> WritePipeline<'a> {
     ) -> (Option<Base>, Vec<(usize, Error)>) {
         let ConditionResults { mut errors, fresh_size } =
             self.context.prove_conditions(chunk).await;
+        if chunk.iter().any(|pending| pending.get_required_role().is_some()) {
+            let is_only_work =
+                queue.is_empty() && chunk.iter().all(|it| it.get_required_role().is_some());
+            let checker = if is_only_work { self } else { self.with_context(self.halve_timeout()) };
+            errors.extend(Box::pin(checker.prove_roles(shard, chunk)).await);
+        }
         let base = if steps.is_needed(chunk) {
             let is_only_write = chunk.len() + queue.len() == 1;
             let build_sender =
@@ -485,9 +510,10 @@ fn order_chunks(queue: &mut VecDeque<PendingWrite>, count_max: usize) {
 
 /// Returns the length of the next chunk.
 fn count_chunk_writes(queue: &VecDeque<PendingWrite>, count_max: usize) -> usize {
-    let mut chunk_bytes = 0;
+    let (mut chunk_bytes, mut check_count) = (0, 0);
     PendingWrite::count_independent(queue.iter().take(count_max).take_while(|pending| {
-        let has_capacity = chunk_bytes < CHUNK_BYTES;
+        let has_capacity = chunk_bytes < CHUNK_BYTES && check_count < CHUNK_CHECK_COUNT_MAX;
+        check_count += usize::from(pending.get_required_role().is_some());
         chunk_bytes += borsh::object_length(pending.body()).expect("every length fits in a u32");
         has_capacity
     }))

@@ -88,7 +88,8 @@ impl Client {
     }
 
     /// Denies a user's or service's `account` access to `document` and its descendants, whatever their
-    /// grants.
+    /// grants. No write with that actor and a [required role](Self::with_required_role) applies to them
+    /// afterward. For a document with children, that takes 650 ms and needs every cell.
     pub async fn block(
         &self,
         document: &Identifier,

@@ -145,7 +145,8 @@ fn each_listing_follows_a_fence_and_no_listed_id_is_read_again() {
     requests.extend(harness.answer_requests());
     let count_writes = |request: &Received| request.list_shard_requests()[0].writes.len();
     // The base; a fence, a listing and a revocation; a fence and a listing.
-    assert_eq!(Vec::from_iter(requests.iter().map(count_writes)), [0, 1, 0, 1, 1, 0]);
+    // The last three read the format version and the children.
+    assert_eq!(Vec::from_iter(requests.iter().map(count_writes)), [0, 1, 0, 1, 1, 0, 0, 0, 0]);
     assert_eq!(result.take().unwrap().unwrap().revoked_count, 1);
 }
 

@@ -288,7 +288,7 @@ fn find_sender<'a>(
     let operation = history.operations.get(operation_id as usize)?;
     let Call::Write(call) = &operation.call else { return None };
     let is_sender = history.header.namespace.build_body(operation_id, call) == leaf.write.body
-        && history.header.namespace.build_actor(call).as_ref() == leaf.write.actor.as_deref()
+        && history.header.namespace.build_actor(call).map(Into::into) == leaf.write.actor
         && call.if_version == leaf.write.if_version
         && call.base_size.is_none_or(|base_size| base_size == leaf.write.base_size)
         && history.header.compute_shard(call.object) == leaf.shard;

@@ -11,6 +11,8 @@
 //! 2. No other command waits. Unless the timestamps of a write's entry and of all later ones are confirmed
 //!    for it by the next answers, the leader ignores send times for its object for 650 ms. A stopped
 //!    clock only prolongs that.
+//! 3. Except that a write with a required role waits until its timestamp is confirmed for itself, and so for
+//!    every earlier command of the shard. It follows none that arrived after its check had expired.
 //!
 //! # Why this is safe
 //!
@@ -29,12 +31,12 @@
 
 use std::collections::BTreeMap;
 
-use freshledger_protocol::{Command, ObjectKey, ShardId, ShardMask, decode};
+use freshledger_protocol::{Command, CredentialId, ObjectKey, ShardId, ShardMask, Write, decode};
 
 use super::Consensus;
 use super::clock::ClockReading;
 use super::context::Context;
-use crate::Time;
+use crate::{BrokenVariant, Time};
 
 /// Orders the requests for clocks that one process has created.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -131,13 +133,18 @@ impl Confirmations {
         }
     }
 
-    /// Returns the request that `command` must wait for under rule 1, if there is one.
+    /// Returns the request that `command` must wait for under rule 1 or 3, if there is one. It arrived
+    /// before request `arrival_id`.
     pub(super) fn find_awaited_request(
         &self,
         context: &Context,
         command: &[u8],
+        arrival_id: ClockRequestId,
     ) -> Option<ClockRequestId> {
         let (requests, timestamp_ms) = (&context.clock_requests, context.find_checked_timestamp()?);
+        if has_role_condition(command) && !BrokenVariant::UnconfirmedRoleTime.is_enabled() {
+            return Some(self.base_id.max(arrival_id)).filter(|id| !requests.is_confirmed(*id));
+        }
         if self.objects.is_empty() && requests.is_confirmed(self.base_id) {
             return None;
         }
@@ -199,6 +206,12 @@ impl Confirmations {
         self.base_id = self.base_id.max(answered_id);
         self.objects.retain(|_, id| *id > answered_id);
     }
+}
+
+/// Avoids decoding every command. That of a write starts with the tag 0 and a credential.
+fn has_role_condition(command: &[u8]) -> bool {
+    let write = command.strip_prefix(&[0]).and_then(|rest| rest.get(size_of::<CredentialId>()..));
+    write.is_some_and(Write::has_role_condition)
 }
 
 impl Consensus {

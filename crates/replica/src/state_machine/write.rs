@@ -2,8 +2,8 @@
 
 use freshledger_merkle::state::PageError;
 use freshledger_protocol::{
-    CredentialId, FormatVersion, Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome,
-    Rejection, Write, WriteBody,
+    Actor, CredentialId, EntryPosition, FormatVersion, Header, LeafContent, ObjectKey, ObjectKind,
+    ObjectStatus, Outcome, Rejection, Write, WriteBody,
 };
 use freshledger_wire::RecoveryReset;
 
@@ -30,6 +30,7 @@ impl StateMachine {
             _ => object.compute_shard(self.config.shard_count),
         };
         if shard != self.config.shard || write.body.validate().is_err() || write.body.validate_record_shards(self.config.shard_count).is_err()
+            || (write.get_role_condition().is_some() && !matches!(write.body, WriteBody::Document { .. }))
             // A replica of an earlier release skips such a write, which it cannot decode.
             || (batch.format_version < FormatVersion::NEWEST && batch.format_version < write.required_version())
         {
@@ -140,12 +141,18 @@ impl StateMachine {
         {
             return Ok(Some(Rejection::AccountDeleted));
         }
+        if write.get_role_condition().is_some_and(|it| !it.is_valid_at(timestamp_ms))
+            && !BrokenVariant::RoleNeverExpires.is_enabled()
+        {
+            return Ok(Some(Rejection::Expired));
+        }
         let version = header.and_then(|header| header.version);
         if write.if_version.is_some_and(|expected| expected != version) {
             return Ok(Some(Rejection::VersionMismatch));
         }
         if header.is_some_and(|header| header.last_leaf_index >= write.base_size)
-            && self.is_late_widening(batch, write, plan, timestamp_ms)?
+            && (self.may_have_lost_role(write, &plan.object)
+                || self.is_late_widening(batch, write, plan, timestamp_ms)?)
         {
             return Ok(Some(Rejection::StaleBase));
         }
@@ -153,6 +160,17 @@ impl StateMachine {
             return Ok(Some(Rejection::TooManyGroups));
         }
         batch.find_index_rejection(write, header, plan)
+    }
+
+    /// Returns whether a write to `document` since the base of `write` can have ended its actor's role.
+    fn may_have_lost_role(&self, write: &Write, document: &ObjectKey) -> bool {
+        let Some(Actor { principal, condition: Some(condition) }) = write.actor.as_deref() else {
+            return false;
+        };
+        let positions =
+            [EntryPosition::for_principal(&condition.grantee), EntryPosition::for_block(principal)];
+        positions.iter().any(|it| self.window.may_be_written(document, it, write.base_size))
+            && !BrokenVariant::IgnoredGrantee.is_enabled()
     }
 
     /// Returns whether `write` widens access in conflict with its object's leaves since its base.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use freshledger_client::{Client, Error, Receipt, Restored, WriteRequest};
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, ObjectKey, Outcome, Principal, Read, RequestId, Write,
-    WriteBody, compute_expiry,
+    DocumentChange, GroupChange, Identifier, ObjectKey, Outcome, Principal, Read, RequestId, Role,
+    Write, WriteBody, compute_expiry,
 };
 use freshledger_verifier::{CheckResult, Decision, ProvenRead, SavedHeads};
 use freshledger_wire::filter_changes::FilterChange;
@@ -15,7 +15,7 @@ use rand::RngExt;
 
 use crate::environment::Environment;
 use crate::observer::{
-    CallEnd, CheckTimes, Observer, Timestamp, find_new_parent, find_new_subgroup,
+    CallEnd, CheckTimes, Observer, Timestamp, find_new_parent, find_new_subgroup, remove_hints,
 };
 use crate::violation::{build_violation, check_property};
 use crate::{CallId, Violation};
@@ -40,6 +40,8 @@ pub enum Call {
     /// Independent writes that are never reissued. Their base is the client's newest head, however
     /// old, and they expire at the call's deadline.
     ExpiringWrite(Vec<WriteBody>),
+    /// Like [`Self::Write`], with this actor and [`Client::with_required_role`].
+    GuardedWrite(Principal, Role, Vec<WriteBody>),
     /// [`Client::revoke_all`] or [`Client::remove_all_members`].
     RevokeAll(Revocation),
     /// [`Client::activate_format`].
@@ -83,11 +85,20 @@ impl Revocation {
 impl Call {
     pub(super) fn list_bodies(&self) -> &[WriteBody] {
         match self {
-            Self::Write(bodies) | Self::AwaitedWrite(bodies) | Self::ExpiringWrite(bodies) => {
-                bodies
-            }
+            Self::Write(bodies)
+            | Self::AwaitedWrite(bodies)
+            | Self::ExpiringWrite(bodies)
+            | Self::GuardedWrite(.., bodies) => bodies,
             _ => &[],
         }
+    }
+
+    /// Returns whether `write` has the actor and the role that this call requires.
+    pub(super) fn is_guard_of(&self, write: &Write) -> bool {
+        let actual =
+            write.actor.as_ref().and_then(|it| Some((&it.principal, it.condition.as_ref()?.role)));
+        matches!(self, Self::GuardedWrite(actor, role, bodies)
+            if actual == Some((actor, *role)) && bodies.contains(&remove_hints(&write.body)))
     }
 
     /// Returns whether the client may send `body` for this call.
@@ -211,6 +222,10 @@ impl LiveCall {
                     let client = client.with_first_attempt_expiry();
                     CallOutput::Writes(bodies, client.write_many(writes).await)
                 }
+                Call::GuardedWrite(actor, role, bodies) => {
+                    let client = client.with_actor(actor).with_required_role(role);
+                    CallOutput::Writes(bodies, client.write_many(writes).await)
+                }
                 Call::Write(bodies) | Call::ExpiringWrite(bodies) => {
                     CallOutput::Writes(bodies, client.write_many(writes).await)
                 }
@@ -230,7 +245,7 @@ impl LiveCall {
             let (heads, shard) = (client.trusted_heads(), body.compute_shard(config.shard_count));
             let base_size = heads.get_head(shard).map_or(0, |head| head.size);
             let request_id = RequestId(random.random()).with_expiry(expiry_ms);
-            let actor = config.build_actor(self.process_id).map(Box::new);
+            let actor = config.build_actor(self.process_id).map(Into::into);
             let write = Write { request_id, base_size, if_version: None, body, actor };
             observer.record_write(self.process_id, &write, start..end, false);
             write.into()
@@ -251,9 +266,15 @@ impl LiveCall {
         results: Vec<Result<Receipt, Error>>,
     ) -> Result<CallResult, Violation> {
         let (mut outcomes, mut refusal, mut is_unknown) = (Vec::new(), None, false);
+        let has_required_role = matches!(self.call, Call::GuardedWrite(..));
         for (body, result) in bodies.iter().zip(results) {
-            let outcome =
-                observer.check_write_result(self.process_id, self.started_at, body, &result)?;
+            let outcome = observer.check_write_result(
+                self.process_id,
+                self.started_at,
+                body,
+                &result,
+                has_required_role,
+            )?;
             match (outcome, result, find_new_parent(body)) {
                 (Some(outcome), ..) => outcomes.push(outcome),
                 (_, Err(Error::InvalidInput(_)), Some((document, parent))) => {
@@ -362,12 +383,13 @@ impl LiveCall {
     }
 }
 
-/// Returns whether the client sends `body` by itself, to maintain reverse and departure records.
+/// Returns whether the client sends `body` by itself, to maintain records or to read the clocks.
 pub(super) fn is_index_write(body: &WriteBody) -> bool {
     match body {
         WriteBody::Group { changes, .. } => {
             changes[0] == GroupChange::Remove("service:empty".parse().expect("it is valid"))
         }
+        WriteBody::Document { document, .. } => document.as_str().starts_with("clock-probe-"),
         _ => matches!(body, WriteBody::Index(_)),
     }
 }

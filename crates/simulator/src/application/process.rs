@@ -323,7 +323,8 @@ impl ClientProcess {
         for write in shards.iter().flat_map(|request| &request.writes) {
             check_property!(
                 Actor,
-                write.actor.as_deref() == actor.as_ref()
+                write.actor == actor.clone().map(Into::into)
+                    || self.calls.values().any(|live| live.call.is_guard_of(write))
                     || super::call::is_index_write(&write.body)
                     || FilterChange::list_changes(&write.body).next().is_some(),
                 "expected the actor {actor:?} in {write:?}"

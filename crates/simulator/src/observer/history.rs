@@ -51,7 +51,10 @@ impl ShardHistory {
         self.leaves.partition_point(|leaf| leaf.accepted_at < time) as u64
     }
 
-    fn iter_effects(&self, indexes: Range<u64>) -> impl DoubleEndedIterator<Item = &Effect> {
+    pub(super) fn iter_effects(
+        &self,
+        indexes: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = &Effect> {
         let leaves = &self.leaves[indexes.start as usize..indexes.end as usize];
         leaves.iter().filter_map(|leaf| leaf.logged.as_ref()?.effect.as_ref())
     }
@@ -190,6 +193,11 @@ impl ShardHistory {
             Outcome::Rejected(Rejection::DocumentDeleted)
         } else if previous.status == ObjectStatus::Deleted && effect.object != *previous {
             Outcome::Rejected(Rejection::AccountDeleted)
+        } else if write.if_version.is_some() {
+            // Only the client's probe of the clocks has a condition, which never holds.
+            Outcome::Rejected(Rejection::VersionMismatch)
+        } else if let Some(rejection) = self.find_role_rejection(write, timestamp_ms) {
+            Outcome::Rejected(rejection)
         } else if (is_late || is_rejected_as_expired) && effect.is_widening {
             let expected = Outcome::Rejected(Rejection::StaleBase);
             check_property!(

@@ -18,6 +18,7 @@ mod links;
 mod losses;
 mod positions;
 mod reference;
+mod required_roles;
 mod send_times;
 mod signatures;
 mod true_leaf;
@@ -25,14 +26,14 @@ mod wall_clocks;
 mod writes;
 
 use std::collections::BTreeMap;
-
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
     Certificate, CredentialId, EntryPosition, FormatVersion, Head, Leaf, LeafContent, NodeId,
-    Nonce, Outcome, Read, Rejection, ShardId, decode,
+    Nonce, ObjectKey, Outcome, Read, Rejection, ShardId, decode,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
@@ -75,6 +76,8 @@ pub(crate) struct Observer {
     writes: Writes,
     conditions: CallConditions,
     wall_clocks: WallClocks,
+    /// See [`Self::record_role_end`].
+    role_ends: BTreeMap<ObjectKey, Range<Duration>>,
 }
 
 impl Observer {
@@ -93,6 +96,7 @@ impl Observer {
             writes: Writes::default(),
             conditions: CallConditions::default(),
             wall_clocks: WallClocks::default(),
+            role_ends: BTreeMap::new(),
         }
     }
 
@@ -188,6 +192,7 @@ impl Observer {
                 logged_count += 1;
             } else if let LeafContent::Write { write, outcome, .. } = &leaf.content {
                 self.writes.record_leaf(write, *outcome)?;
+                self.check_required_role(write, *outcome)?;
                 let is_stale = *outcome == Outcome::Rejected(Rejection::StaleBase);
                 self.statistics.add_count(Counter::StaleBaseWrite, is_stale.into());
                 logged_count += 1;

@@ -9,8 +9,8 @@ use freshledger_protocol::{Outcome, Rejection, RequestId, Write, WriteBody, enco
 
 use super::true_leaf::TrueLeaf;
 use super::{Observer, Timestamp, remove_hints};
-use crate::Violation;
 use crate::violation::{build_violation, check_property};
+use crate::{Counter, Violation};
 
 /// One identity of a write. A reissue is another.
 struct Attempt {
@@ -85,6 +85,7 @@ impl Observer {
         started_at: Timestamp,
         body: &WriteBody,
         result: &Result<Receipt, Error>,
+        has_required_role: bool,
     ) -> Result<Option<Outcome>, Violation> {
         if result.as_ref().is_err_and(|error| !matches!(error, Error::OutcomeUnknown(_))) {
             self.writes.record_decision(process_id, body)?;
@@ -107,6 +108,13 @@ impl Observer {
                 let outcome = if is_changed { Outcome::Changed } else { Outcome::Unchanged };
                 let leaf = leaves[..size as usize].get(leaf_index as usize);
                 (outcome, leaf.is_some_and(|leaf| has_outcome(leaf, outcome)))
+            }
+            // The client proves these by a check, and sends nothing.
+            Err(Error::Rejected(
+                rejection @ (Rejection::MissingRole | Rejection::DocumentDeleted),
+            )) if has_required_role => {
+                self.statistics.add_count(Counter::MissingRole, 1);
+                return Ok(Some(Outcome::Rejected(rejection)));
             }
             Err(Error::Rejected(rejection)) => {
                 let outcome = Outcome::Rejected(rejection);

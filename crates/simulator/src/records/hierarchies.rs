@@ -3,6 +3,7 @@
 use freshledger_protocol::{DocumentChange, GroupChange, Role, UnixTime, WriteBody};
 use rand::RngExt;
 
+use super::guarded_writes::{RoleLoss, run_guarded_write};
 use crate::random::Random;
 use crate::random_call::start_on_random_client;
 use crate::scenarios::{STEP_TIMEOUT, Scenario, run_call, run_write};
@@ -15,12 +16,17 @@ use crate::{Call, Config, Violation, World};
 
 /// A seed with this bit adds this workload to its other calls and faults.
 pub const HIERARCHY_SEED_BIT: u64 = 1 << 29;
+/// Beside that bit, this one adds writes with a required role.
+pub const ROLE_SEED_BIT: u64 = 1 << 26;
 /// The groups of the main workload, which have grants, and others that only have members.
 const NESTED_GROUP_COUNT: u32 = GROUP_COUNT + 2;
 const SCENARIOS: [Scenario; 2] = [race_moves_and_deletion, race_addition_and_removal];
 
 /// Has its own random numbers, so that it only adds to the steps of a seed.
-pub(crate) struct HierarchyGenerator(Random);
+pub(crate) struct HierarchyGenerator {
+    random: Random,
+    has_required_roles: bool,
+}
 
 impl HierarchyGenerator {
     /// Returns the generator of `seed`, if it has one, and then adapts `config` to it.
@@ -28,13 +34,16 @@ impl HierarchyGenerator {
         let mut random =
             (seed & HIERARCHY_SEED_BIT != 0).then(|| Random::new(seed.swap_bytes()))?;
         config.shard_count = config.shard_count.max(random.choose_from(&[1, 3, 3]));
-        Some(Self(random))
+        Some(Self { random, has_required_roles: seed & ROLE_SEED_BIT != 0 })
     }
 
     /// Runs a scenario, or starts a call on the objects of the main workload.
     pub(crate) fn run_step(&mut self, world: &mut World) -> Result<(), Violation> {
-        let random = &mut self.0;
+        let random = &mut self.random;
         let has_index = world.environment.observer.has_index();
+        if has_index && self.has_required_roles && random.random_ratio(1, 3) {
+            return run_role_step(world, random);
+        }
         if has_index && random.random_ratio(1, 8) {
             return random.choose_from(&SCENARIOS)(world, random);
         }
@@ -68,6 +77,26 @@ fn generate_call(random: &mut Random, has_index: bool, expiry: UnixTime) -> Call
         _ => build_restricted_move(document, parent),
     };
     choose_call(random, body)
+}
+
+/// Races a checked write with the loss of its role, or starts one on the objects of the main workload.
+fn run_role_step(world: &mut World, random: &mut Random) -> Result<(), Violation> {
+    if random.random_ratio(1, 5) {
+        return run_guarded_write(world, random.choose_from(&RoleLoss::ALL)).map(drop);
+    }
+    let [document, actor, user] =
+        [DOCUMENT_COUNT, USER_COUNT, USER_COUNT].map(|count| random.random_range(0..count));
+    let changes = [
+        DocumentChange::Grant(build_user(user), Role::Editor),
+        DocumentChange::Revoke(build_user(user)),
+    ];
+    let body = build_document_write(document, changes[random.random_range(0..2)].clone());
+    start_on_random_client(
+        world,
+        Call::GuardedWrite(build_user(actor), Role::Viewer, vec![body]),
+        random,
+    );
+    Ok(())
 }
 
 fn choose_call(random: &mut Random, body: WriteBody) -> Call {

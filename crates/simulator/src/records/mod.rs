@@ -1,6 +1,7 @@
 //! The workload of parents, expiring entries, suspensions and actors.
 
 mod check_races;
+mod guarded_writes;
 mod hierarchies;
 mod late_writes;
 mod objects;
@@ -9,8 +10,9 @@ use std::time::Duration;
 
 pub use check_races::{CheckRace, Delay, run_check_race};
 use freshledger_protocol::{DocumentChange, GroupChange, Role, UnixTime, WriteBody};
-pub use hierarchies::HIERARCHY_SEED_BIT;
+pub use guarded_writes::{RoleLoss, run_guarded_write};
 pub(crate) use hierarchies::HierarchyGenerator;
+pub use hierarchies::{HIERARCHY_SEED_BIT, ROLE_SEED_BIT};
 pub use late_writes::{LateWrite, run_late_write};
 use rand::RngExt;
 

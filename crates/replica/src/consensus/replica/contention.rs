@@ -190,7 +190,11 @@ impl Contention {
         }
         let has_capacity = object.deferred.len() < WRITE_COUNT_MAX
             && self.deferred_bytes + command.len() <= DEFERRED_BYTES_MAX;
-        if !has_capacity || !object.must_defer(&write, entry) {
+        // The check of a role would expire meanwhile.
+        if !has_capacity
+            || write.get_role_condition().is_some()
+            || !object.must_defer(&write, entry)
+        {
             object.record_append(&write, entry);
             return true;
         }

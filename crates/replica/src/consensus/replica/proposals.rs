@@ -74,8 +74,10 @@ impl Replica {
     }
 
     fn request_confirmation(&self, context: &mut Context) {
-        let awaited_id =
-            self.commands.front().and_then(|it| self.find_awaited_request(context, &it.bytes));
+        let awaited_id = self
+            .commands
+            .front()
+            .and_then(|it| self.find_awaited_request(context, &it.bytes, it.clock_request_id));
         if let Some(id) = awaited_id {
             context.clock_requests.require_request(id);
         }
@@ -84,15 +86,20 @@ impl Replica {
         }
     }
 
-    fn find_awaited_request(&self, context: &Context, command: &[u8]) -> Option<ClockRequestId> {
+    fn find_awaited_request(
+        &self,
+        context: &Context,
+        command: &[u8],
+        arrival_id: ClockRequestId,
+    ) -> Option<ClockRequestId> {
         self.is_leader()
-            .then(|| self.timers.confirmations.find_awaited_request(context, command))?
+            .then(|| self.timers.confirmations.find_awaited_request(context, command, arrival_id))?
     }
 
     fn has_ready_command(&self, context: &Context) -> bool {
-        self.commands
-            .front()
-            .is_some_and(|it| self.find_awaited_request(context, &it.bytes).is_none())
+        self.commands.front().is_some_and(|it| {
+            self.find_awaited_request(context, &it.bytes, it.clock_request_id).is_none()
+        })
     }
 
     fn append_batch(&mut self, context: &mut Context, mut commands: Vec<Vec<u8>>) {
@@ -113,7 +120,8 @@ impl Replica {
             commands.retain(|command| self.contention.admit_command(command, entry));
         }
         for command in self.contention.take_due_commands(entry) {
-            match self.find_awaited_request(context, &command) {
+            match self.find_awaited_request(context, &command, context.clock_requests.get_next_id())
+            {
                 Some(_) => self.queue_command(context, command),
                 None => commands.push(command),
             }
@@ -206,8 +214,10 @@ impl Replica {
     }
 }
 
-/// Returns whether `timestamp_ms` would let `command` widen an object after a narrowing of it.
+/// Returns whether `timestamp_ms` would let `command` widen an object after a narrowing of it, or rely on
+/// the check of a role.
 fn relies_on_expiry(command: &[u8], timestamp_ms: u64) -> bool {
     matches!(decode(command), Ok(Command::Write(_, write))
-        if write.request_id.is_unexpired_at(timestamp_ms) && !write.body.is_only_narrowing())
+        if (write.request_id.is_unexpired_at(timestamp_ms) && !write.body.is_only_narrowing())
+            || write.get_role_condition().is_some_and(|it| it.is_valid_at(timestamp_ms)))
 }
