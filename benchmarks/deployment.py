@@ -260,6 +260,20 @@ class Server:
                     'access_key_id = "benchmark", secret_access_key = "benchmark" }\n'
                 )
 
+    def build_records(self, programs: Path, log_directory: Path | None) -> None:
+        """The node must never have run."""
+        directory = self.process.directory
+        command = [
+            f"{programs}/freshledger-bench",
+            "build",
+            f"--node-config={directory}/node.toml",
+            f"--records={self.deployment.record_count}",
+            f"--dataset={self.deployment.dataset}",
+        ]
+        if log_directory:
+            command.append(f"--log-directory={log_directory / directory.name}")
+        subprocess.run(command, check=True)
+
     def move_logs(self, log_directory: Path) -> None:
         """Frees the data volume for the state. The stopped node must have run once."""
         log_directory /= self.process.directory.name

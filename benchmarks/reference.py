@@ -67,6 +67,7 @@ SCENARIOS = {
     "fleet": Scenario(client_count=0, arrival_seconds=5),
 }
 STEPS_HELP = f"""install: start the S3 servers and all nodes, after which you cut off zone a;
+build: like install, but each voter first builds the records, several times faster than `load`;
 load: write the records; use=DIRECTORY: take other programs; follow it with restart;
 restart: restart the live nodes, and wait until their caches are warm; stop: end all processes;
 a scenario: {", ".join(SCENARIOS)}. `cold` restarts the nodes too;
@@ -109,8 +110,8 @@ class Host:
         self.run_name = f"{self.options.label}-{step_index:02}-{step}-{self.programs.name}"
         if step.startswith("use="):
             self.programs = Path(step.removeprefix("use=")).resolve()
-        elif step == "install":
-            self.install_processes()
+        elif step in ("install", "build"):
+            self.install_processes(is_built=step == "build")
         elif step == "stop":
             self.stop_processes()
         elif self.name in self.deployment.lost_servers:
@@ -129,7 +130,7 @@ class Host:
         else:
             self.run_scenario(parse_scenario(step))
 
-    def install_processes(self) -> None:
+    def install_processes(self, is_built: bool) -> None:
         for node, daemon in self.archives.items():
             program, listen_ip = self.options.s3_program, self.deployment.listen_ip
             start_archive(daemon, node, program, listen_ip, self.options.log_directory)
@@ -138,11 +139,15 @@ class Host:
         voters = [server for server in self.servers if server.node.role == "voter"]
         for server in voters:
             server.install_files(self.options.directory / f"cluster/nodes/{server.node.id}")
+        if is_built:
+            for server in voters:
+                server.build_records(self.programs, self.options.log_directory)
+            self.wait_for_hosts("built", LOAD_TIMEOUT_SECONDS)
         self.start_nodes(voters)
         if self.name in self.deployment.lost_servers:
             return
         self.install_added_hosts([server for server in self.servers if server not in voters])
-        if self.options.log_directory:
+        if self.options.log_directory and not is_built:
             for server in self.servers:
                 server.stop_processes(signal.SIGTERM)
                 server.move_logs(self.options.log_directory)
@@ -278,7 +283,7 @@ def parse_scenario(step: str) -> Scenario:
 
 
 def parse_step(text: str) -> str:
-    if text not in ["install", "load", "restart", "stop"] and not text.startswith("use="):
+    if text not in ["install", "build", "load", "restart", "stop"] and not text.startswith("use="):
         parse_scenario(text)
     return text
 

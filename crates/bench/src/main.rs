@@ -95,6 +95,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
                 options.json,
             )?;
         }
+        Command::Build(options) => print_output(&ledger::build_node(&options)?, options.json)?,
         Command::Agent(options) => {
             print_output(&interfaces::compare_interfaces(&options)?, options.json)?
         }

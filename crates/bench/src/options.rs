@@ -40,6 +40,8 @@ pub(crate) enum Command {
     Reconcile(crate::ledger::ReconcileOptions),
     /// Writes the data set into a running cluster
     Load(LoadOptions),
+    /// Builds the data set in the directory of a node that has never run. Run it for every voter
+    Build(BuildOptions),
     /// Runs beside a node of a running cluster, to sample its host and to serve the floor
     Probe(crate::probe::ProbeOptions),
     /// Combines the --output files of a run's parts into one report, which names any missing part
@@ -158,6 +160,21 @@ pub(crate) struct LoadOptions {
     /// Write only part I of N, counted from 0
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     pub(crate) part: Part,
+    /// Print JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+    #[command(flatten)]
+    pub(crate) dataset: DatasetOptions,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct BuildOptions {
+    /// The node's node.toml, as `cluster init` wrote it. A configured archive must be reachable
+    #[arg(long)]
+    pub(crate) node_config: PathBuf,
+    /// Keep the logs in this directory, such as one on a second volume, and link to them
+    #[arg(long)]
+    pub(crate) log_directory: Option<PathBuf>,
     /// Print JSON
     #[arg(long)]
     pub(crate) json: bool,

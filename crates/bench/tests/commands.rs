@@ -226,6 +226,32 @@ fn hierarchy_loads_in_parts_and_decides_checks_beside_moves_and_group_changes() 
 }
 
 #[test]
+fn built_nodes_serve_the_data_set() {
+    let options = InitOptions { shard_count: 2, ..InitOptions::default() };
+    let (cluster, directory) =
+        (TemporaryCluster::create(PROGRAM, options).unwrap(), TempDir::new().unwrap());
+    let dataset = "--records 40000 --dataset hierarchy";
+    for node in cluster.list_node_ids().unwrap() {
+        let path = cluster.node_directory(node).join("node.toml");
+        let logs =
+            if node.0 % 2 == 0 { format!("--log-directory logs/{node}") } else { String::new() };
+        let arguments = format!("build --node-config {} {dataset} {logs} --json", path.display());
+        let report = parse_report(build_command(&directory, &arguments).output().unwrap());
+        assert!(report["record_count"].as_u64().unwrap() > 30_000, "{report}");
+        assert!(get_error(&directory, &arguments).contains("has run or been built"));
+    }
+    cluster.start_stopped_nodes().unwrap();
+    let config = format!("--config {} --json", cluster.client_config_path().display());
+    let load =
+        "--clients 3 --arrival-window 1s --write-rate 200 --check-rate 500 --probe-share 0.3";
+    let arguments =
+        format!("herd {config} {dataset} {load} --warmup 0s --timeout 120s --processes 2");
+    let output = build_command(&directory, &arguments).output().unwrap();
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("loading"));
+    assert_all_completed(&parse_report(output), 3);
+}
+
+#[test]
 fn parts_load_run_and_merge() {
     let cluster = start_cluster();
     let directory = TempDir::new().unwrap();

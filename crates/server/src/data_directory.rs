@@ -20,7 +20,7 @@ use crate::{NodeConfig, NodeError};
 
 /// How long a start waits for a lock. A killed process holds its locks until its memory is freed.
 pub const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
-const FORMAT_RECORD_SEQUENCE: u64 = 1;
+pub(crate) const FORMAT_RECORD_SEQUENCE: u64 = 1;
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A WAL with what was recovered from it and from the runtime mark.
@@ -161,6 +161,6 @@ pub fn get_wal_directory(config: &NodeConfig) -> PathBuf {
     config.data_directory.join("wal")
 }
 
-fn build_directory_error(config: &NodeConfig, reason: impl ToString) -> NodeError {
+pub(crate) fn build_directory_error(config: &NodeConfig, reason: impl ToString) -> NodeError {
     NodeError::DataDirectory { path: config.data_directory.clone(), reason: reason.to_string() }
 }

@@ -37,4 +37,6 @@ pub use config::{ClientSettings, ConfigError, NodeConfig, compute_archive_digest
 pub use data_directory::{LOCK_TIMEOUT, format_node, get_wal_directory};
 pub use error::NodeError;
 pub use process::{NodeExit, run_node};
-pub use shards::{ArchiveSettings, ShardBuildError, ShardBuilder, ShardError, StorageSettings};
+pub use shards::{
+    ArchiveSettings, NodeBuilder, ShardBuildError, ShardBuilder, ShardError, StorageSettings,
+};

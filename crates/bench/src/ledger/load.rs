@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use freshledger_client::{Client, ClientOptions, ClientParts, DeletionPolicy, Error};
@@ -27,6 +27,18 @@ pub(crate) struct LoadReport {
     write_count: u64,
     seconds: f64,
     records_per_second: f64,
+}
+
+impl LoadReport {
+    pub(super) fn new(record_count: u64, write_count: u64, duration: Duration) -> Self {
+        let seconds = duration.as_secs_f64();
+        Self {
+            record_count,
+            write_count,
+            seconds,
+            records_per_second: record_count as f64 / seconds,
+        }
+    }
 }
 
 impl fmt::Display for LoadReport {
@@ -100,14 +112,8 @@ pub(crate) fn load_part(
         }
         anyhow::Ok(record_count)
     })?;
-    let seconds = start.elapsed().as_secs_f64();
     let write_count = part.count_indexes(dataset.count_objects());
-    Ok(LoadReport {
-        record_count,
-        write_count,
-        seconds,
-        records_per_second: record_count as f64 / seconds,
-    })
+    Ok(LoadReport::new(record_count, write_count, start.elapsed()))
 }
 
 /// Returns the number of records written.
@@ -160,7 +166,7 @@ async fn write_batch(client: &Client, bodies: Vec<WriteBody>) -> Result<u64, Err
     Ok(record_count as u64)
 }
 
-fn count_records(body: &WriteBody) -> usize {
+pub(super) fn count_records(body: &WriteBody) -> usize {
     match body {
         WriteBody::Document { changes, .. } => {
             changes.iter().filter(|change| matches!(change, DocumentChange::Grant(..))).count()

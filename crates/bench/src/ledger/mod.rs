@@ -23,6 +23,7 @@
 //! connections within 5 s of use, so give a run with a fault a longer `--warmup` than that.
 
 mod agent_herd;
+mod build;
 mod cluster;
 mod dataset_writes;
 mod load;
@@ -40,6 +41,7 @@ use freshledger_protocol::{SignedCredential, SignedManifest};
 use freshledger_transport::TextFile;
 
 pub(crate) use self::agent_herd::AgentSystem;
+pub(crate) use self::build::build_node;
 pub(crate) use self::cluster::{LedgerCluster, find_endpoints};
 pub(crate) use self::load::{ensure_dataset, load_part};
 pub(crate) use self::reconcile::{ReconcileOptions, run_reconcile};

@@ -67,12 +67,14 @@ impl Generation<'_> {
             ShardBuilder::create(directory, root_key, self.manifest, head.shard, runtime)
                 .with_path(directory)?;
         builder.set_root_key(*heads.manifest().root_key());
+        builder.defer_index();
         for end in &shards[head.shard.index()].chunk_ends {
             match builder.replay_leaves(&store.load_chunk(*end)?.leaves) {
                 Err(ShardBuildError::Replay(error)) => Err(store.build_chunk_error(*end, error)),
                 result => result.with_path(directory),
             }?;
         }
+        builder.complete_index().with_path(directory)?;
         if builder.get_head() != *head {
             let reason = "the replay does not give the certified head";
             return Err(store.build_chunk_error(LogPrefix::from_head(head), reason));

@@ -36,12 +36,7 @@ impl ChangeBuffer {
     /// Makes all changes in `editor`, with the result that their original order has, and removes them.
     /// The reads of their pages overlap.
     pub fn drain_changes(&mut self, editor: &mut Editor) -> Result<(), PageError> {
-        // The index keeps the order of the changes to one key.
-        let get_start =
-            |key: &Key| u64::from_be_bytes(*key.first_chunk().expect("a key has 8 bytes"));
-        let mut order =
-            Vec::from_iter(self.changes.iter().map(|it| get_start(&it.0)).zip(0_usize..));
-        order.sort_unstable();
+        let order = self.sort_changes();
         let mut has_read_ahead = false;
         for (chunk_index, chunk) in order.chunks(PREFETCH_COUNT).enumerate() {
             if !editor.prefetch_keys(self.list_keys(chunk))
@@ -49,21 +44,40 @@ impl ChangeBuffer {
             {
                 editor.read_ahead_pages(self.list_keys(&order[chunk_index * PREFETCH_COUNT..]));
             }
-            for (key, value) in chunk.iter().map(|(_, index)| &self.changes[*index]) {
-                match value {
-                    Some(it) => {
-                        editor.insert(*key, &self.values[it.start as usize..it.end as usize])?
-                    }
-                    None => _ = editor.remove_expected(key, key)?,
+            for (_, index) in chunk {
+                match self.get_change(*index) {
+                    (key, Some(value)) => editor.insert(*key, value)?,
+                    (key, None) => _ = editor.remove_expected(key, key)?,
                 }
             }
         }
+        self.clear();
+        Ok(())
+    }
+
+    pub(super) fn clear(&mut self) {
         self.changes.clear();
         self.values.clear();
-        Ok(())
+    }
+
+    /// Returns the sort key and the index of each change, in ascending order.
+    pub(super) fn sort_changes(&self) -> Vec<(u64, usize)> {
+        let mut order = Vec::from_iter(self.changes.iter().map(|it| get_sort_key(&it.0)).zip(0..));
+        order.sort_unstable();
+        order
+    }
+
+    pub(super) fn get_change(&self, index: usize) -> (&Key, Option<&[u8]>) {
+        let (key, range) = &self.changes[index];
+        (key, range.as_ref().map(|range| &self.values[range.start as usize..range.end as usize]))
     }
 
     fn list_keys(&self, order: &[(u64, usize)]) -> impl Iterator<Item = Key> {
         order.iter().map(|(_, index)| self.changes[*index].0)
     }
+}
+
+/// The start of `key`, which suffices to bring the changes of one block together.
+pub(super) fn get_sort_key(key: &Key) -> u64 {
+    u64::from_be_bytes(*key.first_chunk().expect("a key has at least 8 bytes"))
 }

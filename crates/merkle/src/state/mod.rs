@@ -21,6 +21,7 @@ mod prove;
 mod queued_read;
 mod read;
 mod reclaim;
+mod sorted_changes;
 mod tree;
 
 pub use change_buffer::ChangeBuffer;
@@ -39,6 +40,7 @@ pub use persistence::PageDiff;
 pub use prefetch::{prefetch_paths, prefetch_records};
 pub use queued_read::QueuedRead;
 pub use reclaim::drop_trees;
+pub use sorted_changes::SortedChanges;
 pub use tree::StateTree;
 
 /// The maximum length of a value. Any single record must fit in a page.

@@ -14,8 +14,6 @@ use super::plan::Plan;
 /// The entries that a deletion removes, which bounds its time. The others remain as candidates that fail
 /// their checks. State roots depend on it.
 const DELETED_ENTRIES_MAX: usize = WRITE_CHANGES_MAX;
-/// Bounds the memory of a batch of large writes. No result depends on it.
-const BUFFERED_CHANGES_MAX: usize = 16_384;
 
 impl Batch {
     /// Stores the changed entries of `plan`, the write of `body` at `leaf_index`, and their index entries.
@@ -66,16 +64,13 @@ impl Batch {
                 position.get_or_insert_with(|| EntryPosition::FIRST.with_target(document));
             let key = prefix.to_key(position);
             match role.map(|role| IndexedGrant { document: document.clone(), role }.into_entry()) {
-                Some(entry) => self.index_changes.push_insertion(key, |output| {
+                Some(entry) => self.index_changes.buffer.push_insertion(key, |output| {
                     entry.serialize(output).expect("writing to a Vec cannot fail");
                 }),
-                None => self.index_changes.push_removal(key),
+                None => self.index_changes.buffer.push_removal(key),
             }
         }
-        if self.index_changes.count_changes() >= BUFFERED_CHANGES_MAX {
-            self.index_changes.drain_changes(&mut self.editor)?;
-        }
-        Ok(())
+        self.limit_index_changes()
     }
 }
 

@@ -4,6 +4,7 @@
 //! entries. `docs/reference/write-rules.md` describes the rules.
 
 mod account_filter;
+mod deferred_index;
 mod filter_bucket;
 mod grant_index;
 mod hierarchy;
@@ -24,9 +25,10 @@ use std::sync::Arc;
 
 pub use self::filter_bucket::Bucket;
 use borsh::BorshSerialize;
+use deferred_index::IndexChanges;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, Frontier, LeafBatch, LogAppender};
-use freshledger_merkle::state::{ChangeBuffer, Editor, Key, PageError, StateTree};
+use freshledger_merkle::state::{Editor, Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
     Command, CredentialId, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId,
@@ -60,6 +62,7 @@ pub struct StateMachine {
     version: Arc<ShardVersion>,
     log: LogAppender,
     window: Window,
+    index_changes: IndexChanges,
     /// Whether a write's page was not resident since the last [`Self::read_ahead_pages`].
     has_missed_page: bool,
 }
@@ -67,8 +70,7 @@ pub struct StateMachine {
 /// The changes since the last version. The state tree is hashed once, when the batch ends.
 struct Batch {
     editor: Editor,
-    /// The changes to the grant index that `editor` does not have yet. No rule reads that index.
-    index_changes: ChangeBuffer,
+    index_changes: IndexChanges,
     /// A credential that was not revoked when it was last read, if no write has changed one since.
     valid_credential: Option<CredentialId>,
     epoch: Epoch,
@@ -115,6 +117,7 @@ impl StateMachine {
             }),
             log: LogAppender::default(),
             window: Window::new(config.window, 0),
+            index_changes: IndexChanges::default(),
             has_missed_page: false,
             config,
         }
@@ -189,12 +192,12 @@ impl StateMachine {
         self.finish_batch(batch, entry.position)
     }
 
-    fn begin_batch(&self) -> Batch {
+    fn begin_batch(&mut self) -> Batch {
         let ShardVersion { head, state, is_activated, resets, roster, .. } = &*self.version;
         assert_eq!(self.log.size(), head.size, "the state machine was used after an error");
         Batch {
             editor: state.edit(),
-            index_changes: ChangeBuffer::default(),
+            index_changes: std::mem::take(&mut self.index_changes),
             valid_credential: None,
             epoch: head.epoch,
             is_activated: *is_activated,
@@ -258,7 +261,7 @@ impl StateMachine {
         mut batch: Batch,
         position: RaftPosition,
     ) -> Result<(AppliedEntry, LeafBatch), PageError> {
-        batch.index_changes.drain_changes(&mut batch.editor)?;
+        self.index_changes = batch.finish_index_changes()?;
         let leaves = self.log.take_batch();
         let Batch { editor, epoch, is_activated, resets, roster, format_version, results, .. } =
             batch;

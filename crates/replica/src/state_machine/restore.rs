@@ -112,6 +112,13 @@ impl StateMachine {
         if let Some((field, _)) = comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
             return Err(RestoreError::HeadMismatch(field));
         }
-        Ok(Self { config, version, log: LogAppender::new(frontier), window, has_missed_page: true })
+        Ok(Self {
+            config,
+            version,
+            log: LogAppender::new(frontier),
+            window,
+            index_changes: Default::default(),
+            has_missed_page: true,
+        })
     }
 }

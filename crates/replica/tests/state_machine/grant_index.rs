@@ -168,3 +168,23 @@ fn deletion_records_the_former_parent() {
     let expected = ReverseRecord { target: build_id("a"), written_index: 1 };
     assert_eq!(read_record(&shard, key), Some(expected));
 }
+
+#[test]
+fn deferred_index_gives_the_same_head_with_grants_that_change_between_runs() {
+    let mut shard = TestShard::new(1_000);
+    for round in 0..60 {
+        let build_change = |user: u64| match (user + round / 4) % 3 {
+            0 => DocumentChange::Revoke(build_user(user)),
+            role => DocumentChange::Grant(build_user(user), Role::ALL[role as usize]),
+        };
+        shard.apply_body(build_body(round % 4, (round..round + 1_000).map(build_change)));
+    }
+    shard.apply_body(build_body(3, [DocumentChange::Delete]));
+    let mut machine = freshledger_replica::state_machine::StateMachine::new(shard.config.clone());
+    machine.defer_index();
+    shard.log.leaves().chunks(7).for_each(|leaves| machine.replay_leaves(leaves).unwrap());
+    let expected = shard.machine.version().head;
+    assert!(machine.count_deferred_bytes() > 0 && machine.version().head != expected);
+    machine.complete_index(|_| Ok::<_, freshledger_merkle::state::PageError>(())).unwrap();
+    assert_eq!(machine.version().head, expected);
+}

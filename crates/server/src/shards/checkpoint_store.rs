@@ -17,7 +17,7 @@ use freshledger_storage::state::{PageCache, StateStore};
 
 use super::ShardError;
 
-const LOG_DIRECTORY: &str = "log";
+pub(super) const LOG_DIRECTORY: &str = "log";
 const STATE_DIRECTORY: &str = "state";
 
 /// Stored in the state store's checkpoint file. The variant index is the format version.

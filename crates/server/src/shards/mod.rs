@@ -15,6 +15,7 @@ mod full_members;
 mod inventory;
 mod mount_tables;
 mod node_archive;
+mod node_builder;
 mod page_scrub;
 mod page_warmup;
 mod periodic_tasks;
@@ -62,6 +63,7 @@ pub(crate) use self::disk_space::{can_keep_wal, read_fullest_volume, release_bal
 pub(crate) use self::file_scrub::ScrubTarget;
 use self::inventory::Inventory;
 use self::node_archive::NodeArchive;
+pub use self::node_builder::NodeBuilder;
 use self::rate_limit::RateLimit;
 use self::retention_clock::RetentionClock;
 use self::settings::convert_mib_to_bytes;

@@ -26,7 +26,7 @@ use super::inventory::Inventory;
 use super::window_file::WindowFile;
 use super::{ShardError, ShardsConfig};
 
-const SHARDS_DIRECTORY: &str = "shards";
+pub(super) const SHARDS_DIRECTORY: &str = "shards";
 /// Added to the niceness of the threads that open shards. Rebuilding 64 duplicate windows takes up
 /// to 20 CPU seconds, which would starve the nodes that share the host and form the quorum. At this
 /// value 64 threads weigh as much as 7 ordinary ones; see `journal/slow-disk.md`.

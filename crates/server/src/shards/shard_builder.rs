@@ -1,9 +1,10 @@
-//! Writes a shard's log and checkpoint from a backup, while no node uses the data directory.
+//! Writes a shard's log and checkpoint from a backup or from writes, while no node uses the data directory.
 
 use std::path::Path;
 
 use bytes::Bytes;
 use freshledger_merkle::log::hash_leaf;
+use freshledger_merkle::state::PageError;
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
     Access, Command, Entry, EntryPosition, FormatVersion, Head, Identifier, Manifest, NodeId,
@@ -21,6 +22,10 @@ use super::shard::{Shard, open_shards};
 use super::{ShardError, ShardsConfig, StorageSettings};
 
 const CACHE_BYTES: u64 = 1 << 30;
+/// A replay in random order writes fewer pages the more stay dirty.
+const DIRTY_BYTES_MAX: u64 = CACHE_BYTES / 4;
+/// About 50 million grants.
+const DEFERRED_BYTES_MAX: usize = 3 << 29;
 /// Limits the pages that become dirty between two checks of their size.
 const BATCH_LEAF_COUNT: usize = 1_024;
 /// The index is not 0, so that an empty replica needs a snapshot. At 0 it would apply the later
@@ -41,9 +46,15 @@ pub enum ShardBuildError {
     Storage(#[from] StorageError),
 }
 
+impl From<PageError> for ShardBuildError {
+    fn from(error: PageError) -> Self {
+        Self::Replay(error.into())
+    }
+}
+
 /// A shard under construction. After an error, it must be dropped.
 pub struct ShardBuilder {
-    shard: Shard,
+    pub(super) shard: Shard,
     machine: StateMachine,
 }
 
@@ -67,9 +78,39 @@ impl ShardBuilder {
         };
         // Every segment stays local, so the archive is never accessed.
         let archive = Archive::open_directory(data_directory, runtime)?;
-        let shard = open_shards(&config, &archive, &PageCache::new(CACHE_BYTES))?.remove(0);
+        Ok(Self::new(open_shards(&config, &archive, &PageCache::new(CACHE_BYTES))?.remove(0)))
+    }
+
+    pub(super) fn new(shard: Shard) -> Self {
         let machine = shard.take_machine().expect("an opened shard has a state machine");
-        Ok(Self { shard, machine })
+        shard.store.lock().state.defer_page_syncs();
+        Self { shard, machine }
+    }
+
+    /// See [`StateMachine::defer_index`]. The head's state root is wrong until [`Self::complete_index`].
+    pub fn defer_index(&mut self) {
+        self.machine.defer_index();
+    }
+
+    /// See [`StateMachine::complete_index`].
+    pub fn complete_index(&mut self) -> Result<(), ShardBuildError> {
+        let state = &mut self.shard.store.lock().state;
+        self.machine.complete_index(|tree| match tree.dirty_bytes().get() > DIRTY_BYTES_MAX {
+            true => Ok(state.write_dirty_pages(tree)?),
+            false => Ok(()),
+        })
+    }
+
+    fn limit_memory(&mut self) -> Result<(), ShardBuildError> {
+        if self.machine.count_deferred_bytes() > DEFERRED_BYTES_MAX {
+            self.complete_index()?;
+            self.defer_index();
+        }
+        if self.machine.version().state.dirty_bytes().get() > DIRTY_BYTES_MAX {
+            self.machine.pack_state();
+            self.shard.store.lock().state.write_dirty_pages(&self.machine.version().state)?;
+        }
+        Ok(())
     }
 
     /// Returns the head after the last leaf.
@@ -89,7 +130,7 @@ impl ShardBuilder {
         principal: &Principal,
     ) -> Result<Option<Access>, ShardBuildError> {
         let key = object.to_entry_key(&EntryPosition::for_principal(principal));
-        let value = self.machine.version().state.get(&key).map_err(ReplayError::from)?;
+        let value = self.machine.version().state.get(&key)?;
         let decode_entry =
             |bytes: Bytes| decode(&bytes).expect("the state machine wrote the entry");
         Ok(value.map(decode_entry).as_ref().map(Entry::to_access))
@@ -104,7 +145,7 @@ impl ShardBuilder {
         let (object, first) = (ObjectKey::for_document(ancestor), EntryPosition::FIRST_DEPARTURE);
         let [first, last] = [first, first.to_section_end()].map(|it| object.to_entry_key(&it));
         let records = self.machine.version().state.scan(&first, &last, WRITE_CHANGES_MAX);
-        let records = records.map_err(ReplayError::from)?.into_iter().map(|(_, bytes)| {
+        let records = records?.into_iter().map(|(_, bytes)| {
             let record: ReverseRecord = decode(&bytes).expect("the state machine wrote the record");
             (record.target, record.written_index)
         });
@@ -118,9 +159,7 @@ impl ShardBuilder {
             for leaf in batch {
                 self.shard.log.append(Bytes::copy_from_slice(leaf), hash_leaf(leaf))?;
             }
-            if self.machine.version().state.dirty_bytes().get() > CACHE_BYTES / 2 {
-                self.shard.store.lock().save_version(self.machine.version())?;
-            }
+            self.limit_memory()?;
         }
         // The log keeps the files of full segments open until it is synced.
         Ok(self.shard.log.sync()?)
@@ -138,18 +177,31 @@ impl ShardBuilder {
         version: FormatVersion,
         timestamp_ms: u64,
     ) -> Result<(), ShardBuildError> {
-        let commands = vec![encode(&Command::Upgrade(version)), encode(command)];
+        self.append_commands(std::slice::from_ref(command), version, timestamp_ms)
+    }
+
+    /// Like [`Self::append_command`] for each of `commands`.
+    pub(super) fn append_commands(
+        &mut self,
+        commands: &[Command],
+        version: FormatVersion,
+        timestamp_ms: u64,
+    ) -> Result<(), ShardBuildError> {
+        let expected_size = self.get_head().size + commands.len() as u64;
+        let commands = [Command::Upgrade(version)].iter().chain(commands).map(encode).collect();
         let data = encode(&EntryData { timestamp_ms, commands }).into();
-        let entry = CommittedEntry { position: INITIAL_POSITION, data };
-        let (index, mut added) = (self.get_head().size, None);
-        let record_leaf = |leaf: &[u8], hash| added = Some((Bytes::copy_from_slice(leaf), hash));
-        self.machine.apply(&entry, record_leaf).map_err(ReplayError::from)?;
-        let (leaf, hash) = added.ok_or(ReplayError::NotApplicable { index })?;
-        Ok(self.shard.log.append(leaf, hash)?)
+        let (_, leaves) =
+            self.machine.apply_entry(&CommittedEntry { position: INITIAL_POSITION, data })?;
+        if self.get_head().size != expected_size {
+            return Err(ReplayError::NotApplicable { index: leaves.start_index() }.into());
+        }
+        self.shard.log.append_batch(&leaves)?;
+        self.limit_memory()
     }
 
     /// Makes the shard durable.
     pub fn save_checkpoint(mut self) -> Result<(), ShardBuildError> {
+        self.complete_index()?;
         self.machine.set_position(INITIAL_POSITION);
         Ok(self.shard.install_machine(self.machine).map(drop)?)
     }

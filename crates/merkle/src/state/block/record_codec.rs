@@ -219,6 +219,21 @@ impl RecordCodec {
         Some(())
     }
 
+    /// Reads the next record into the empty `value`, and returns its key. Returns `None` if `input` is malformed.
+    pub(in crate::state) fn read_record(
+        &mut self,
+        input: &mut &[u8],
+        value: &mut Vec<u8>,
+    ) -> Option<Key> {
+        let tag = self.read_key(input)?;
+        self.read_value(tag, input, value)?;
+        let mut key = self.key;
+        if tag.is_entry() {
+            derive_digest(&mut key, value)?;
+        }
+        Some(key)
+    }
+
     /// Reads the next record's key into `self.key`. Returns `None` if `input` is malformed.
     #[inline(always)]
     pub(super) fn read_key(&mut self, input: &mut &[u8]) -> Option<RecordTag> {
