@@ -91,10 +91,11 @@ impl ClientTls {
     /// Runs the handshake on `stream`. The server must be `node` or a later identity of its host, or
     /// with `None` any node.
     ///
-    /// The handshake's last message leaves with the caller's first write.
+    /// The handshake's last message leaves with the caller's first write, unless it has a certificate.
+    /// A node sends its greeting only after that certificate.
     pub async fn connect(&self, stream: TcpStream, node: Option<NodeId>) -> io::Result<TlsStream> {
         let mut socket = Socket::for_client(stream)?;
-        socket.is_reply_corked = true;
+        socket.is_reply_corked = !self.0.client_auth_cert_resolver.has_certs();
         let mut stream = self.run_handshake(socket, None).await?;
         node.map_or(Ok(()), |node| require_host(&stream, node))?;
         stream.get_mut().0.is_reply_corked = false;

@@ -1,6 +1,7 @@
 //! Handshakes over loopback, and the text files.
 
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use freshledger_protocol::{NodeId, SignedManifest};
 use freshledger_transport::{
@@ -73,6 +74,25 @@ async fn greeting_arrives_before_the_node_has_finished_its_handshake() {
     })
     .await;
     assert_eq!(greeting.await.unwrap().as_ref(), Some(&expected));
+}
+
+#[tokio::test]
+async fn gateway_gets_its_greeting_before_the_cork_timeout() {
+    const CORK_TIMEOUT: Duration = Duration::from_millis(200);
+    let root_key = PrivateKey::generate();
+    let server = create_node(&root_key, 1);
+    let gateway = create_node(&root_key, 2).build_gateway_connector();
+    // A corked certificate delays every handshake; a busy machine delays only some.
+    for _ in 0..100 {
+        let ((near, far), start) = (create_socket_pair().await, std::time::Instant::now());
+        let connect = async { read_greeting(&mut gateway.connect(near, None).await?).await };
+        let accept = server.accept_client_with_greeting(far, Greeting::default);
+        assert!(tokio::try_join!(connect, accept).unwrap().0.is_some());
+        if start.elapsed() < CORK_TIMEOUT * 9 / 10 {
+            return;
+        }
+    }
+    panic!("each of 100 handshakes took about {CORK_TIMEOUT:?}");
 }
 
 #[tokio::test]
