@@ -97,6 +97,19 @@ pub(crate) fn print_line(text: &str) -> anyhow::Result<bool> {
     write_output(&build_safe_line(text))
 }
 
+/// The text of a [`print_line`], which another thread can prepare.
+pub(crate) struct EscapedLine(String);
+
+impl EscapedLine {
+    pub(crate) fn new(text: &str) -> Self {
+        Self(build_safe_line(text))
+    }
+
+    pub(crate) fn print_line(&self) -> anyhow::Result<bool> {
+        write_output(&self.0)
+    }
+}
+
 /// Like [`print_line`], without a line end.
 pub(crate) fn print_text(text: &str) -> anyhow::Result<bool> {
     write_output(&escape_text(text))

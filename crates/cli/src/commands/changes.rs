@@ -1,5 +1,6 @@
 //! `changes`, which prints the log from a cursor on.
 
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -7,15 +8,18 @@ use clap::Args;
 use freshledger_audit::{Change, ChangeFeed, ChangeFilter};
 use freshledger_client::{Client, Error};
 use serde_json::{Value, json};
+use tokio::task::spawn_blocking;
 
 use super::cursor_output::save_cursor_after_output;
 use crate::change_row::format_change_row;
 use crate::client_arguments::ClientArguments;
-use crate::output::{Report, print_diagnostic, print_line};
+use crate::output::{EscapedLine, Report, print_diagnostic, print_line};
 use crate::values::parse_duration;
 
 /// The shortest time between two printed cursors while the feed catches up.
 const CURSOR_INTERVAL: Duration = Duration::from_secs(1);
+/// The pages that other threads format while the feed fetches the next one.
+const PENDING_PAGE_COUNT_MAX: usize = 4;
 
 #[derive(Debug, Args)]
 pub(crate) struct ChangesArguments {
@@ -94,26 +98,31 @@ impl FeedPrinter<'_> {
         // Every printed leaf is below the target, so later heads need not be stored first.
         self.client.flush().await?;
         let mut cursor_time = Instant::now();
-        while let Some(changes) = self.feed.read_changes().await? {
-            let lines = Vec::from_iter(changes.iter().map(|change| self.format_change(change)));
-            if !lines.is_empty() && !print_line(&lines.join("\n"))? {
-                return Ok(false);
+        let (mut pages, is_json) = (VecDeque::new(), self.is_json);
+        loop {
+            let mut result = self.feed.read_changes().await;
+            let is_last = !matches!(result, Ok(Some(_)));
+            if let Ok(changes) = &mut result {
+                let changes = changes.take().filter(|changes| !changes.is_empty());
+                pages.extend(changes.map(|it| spawn_blocking(move || format_page(it, is_json))));
             }
-            if cursor_time.elapsed() >= CURSOR_INTERVAL {
-                cursor_time = Instant::now();
-                if !self.print_cursor()? {
+            // The feed's cursor is past `pages`, so they precede a cursor and an error.
+            let needs_cursor = is_last || cursor_time.elapsed() >= CURSOR_INTERVAL;
+            let kept_count = if needs_cursor { 0 } else { PENDING_PAGE_COUNT_MAX };
+            for page in pages.drain(..pages.len().saturating_sub(kept_count)) {
+                if !page.await?.print_line()? {
                     return Ok(false);
                 }
             }
+            result?;
+            if needs_cursor {
+                cursor_time = Instant::now();
+                let is_open = self.print_cursor()?;
+                if is_last || !is_open {
+                    return Ok(is_open);
+                }
+            }
         }
-        self.print_cursor()
-    }
-
-    fn format_change(&self, change: &Change) -> String {
-        if self.is_json {
-            return serde_json::to_string(change).expect("every key is a string");
-        }
-        format!("{}\t{}", change.shard, format_change_row(change))
     }
 
     fn print_cursor(&mut self) -> anyhow::Result<bool> {
@@ -125,4 +134,12 @@ impl FeedPrinter<'_> {
         let file: Value = serde_json::from_str(&cursor.to_json())?;
         print_line(&json!({ "cursor": file }).to_string())
     }
+}
+
+fn format_page(changes: Vec<Change>, is_json: bool) -> EscapedLine {
+    let format_change = |change: Change| match is_json {
+        true => serde_json::to_string(&change).expect("every key is a string"),
+        false => format!("{}\t{}", change.shard, format_change_row(&change)),
+    };
+    EscapedLine::new(&Vec::from_iter(changes.into_iter().map(format_change)).join("\n"))
 }
