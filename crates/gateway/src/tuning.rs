@@ -66,8 +66,11 @@ pub(crate) const READ_BYTES: usize = 1 << 10;
 pub(crate) const CELL_BYTES_MAX: usize = 64 << 20;
 /// The same for all cells together.
 pub(crate) const ROUND_BYTES_MAX: usize = 1 << 30;
-/// At those limits, a check with more reads goes back to its client undecided, instead of being refused.
+/// At those limits, a check with more reads or grants goes back to its client undecided, instead of being refused.
 pub(crate) const NARROW_READ_COUNT_MAX: usize = 64;
+/// The same applies in a round that has read more grants. Evaluating them in each step would block the
+/// worker, and the client must evaluate them anyway.
+pub(crate) const ROUND_GRANT_COUNT_MAX: usize = 64 << 10;
 /// The time after which a client may repeat an item that was refused for those limits.
 pub(crate) const OVERLOAD_RETRY_MS: u32 = 100;
 

@@ -5,7 +5,9 @@ use std::fs;
 use freshledger_client::{Decision, HOSTS_FILE, HostList, Route};
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{Identifier, NodeId, Principal, Role, ShardId};
+use freshledger_protocol::{
+    DocumentChange, Identifier, NodeId, Principal, Role, ShardId, WriteBody,
+};
 use freshledger_transport::TextFile;
 use freshledger_wire::{Request, Response};
 use futures_util::future::join_all;
@@ -102,4 +104,42 @@ fn gateway_finds_the_successors_of_all_members_in_its_manifest() {
             fetch_endpoint(&cluster, gateway, "/ready").is_ok_and(|it| it.1 == "ready\n")
         });
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batch_below_folders_with_256_groups_takes_few_reads_on_two_cells() {
+    const CHECK_COUNT: usize = 1_000;
+    let options = InitOptions { node_count: 10, shard_count: 8, ..InitOptions::default() };
+    let cluster = TestCluster::start_with_options(options);
+    let client = cluster.open_client().await.with_timeout(TIMEOUT);
+    let build_id = |name: String| Identifier::parse("id", name).unwrap();
+    let build_folder = |depth: usize| build_id(format!("folder-{depth}"));
+    let build_group = |depth: usize, index: usize| build_id(format!("group-{depth}-{index}"));
+    for depth in 0..3 {
+        let groups = (0..256).map(|index| Principal::Group(build_group(depth, index)));
+        let changes = groups.map(|group| DocumentChange::Grant(group, Role::Viewer)).collect();
+        client.write(WriteBody::Document { document: build_folder(depth), changes }).await.unwrap();
+        client.set_parent(&build_folder(depth), &build_folder(depth + 1)).await.unwrap();
+    }
+    let checks = Vec::from_iter((0..CHECK_COUNT).map(|index| {
+        (build_id(format!("page-{index}")), Principal::User(build_id(format!("user-{index}"))))
+    }));
+    // Only the users with an even index have a group.
+    let writes = checks.iter().enumerate().map(async |(index, (page, user))| {
+        client.set_parent(page, &build_folder(0)).await.unwrap();
+        if index % 2 == 0 {
+            client.add_member(&build_group(index % 3, index % 256), user).await.unwrap();
+        }
+    });
+    join_all(writes).await;
+
+    client.set_route(Route::Gateway);
+    let previous_count = sum_metric(&cluster, 10, "gateway_reads_total");
+    for (index, result) in client.check_many(&checks).await.into_iter().enumerate() {
+        let expected = [Decision::Allowed(Role::Viewer), Decision::Denied][index % 2];
+        assert_eq!(result.unwrap().decision, expected, "check {index}");
+    }
+    // A search from the groups would read 768 memberships for each check.
+    let read_count = (sum_metric(&cluster, 10, "gateway_reads_total") - previous_count) as usize;
+    assert!((CHECK_COUNT..256 * CHECK_COUNT).contains(&read_count), "{read_count} reads");
 }

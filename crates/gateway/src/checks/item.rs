@@ -10,6 +10,7 @@ use freshledger_verifier::{Conclusion, Query, evaluate_check};
 use super::listing::PageSearch;
 use super::results::RoundResults;
 use crate::CallId;
+use crate::tuning::NARROW_READ_COUNT_MAX;
 
 pub(super) enum Subject {
     Check(Box<Query>),
@@ -74,6 +75,13 @@ impl Item {
         let Subject::Check(query) = &self.subject else { return None };
         let (object, position) = (query.get_subject_read().object(), query.get_position());
         Some([object.digest, position.digest, query.get_account()?.digest])
+    }
+
+    /// Returns whether it is a check whose answered reads hold over [`NARROW_READ_COUNT_MAX`] entries.
+    pub(super) fn has_many_grants(&self, results: &RoundResults) -> bool {
+        let answered = self.reads.iter().filter_map(|read| results.find_result(read));
+        matches!(self.subject, Subject::Check(_))
+            && answered.map(|it| it.entries().len()).sum::<usize>() > NARROW_READ_COUNT_MAX
     }
 
     /// Evaluates the item at the time `now`, and replaces its reads.

@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use freshledger_merkle::state::PartialTree;
+use freshledger_planner::count_record_bytes;
 use freshledger_proof::log::Frontier;
 use freshledger_protocol::call::ShardProof;
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
@@ -16,6 +17,7 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 
 use super::instants::{RoundInstant, RoundStart};
 use crate::downstream::ShardSizes;
+use crate::tuning::ROUND_GRANT_COUNT_MAX;
 use crate::upstream::Certification;
 
 /// The groups of a result with more entries are hashed once, instead of in each evaluation.
@@ -63,6 +65,8 @@ pub(super) struct RoundResults {
     /// The indexes of `slots`, so that a lookup touches little memory beside its result.
     indexes: HashTable<u32>,
     hasher: DefaultHashBuilder,
+    /// The entries in the results of [`Read::Access`].
+    grant_count: usize,
     pub(super) start: Arc<RoundStart>,
     /// The shards with reads or links to send, or whose head is needed.
     pub(super) unsent_shards: ShardMask,
@@ -79,6 +83,7 @@ impl RoundResults {
             slots: Vec::with_capacity(read_count),
             indexes: HashTable::with_capacity(read_count),
             hasher: DefaultHashBuilder::default(),
+            grant_count: 0,
             unsent_shards: ShardMask::EMPTY,
             certified_shards: ShardMask::EMPTY,
             signers_time: UnixTime::default(),
@@ -87,6 +92,10 @@ impl RoundResults {
 
     pub(super) fn get_shard_count(&self) -> u8 {
         self.shards.len() as u8
+    }
+
+    pub(super) fn exceeds_grant_limit(&self) -> bool {
+        self.grant_count > ROUND_GRANT_COUNT_MAX
     }
 
     pub(super) fn find_result(&self, read: &Read) -> Option<&ReadResult<RoundInstant>> {
@@ -175,18 +184,20 @@ impl RoundResults {
         }
         let previous_bytes = tree.count_allocated_bytes();
         let records = tree.insert_proof(&queries, proof).ok()?;
-        let mut start = 0;
+        let (mut start, mut result_bytes) = (0, proof.len());
         for (read, end) in reads.iter().zip(ends) {
             let mut own = (std::mem::replace(&mut start, end)..end).map(|index| &records[index]);
             let own = [own.next(), own.next()].map(Option::unwrap_or_default);
             let instant = RoundInstant::new(head, &self.start);
             let result = ReadResult::decode_unproven(*read, own, true, instant).ok()?;
-            if result.entries().len() > UNCACHED_ENTRY_COUNT_MAX {
+            let entry_count = result.entries().len();
+            self.grant_count += if let Read::Access { .. } = read { entry_count } else { 0 };
+            if entry_count > UNCACHED_ENTRY_COUNT_MAX && self.grant_count <= ROUND_GRANT_COUNT_MAX {
                 result.cache_group_keys();
             }
+            result_bytes += size_of::<Slot>() + count_record_bytes(&result);
             self.slots[slot_indexes.pop_front()? as usize] = Slot::Proven(result);
         }
-        let result_bytes = reads.len() * size_of::<ReadResult<RoundInstant>>() + proof.len();
         Some((reads.len(), tree.count_allocated_bytes() - previous_bytes + result_bytes))
     }
 

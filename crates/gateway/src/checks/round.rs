@@ -157,7 +157,8 @@ impl CheckRound {
         }
         if !self.has_memory(context, shards) {
             // A call of many such checks would be refused on every retry. Its client budgets their reads.
-            if first_index > 0 && item.reads.len() + expected_reads.len() > NARROW_READ_COUNT_MAX {
+            let is_wide = item.reads.len() + expected_reads.len() > NARROW_READ_COUNT_MAX;
+            if first_index > 0 && (is_wide || item.has_many_grants(&self.results)) {
                 return self.members[member_index].decided.push((item, Evidence::default()));
             }
             let refusal = Refusal::Overloaded { retry_after_ms: OVERLOAD_RETRY_MS };
@@ -460,6 +461,10 @@ impl CheckRound {
             for (mut item, awaited_shards) in reading {
                 if (awaited_shards - late_shards).is_empty() {
                     self.members[member_index].reading.push((item, awaited_shards));
+                    continue;
+                }
+                if self.results.exceeds_grant_limit() && item.has_many_grants(&self.results) {
+                    self.members[member_index].decided.push((item, Evidence::default()));
                     continue;
                 }
                 match item.evaluate(&self.results, now) {

@@ -209,3 +209,20 @@ fn chain_that_exceeds_the_reservation_of_its_client_is_returned_without_records(
     let outcomes = harness.run_checks(1, &[(&chain[0], &user), (&chain[2], &user)]);
     assert_eq!(outcomes, [Outcome::Undecided, VIEWER]);
 }
+
+#[test]
+fn wide_checks_are_returned_without_records_once_a_round_has_read_too_many_grants() {
+    let (mut harness, wide, narrow) = (Harness::new(), find_document(0, 0), find_document(0, 1));
+    let users = Vec::from_iter((0..260).map(|index| find_user(1, index)));
+    let groups = (0..256).map(|index| format!("group:{index}").parse().unwrap());
+    let changes = groups.map(|group| DocumentChange::Grant(group, Role::Viewer)).collect();
+    harness.cells.write(WriteBody::Document { document: wide.clone(), changes });
+    harness.cells.write(build_grant(&wide, &users[0]));
+    harness.cells.write(build_grant(&narrow, &users[0]));
+    let mut checks = vec![(&narrow, &users[0])];
+    checks.extend(users.iter().map(|user| (&wide, user)));
+    assert_eq!(harness.run_checks(1, &checks[..2]), [VIEWER, VIEWER]);
+    let outcomes = harness.run_checks(2, &checks);
+    assert_eq!(outcomes[0], VIEWER);
+    assert!(outcomes[1..].iter().all(|outcome| *outcome == Outcome::Undecided));
+}

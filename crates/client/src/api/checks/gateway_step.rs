@@ -24,8 +24,8 @@ const OPEN_CHUNK_COUNT_MAX: usize = 4;
 const OTHER_RECORD_BYTES: usize = 4 << 10;
 /// A direct call turns to a gateway once a check needs more steps than this.
 const DIRECT_STEP_COUNT_MAX: u32 = 2;
-/// A check below a document with more group grants stays direct. Many such checks exceed a gateway's
-/// memory for their cell, and then take longer than their steps here.
+/// A check below a document with more group grants stays direct. A gateway would return many such
+/// checks undecided.
 const NARROW_ENTRY_COUNT_MAX: usize = 64;
 
 struct ItemTag {
