@@ -10,7 +10,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{hash_leaf, verify_consistency, verify_leaves};
-use freshledger_merkle::state::{Query, Record, verify_proof};
+use freshledger_merkle::state::{Query, Record, increment_key, verify_proof};
 use freshledger_protocol::{NodeId, decode};
 use freshledger_replica::RaftIndex;
 use freshledger_storage::log::{SEGMENT_LEAF_COUNT, SealedSegment};
@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use super::messages::*;
 use super::{TransferError, TransferStream};
+use crate::shards::cancelled::Cancelled;
 use crate::shards::context::StorageContext;
 use crate::shards::shard::Shard;
 
@@ -65,6 +66,8 @@ pub(super) fn try_peers_and_sources<T>(
 struct TransferConnection {
     reader: FrameReader<ReadHalf<Box<dyn TransferStream>>>,
     writer: FrameWriter<WriteHalf<Box<dyn TransferStream>>>,
+    /// The request whose response is unread.
+    prefetched: Option<TransferRequest>,
 }
 
 /// Fetches one shard's data from one peer, within the node's rate limit. Its methods block.
@@ -129,7 +132,14 @@ impl<'a> PeerClient<'a> {
         let (Query { first, last, limit }, (pinned_index, root)) = (query, pinned.unzip());
         let chunk: RecordChunk =
             self.send_request(Operation::ReadRecords { pinned_index, first, last, limit })?;
-        Ok(visit(&verify_proof(&root.unwrap_or(chunk.state_root), &[query], &chunk.proof)?[0]))
+        let records = &verify_proof(&root.unwrap_or(chunk.state_root), &[query], &chunk.proof)?[0];
+        if pinned.is_some()
+            && records.len() == limit as usize
+            && let Some(first) = records.last().and_then(|record| increment_key(&record.key))
+        {
+            self.prefetch_response(Operation::ReadRecords { pinned_index, first, last, limit })?;
+        }
+        Ok(visit(records))
     }
 
     /// Returns a nonempty prefix of the leaves `indexes` with their hashes, verified against the
@@ -146,6 +156,10 @@ impl<'a> PeerClient<'a> {
             end: indexes.end,
             size,
         })?;
+        let (start, end) = (indexes.start + chunk.leaves.len() as u64, indexes.end);
+        if start < end {
+            self.prefetch_response(Operation::ReadLeaves { start, end, size })?;
+        }
         let hashes: Vec<(u64, Hash)> =
             indexes.zip(chunk.leaves.iter().map(|leaf| hash_leaf(leaf))).collect();
         if hashes.is_empty() {
@@ -200,6 +214,18 @@ impl<'a> PeerClient<'a> {
         Ok(records)
     }
 
+    /// Sends the likely next request, so that the peer builds its chunk while this node stores the last.
+    fn prefetch_response(&mut self, operation: Operation) -> Result<(), Cancelled> {
+        let Some(mut connection) = self.connection.take() else { return Ok(()) };
+        let request = TransferRequest { shard: self.shard.id, operation };
+        let send =
+            async { timeout(REQUEST_TIMEOUT, connection.writer.send_message(&request)).await };
+        if let Ok(Ok(())) = self.context.block_on(send)? {
+            self.connection = Some(TransferConnection { prefetched: Some(request), ..connection });
+        }
+        Ok(())
+    }
+
     /// If a connection that has worked fails, the transfer resumes at this request on a new one.
     fn send_request<T: BorshDeserialize>(
         &mut self,
@@ -223,7 +249,9 @@ impl<'a> PeerClient<'a> {
         &mut self,
         request: &TransferRequest,
     ) -> io::Result<(TransferResponse<T>, u64)> {
-        let mut connection = match self.connection.take() {
+        let is_usable =
+            |it: &TransferConnection| it.prefetched.as_ref().is_none_or(|sent| sent == request);
+        let mut connection = match self.connection.take().filter(is_usable) {
             Some(connection) => connection,
             None => {
                 let (reader, writer) =
@@ -231,10 +259,13 @@ impl<'a> PeerClient<'a> {
                 TransferConnection {
                     reader: FrameReader::new(reader, RESPONSE_BYTES_MAX),
                     writer: FrameWriter::new(writer),
+                    prefetched: None,
                 }
             }
         };
-        timeout(REQUEST_TIMEOUT, connection.writer.send_message(request)).await??;
+        if connection.prefetched.take().is_none() {
+            timeout(REQUEST_TIMEOUT, connection.writer.send_message(request)).await??;
+        }
         let frame = timeout(REQUEST_TIMEOUT, connection.reader.read_frame()).await?;
         let frame = frame.map_err(io::Error::other)?.ok_or(io::ErrorKind::UnexpectedEof)?;
         let response =

@@ -16,13 +16,13 @@ pub(super) const CHUNK_RECORD_COUNT_MAX: u32 = 8192;
 pub(super) const CHUNK_LEAF_BYTES_MAX: usize = 1 << 20;
 pub(super) const CHUNK_SEGMENT_COUNT_MAX: u64 = 16_384;
 
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct TransferRequest {
     pub(super) shard: ShardId,
     pub(super) operation: Operation,
 }
 
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Operation {
     /// Keeps the newest applied version available. Yields a [`PinnedHead`].
     PinVersion { index_min: RaftIndex, known_size: u64 },

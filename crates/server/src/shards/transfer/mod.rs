@@ -1,6 +1,6 @@
 //! Transfers between the replicas of a shard: snapshots, backfill and repair.
 //!
-//! The receiver pulls one chunk at a time over a connection of its own, and verifies each chunk
+//! The receiver requests one chunk ahead over a connection of its own, and verifies each chunk
 //! against a root before it stores anything.
 
 mod client;
