@@ -368,6 +368,14 @@ impl Node {
         dispatch!(&mut self.role, (log, _) => log.begin_shutdown());
     }
 
+    /// Returns whether the node may exit after [`Self::begin_shutdown`] without counting as failed.
+    pub fn is_shutdown_acknowledged(&self) -> bool {
+        match &self.role {
+            Role::Voter(voter) => voter.consensus.is_shutdown_acknowledged(),
+            Role::Learner(..) => true,
+        }
+    }
+
     /// Appends the effects of all inputs since the previous call to `outputs`.
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {
         let first_index = outputs.len();

@@ -34,9 +34,6 @@ use crate::wal_writer::WalCommand;
 const EVENT_BATCH_MAX: usize = 1_024;
 /// How long a stopping node waits for its requests to end and its leaderships to move.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a stopping node runs at least. Its two heartbeats announce the shutdown, without which the
-/// cell would replace it after seconds instead of minutes.
-const DRAIN_DURATION_MIN: Duration = Duration::from_millis(100);
 /// Far above a peer's silence timeout, so that a brief stall does not make a node unready.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -222,7 +219,8 @@ impl CoreLoop {
         let Some(deadline) = self.stop_deadline else { return false };
         let NodeStatus { node, replicas, .. } = self.node.status();
         let is_leader = replicas.iter().any(|replica| replica.leader == Some(node));
-        let is_announced = Instant::now() + DRAIN_TIMEOUT >= deadline + DRAIN_DURATION_MIN;
+        // Otherwise the cell would replace it after seconds instead of minutes.
+        let is_announced = self.node.is_shutdown_acknowledged();
         (is_announced && self.requests.is_empty() && !is_leader && self.node.are_fences_durable())
             || Instant::now() >= deadline
     }

@@ -47,6 +47,11 @@ impl World {
         Some(self.get_status(node)?.details.host?.state)
     }
 
+    /// Returns whether the stopping `node` may exit.
+    pub fn is_shutdown_acknowledged(&self, node: u32) -> bool {
+        self.hosts[node].is_shutdown_acknowledged()
+    }
+
     /// Submits `change` to `node`, if that is running.
     pub fn submit_change(&mut self, node: u32, change: &MembershipChange) -> Result<bool, Refusal> {
         self.hosts[node].submit_change(change.clone())

@@ -159,6 +159,21 @@ fn a_member_that_crashes_more_often_than_the_silence_timeout_is_replaced() -> Sc
 }
 
 #[test]
+fn a_stopping_member_waits_until_two_peers_know_and_is_then_not_replaced() -> ScriptResult {
+    let mut world = start_with_spares(1)?;
+    set_links(&mut world, &[1], &[3, 4, 5], LinkState::Cut)?;
+    world.inject_fault(Fault::BeginShutdown(1))?;
+    world.run_for(SECOND / 2)?;
+    assert!(!world.is_shutdown_acknowledged(1));
+    set_links(&mut world, &[1], &[3], LinkState::Open)?;
+    world.wait_until("an acknowledged shutdown", |it| it.is_shutdown_acknowledged(1))?;
+    world.inject_fault(Fault::Crash(1, CrashKind::Kill))?;
+    world.run_for(30 * SECOND)?;
+    assert_eq!(list_retirements(&world), []);
+    Ok(())
+}
+
+#[test]
 fn pauses_a_flapping_link_a_total_partition_and_a_rolling_restart_replace_nobody() -> ScriptResult {
     let mut world = start_with_spares(2)?;
     for _ in 0..3 {

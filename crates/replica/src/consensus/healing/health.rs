@@ -25,6 +25,8 @@ pub(in crate::consensus) struct HealthReport {
     pub(super) is_damaged: bool,
     pub(super) is_disk_hung: bool,
     pub(super) is_stopping: bool,
+    /// Acknowledges the members whose last report has `is_stopping`.
+    pub(super) stopping_members: Vec<NodeId>,
     pub(super) suspicions: Vec<(NodeId, TransitionReason)>,
 }
 

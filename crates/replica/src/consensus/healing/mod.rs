@@ -123,6 +123,9 @@ impl Consensus {
             is_disk_hung: Duration::from_millis(context.delays.get_disk_wait_ms())
                 >= timeouts.failure,
             is_stopping: context.is_stopping,
+            stopping_members: (members.iter())
+                .filter_map(|(id, it)| it.has_reported(|report| report.is_stopping).then_some(*id))
+                .collect(),
             suspicions: suspicions.collect(),
         };
         self.broadcast(&PeerMessage::Health(report.clone()));
@@ -133,6 +136,16 @@ impl Consensus {
         if let Some(health) = self.healing.members.get_mut(&from) {
             health.record_report(report, self.context.tick);
         }
+    }
+
+    /// Returns whether so many peers know of this node's shutdown that no quorum takes it for a failure.
+    pub(crate) fn is_shutdown_acknowledged(&self) -> bool {
+        let node = self.context.node;
+        let unaware = self.healing.members.iter().filter(|(id, health)| {
+            **id != node
+                && !health.has_reported(|it| it.is_stopping || it.stopping_members.contains(&node))
+        });
+        unaware.count() < QUORUM
     }
 
     fn find_recent_report(&self, member: NodeId) -> Option<&HealthReport> {

@@ -31,8 +31,16 @@ fn build_decision(retired: u32, successor: u32, reason: TransitionReason, age_ms
 }
 
 fn build_report(process_id: u8, is_stopping: bool) -> HealthReport {
-    let (active_epoch, is_damaged, is_disk_hung, suspicions) = Default::default();
-    HealthReport { process_id, active_epoch, is_damaged, is_disk_hung, is_stopping, suspicions }
+    let (active_epoch, is_damaged, is_disk_hung, stopping_members, suspicions) = Default::default();
+    HealthReport {
+        process_id,
+        active_epoch,
+        is_damaged,
+        is_disk_hung,
+        is_stopping,
+        stopping_members,
+        suspicions,
+    }
 }
 
 /// Members have the ids 1 to 5, and spares those from 6. Each character is a zone.
