@@ -143,3 +143,25 @@ async fn batch_below_folders_with_256_groups_takes_few_reads_on_two_cells() {
     let read_count = (sum_metric(&cluster, 10, "gateway_reads_total") - previous_count) as usize;
     assert!((CHECK_COUNT..256 * CHECK_COUNT).contains(&read_count), "{read_count} reads");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_gateway_does_not_blame_a_valid_credential() {
+    let (cluster, gateway) = (TestCluster::start_one_shard(), NodeId(6));
+    cluster.run_script("cluster add-gateway --dir .; grant plan user:alice editor");
+    let mut connection = RawConnection::open(&cluster, gateway, "writer").await;
+    // As on another host, the command finds no process to stop.
+    let directory = cluster.node_directory(gateway);
+    std::fs::rename(&directory, cluster.path().join("moved")).unwrap();
+    cluster.run_script("cluster remove-gateway --dir . --node 6");
+    std::fs::rename(cluster.path().join("moved"), &directory).unwrap();
+    // Two members may have yet to apply the removal.
+    let refusal = tokio::time::timeout(TIMEOUT, async {
+        loop {
+            let proof = Request::GetConsistencyProof { shard: ShardId(0), from: 1, to: 1 };
+            if let Response::Refused(_, refusal) = connection.run_request(proof).await {
+                break refusal;
+            }
+        }
+    });
+    assert!(!matches!(refusal.await.unwrap(), Refusal::Unauthorized(_)));
+}

@@ -123,8 +123,7 @@ impl GatewayHandle {
         to: u64,
     ) -> Result<Response, Refusal> {
         self.authorize_credential(shard, credential).await?;
-        self.relay_query(shard, Request::GetConsistencyProof { shard, from, to }, QUERY_TIMEOUT)
-            .await
+        self.relay_for_client(shard, Request::GetConsistencyProof { shard, from, to }).await
     }
 
     /// Has the cell of `shard` look up the revocation of `credential`.
@@ -143,9 +142,22 @@ impl GatewayHandle {
             (vec![credential.clone()], Vec::new(), Vec::new());
         let request =
             Request::Forwarded(Forwarded { credentials, write_credentials, links, request });
-        match self.relay_query(shard, request, QUERY_TIMEOUT).await? {
+        match self.relay_for_client(shard, request).await? {
             Response::Certified(_) => Ok(()),
             _ => Err(Refusal::Unauthorized("the credential is revoked".to_owned())),
+        }
+    }
+
+    /// A cell refuses a forwarded credential in a response of its own. Its `Unauthorized` thus concerns
+    /// this gateway, which may be a retired member, and the client must ask another.
+    async fn relay_for_client(
+        &self,
+        shard: ShardId,
+        request: Request,
+    ) -> Result<Response, Refusal> {
+        match self.relay_query(shard, request, QUERY_TIMEOUT).await {
+            Err(Refusal::Unauthorized(_)) => Err(Refusal::NotActive),
+            result => result,
         }
     }
 
