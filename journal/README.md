@@ -56,6 +56,8 @@ An entry whose decision was replaced says so below its title.
 - [design-membership](design-membership.md): a signed chain of configurations, and spares that replace members without the root key.
 - [membership-commands](membership-commands.md): how commands and clients follow the chain, and the cost of an old manifest.
 - [membership-checks](membership-checks.md): how chains are stored, their models, and what the simulator found.
+- [old-chains](old-chains.md): verifying 100 links in one batch, and why no link skips epochs.
+- [healing-faults](healing-faults.md): a status that counted a spare as a voter, crash loops, failing gateways, and the measured copy.
 
 ## Trees and storage
 

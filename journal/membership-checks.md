@@ -63,6 +63,6 @@ The changes have scripts in the simulator, and were not measured on those machin
 ## Limits
 
 - From its link until it is active, a successor is a bad disk. If two other members fail in that time, the cell waits for one of them, even if the retired member is healthy. So `slow` and `spread` open a window of about one promotion, in which a zone's loss stops the cell.
-- A member that answers but never becomes active, or that restarts more often than every 8 s, is replaced only when another member fails.
+- A member that answers but never becomes active is replaced only when another member fails.
 - A member's incarnation vector keeps 12 bytes for each peer that was retired during its term, and every frame carries it.
 - Cells do not exchange links. A client learns a cell's from that cell's hosts.
