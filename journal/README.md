@@ -7,7 +7,6 @@ An entry whose decision was replaced says so below its title.
 ## Designs that are not built yet
 
 - [design-gateways](design-gateways.md): one connection and one request; merged nonces and reads, and anchors for R4.
-- [design-recovery](design-recovery.md): every loss starts a new generation of its cell.
 - [design-listings](design-listings.md): proven listings, stable pages without a snapshot, and writes that require a role.
 - [design-reviews](design-reviews.md): two independent models' findings in those five designs, and their exhaustive models.
 
@@ -288,6 +287,8 @@ One bug in each file: how it showed, its cause, the fix, its test and its cost.
 - [learner-credential](learner-credential.md): a connection to a learner kept a rotated credential.
 - [learner-lost-history](learner-lost-history.md): a learner that kept a lost history.
 - [learner-removal-from-copy](learner-removal-from-copy.md): a removal from an old copy of the directory revived a removed learner.
+- [one-recovery](one-recovery.md): every loss starts a new generation, as a restore of one cell from its surviving disks.
+- [design-recovery](design-recovery.md): the larger design that it replaced.
 - [lossy-recoveries](lossy-recoveries.md): recoveries that lose more than their stated price.
 - [lost-activation](lost-activation.md): a recovered new cell never activated.
 - [lost-credential-revocations](lost-credential-revocations.md): a recovered cell lacks a revocation or a notice that another cell holds.

@@ -1,6 +1,6 @@
 # Design: one recovery
 
-Not built yet. It includes the corrections of [two reviews](design-reviews.md). It needs [membership in the log](design-membership.md), and the [removal of the account filter](design-hierarchies.md), which states R8. R9 is in [gateways](design-gateways.md). The other promises are in [the protocol](../docs/internals/protocol.md).
+Not built: [a simpler design](one-recovery.md) replaced it. It includes the corrections of [two reviews](design-reviews.md). It needs [membership in the log](design-membership.md), and the [removal of the account filter](design-hierarchies.md), which states R8. R9 is in [gateways](design-gateways.md). The other promises are in [the protocol](../docs/internals/protocol.md).
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Recoveries that lose more than their stated price
 
+Replaced by [one recovery](one-recovery.md).
+
 Found by independent models. It took three designs, each read by another model against the code, and the third is built.
 `tests/python/test_recoveries.py` follows the runbook's steps, and `test_known_recoveries.py` and `test_known_lost_writes.py` hold what remains.
 

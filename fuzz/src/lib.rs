@@ -98,7 +98,6 @@ pub fn build_startup(node: u8) -> Startup {
         checkpoints: vec![machine.version().clone()],
         mark: None,
         cell_index: None,
-        voucher: None,
-        fence_record: Default::default(),
+        is_vouched: false,
     }
 }

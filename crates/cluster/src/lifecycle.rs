@@ -37,6 +37,7 @@ impl ClusterDirectory {
         let manifest = self.load_manifest()?;
         manifest.members().try_for_each(require_loopback)?;
         self.finish_interrupted_commit()?;
+        self.resume_recovery()?;
         let mut started = HashSet::new();
         for node in self.list_node_ids()? {
             self.get_process(node).send_signal(Signal::CONT)?;
@@ -127,6 +128,14 @@ impl ClusterDirectory {
             .map(|id| self.get_process(NodeId(id)))
             .collect();
         stop_processes(&processes)
+    }
+
+    /// Like [`Self::stop_all_nodes`], for the members, learners and spares of the cell at `cell_index`.
+    pub fn stop_cell(&self, cell_index: usize) -> Result<usize, ClusterError> {
+        let survey = self.survey_hosts(|host| host.cell.is_none_or(|it| it == cell_index))?;
+        survey.manifest.get_cell(cell_index)?.members.iter().try_for_each(require_loopback)?;
+        let hosts = survey.reports.iter().filter(|node| node.cell == Some(cell_index));
+        stop_processes(&Vec::from_iter(hosts.map(|node| self.get_process(node.id))))
     }
 
     /// Returns the pid of `node`, if it runs from this directory.

@@ -12,9 +12,9 @@ use std::process::Command;
 use std::time::Duration;
 use std::{env, fs};
 
+use freshledger_protocol::NodeId;
 use freshledger_server::{NodeConfig, NodeExit};
 use freshledger_transport::{FileAccess, write_file_atomically};
-use freshledger_wire::{DiskSurvey, Voucher};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::Signal;
 
@@ -26,7 +26,7 @@ use crate::process::{NodeProcess, read_process_identity};
 use crate::wait::wait_until_resolved;
 
 const VOUCHER_TIMEOUT: Duration = Duration::from_secs(60);
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs the node of `config_path` in this process until SIGTERM or SIGINT.
 ///
@@ -42,12 +42,12 @@ pub fn run_node_process(config_path: &Path) -> Result<(), ClusterError> {
     // Resolved now, because an upgrade may replace the file while the node runs.
     let program = env::current_exe().with_path(Path::new("/proc/self/exe"))?;
     let voucher_path = process.voucher_path();
-    let voucher = read_own_voucher(&voucher_path);
+    let is_vouched = is_own_voucher(&voucher_path);
     if voucher_path.exists() {
         fs::remove_file(&voucher_path).with_path(&voucher_path)?;
     }
-    let exit = freshledger_server::run_node(config, voucher)?;
-    if exit == NodeExit::Restart || read_own_voucher(&voucher_path).is_some() {
+    let exit = freshledger_server::run_node(config, is_vouched)?;
+    if exit == NodeExit::Restart || is_own_voucher(&voucher_path) {
         // Otherwise a command could take the node for stopped, and start a second one or not stop it.
         for file in lock_files.iter().flatten() {
             fcntl_setfd(file, FdFlags::empty()).with_path(&program)?;
@@ -62,48 +62,41 @@ pub fn get_node_pid(config: &NodeConfig) -> Result<u32, ClusterError> {
     NodeProcess::new(config).find_pid()?.ok_or(ClusterError::NotRunning { node: config.id })
 }
 
-/// Asks the running node of `config` which disks of its cell are damaged. Fails if it does not answer.
-pub fn survey_disks(config: &NodeConfig) -> Result<DiskSurvey, ClusterError> {
-    let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(SURVEY_TIMEOUT));
+/// Makes the running node of `config` ask its cell's spares for links, and returns those that do not
+/// answer. Fails if the node does not.
+pub fn list_silent_hosts(config: &NodeConfig) -> Result<Vec<NodeId>, ClusterError> {
+    let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(QUERY_TIMEOUT));
     let (agent, address) =
         (agent.build().new_agent(), to_dial_address(config.metrics_listen_address));
-    let fetch_survey = || -> Result<DiskSurvey, Box<dyn Error>> {
-        let mut response = agent.get(format!("http://{address}/disks")).call()?;
+    let fetch_hosts = || -> Result<Vec<NodeId>, Box<dyn Error>> {
+        let mut response = agent.get(format!("http://{address}/links")).call()?;
         Ok(serde_json::from_str(&response.body_mut().read_to_string()?)?)
     };
-    let mut survey = Err(String::new());
-    // At the timeout, the last survey names the peers that stayed silent.
-    _ = wait_until_resolved(SURVEY_TIMEOUT, || {
-        match fetch_survey() {
-            Err(_) if survey.is_ok() => {}
-            result => survey = result.map_err(|error| error.to_string()),
-        }
-        Ok(survey.as_ref().map_or(true, DiskSurvey::needs_answers).then(String::new))
+    let mut hosts = Err(String::new());
+    // A node that has just started does not listen yet.
+    _ = wait_until_resolved(QUERY_TIMEOUT, || {
+        hosts = fetch_hosts().map_err(|error| error.to_string());
+        Ok(hosts.clone().err())
     });
-    survey.map_err(|cause| ClusterError::Unavailable {
+    hosts.map_err(|cause| ClusterError::Unavailable {
         reason: format!(
-            "node {} does not list the damaged disks at {address}, its metrics_listen_address: \
-             {cause}; nothing was vouched for; repeat the command once the node is waiting",
+            "node {} does not answer at {address}, its metrics_listen_address: {cause}; nothing was \
+             vouched for; repeat the command once the node is waiting",
             config.id
         ),
     })
 }
 
 /// States that the data directory of the running node of `config_path` holds everything that the
-/// node ever wrote, or accepts the loss of what it lacks. **If it lacks anything, or `voucher` names
-/// three damaged disks, acknowledged writes can be lost.**
-pub fn vouch_for_node(config_path: &Path, voucher: &Voucher) -> Result<(), ClusterError> {
+/// node ever wrote. **If it lacks anything, acknowledged writes can be lost.**
+pub fn vouch_for_node(config_path: &Path) -> Result<(), ClusterError> {
     let config = NodeConfig::load(config_path)?;
     let node = config.id;
     let process = NodeProcess::new(&config);
     let pid = get_node_pid(&config)?;
     let path = process.voucher_path();
-    let mut text = build_voucher(pid)?;
-    if !voucher.damaged_disks.is_empty() {
-        text += &serde_json::to_string(voucher).expect("a voucher is representable in JSON");
-    }
     // The node usually runs as another user, and must read the voucher whatever this umask is.
-    write_file_atomically(&path, text.as_bytes(), FileAccess::WorldReadable)?;
+    write_file_atomically(&path, build_voucher(pid)?.as_bytes(), FileAccess::WorldReadable)?;
     let result = process.send_signal(Signal::TERM).and_then(|_| {
         wait_until_resolved(VOUCHER_TIMEOUT, || {
             read_process_identity(pid).map_err(|_| ClusterError::VoucherDiscarded { node })?;
@@ -124,12 +117,9 @@ fn build_voucher(pid: u32) -> Result<String, ClusterError> {
     Ok(format!("freshledger-voucher v1 {}\n", read_process_identity(pid)?))
 }
 
-fn read_own_voucher(path: &Path) -> Option<Voucher> {
-    let own_line = build_voucher(std::process::id()).ok()?;
-    match fs::read_to_string(path).ok()?.strip_prefix(&own_line)? {
-        "" => Some(Voucher::default()),
-        json => serde_json::from_str(json).ok(),
-    }
+fn is_own_voucher(path: &Path) -> bool {
+    let own_voucher = build_voucher(std::process::id()).ok();
+    own_voucher.is_some() && fs::read_to_string(path).ok() == own_voucher
 }
 
 #[cfg(test)]
@@ -144,8 +134,7 @@ mod tests {
         let reused_pid = own.replace('\n', "0\n");
         for (voucher, expected) in [(own, true), (other_process, false), (reused_pid, false)] {
             fs::write(&file, voucher).unwrap();
-            assert_eq!(read_own_voucher(file.path()).is_some(), expected);
-            assert!(read_own_voucher(file.path()).is_none_or(|it| it == Voucher::default()));
+            assert_eq!(is_own_voucher(file.path()), expected);
         }
     }
 }

@@ -87,8 +87,7 @@ fn start_node(node: u8) -> Consensus {
         checkpoints: checkpoints.map(Arc::new).collect(),
         mark: None,
         cell_index: None,
-        voucher: None,
-        fence_record: Default::default(),
+        is_vouched: false,
     };
     Consensus::new(startup).expect("the startup is valid")
 }

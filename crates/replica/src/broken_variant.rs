@@ -141,6 +141,14 @@ define_variants! {
     SecondDecision,
     /// The ordering shard accepts a decision during a hold.
     DecideDuringHold,
+    /// A new generation begins at the disk that knows of the most committed leaves.
+    RecoveryFromCommitIndex,
+    /// Every disk with a shard applies the generation's first entry.
+    GenerationAtOtherHead,
+    /// A new generation does not repeat the known revocations of credentials.
+    LostCredentialRevocation,
+    /// A new generation leaves the indexes complete.
+    IndexStaysComplete,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

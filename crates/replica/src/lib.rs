@@ -8,6 +8,7 @@ pub mod certification;
 pub mod consensus;
 mod credentials;
 mod evidence;
+pub mod generation;
 mod input;
 mod node;
 mod output;

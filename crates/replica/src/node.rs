@@ -8,13 +8,13 @@ use freshledger_protocol::{
     Cell, FormatVersion, Identity, NodeId, ShardId, ShardMask, Signed, SignedManifest,
 };
 use freshledger_wire::{
-    AvoidedShares, DiskSurvey, Greeting, HostState, HostStatus, MembershipChange, NodeStatus,
-    Roster, SignedLearnerList,
+    AvoidedShares, Greeting, HostState, HostStatus, MembershipChange, NodeStatus, Roster,
+    SignedLearnerList,
 };
 
 use crate::certification::{CertificationMetrics, CertificationTuning, LearnerCoordinator};
 use crate::consensus::{
-    ConsensusCounters, FenceRecord, Follower, FollowerHost, FrameError, HostAction, LearnerMetrics,
+    ConsensusCounters, Follower, FollowerHost, FrameError, HostAction, LearnerMetrics,
     MemberQueueWaits, MembershipError, ServiceDelays, Startup, StartupError,
 };
 use crate::output::replace_refusals;
@@ -254,37 +254,15 @@ impl Node {
         }
     }
 
-    /// Returns a record that the runtime must store outside the data directory, before it confirms
-    /// a fence. Call it after each flush.
-    pub fn poll_fence_record(&mut self) -> Option<FenceRecord> {
-        let Role::Voter(voter) = &mut self.role else { return None };
-        voter.consensus.poll_fence_record()
-    }
-
-    /// Returns a head of a [`FenceRecord`] that the runtime must compare with the log, and answer
-    /// with [`Self::handle_recorded_head`]. Call it after each flush.
-    pub fn poll_recorded_head(&mut self) -> Option<HeadComparison> {
-        let Role::Voter(voter) = &mut self.role else { return None };
-        voter.consensus.poll_recorded_head()
-    }
-
-    /// Takes the result of [`HeadComparison::find_conflict`] for [`Self::poll_recorded_head`].
-    pub fn handle_recorded_head(&mut self, result: Result<Option<HeadConflict>, Refusal>) {
-        if let Role::Voter(voter) = &mut self.role {
-            voter.consensus.handle_recorded_head(result);
-        }
+    /// Returns whether the node is a voter that has stopped signing for good.
+    pub fn is_fenced(&self) -> bool {
+        matches!(&self.role, Role::Voter(voter) if !voter.consensus.get_fenced_shards().is_empty())
     }
 
     /// Returns whether the synced WAL holds all of the node's fences.
     pub fn are_fences_durable(&self) -> bool {
         let Role::Voter(voter) = &self.role else { return true };
         voter.consensus.are_fences_durable()
-    }
-
-    /// See [`Consensus::survey_disks`](crate::consensus::Consensus::survey_disks).
-    pub fn survey_disks(&mut self) -> DiskSurvey {
-        let Role::Voter(voter) = &mut self.role else { return DiskSurvey::default() };
-        voter.consensus.survey_disks()
     }
 
     /// Returns the newest manifest that the node holds.

@@ -23,8 +23,8 @@ use crate::context::NodeContext;
 use crate::core_requests::CoreRequests;
 use crate::events::{CoreStatus, Event};
 use crate::evidence::EvidenceReplies;
-use crate::fence_file::FenceFile;
 use crate::installation::InstallationReplies;
+use crate::marker_file::MarkerFile;
 use crate::peers::PeerChannels;
 use crate::shard_moves::get_released_shards;
 use crate::shards::ShardEvent;
@@ -95,7 +95,7 @@ impl CoreLoop {
         context: Arc<NodeContext>,
         channels: PeerChannels,
         wal: std::sync::mpsc::Sender<WalCommand>,
-        fence_file: FenceFile,
+        fence_file: Option<MarkerFile>,
     ) -> Self {
         Self {
             node,
@@ -141,7 +141,7 @@ impl CoreLoop {
                 Some(action) => return Ok(Some(action)),
                 None => {}
             }
-            self.evidence.send_replies(&mut self.node, &self.context);
+            self.evidence.send_replies(&mut self.node);
             self.context.shards.set_uncopyable_shards(self.node.get_uncopyable_shards());
             self.context
                 .shards
@@ -259,7 +259,6 @@ impl CoreLoop {
                 metrics: self.node.metrics(),
                 is_stopping: self.stop_deadline.is_some(),
             })),
-            Event::SurveyDisks(reply) => drop(reply.send(self.node.survey_disks())),
             Event::InstallManifest(manifest, reply) => {
                 let (result, store) =
                     (self.node.handle_manifest(*manifest), Arc::clone(&self.context.manifests));

@@ -3,19 +3,21 @@
 use std::fs::{DirBuilder, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::FormatVersion;
 use freshledger_protocol::ShardMask;
-use freshledger_replica::Mark;
 use freshledger_replica::consensus::{StartupError, WalReplay, format_record};
+use freshledger_replica::{Mark, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::mark::{DiskEvidence, MarkFile};
 use freshledger_storage::wal::{self, Wal};
+use freshledger_transport::FileError;
 
 use crate::context::NodeContext;
-use crate::start_file::StartFile;
+use crate::marker_file::{MarkerFile, list_copies};
 use crate::{NodeConfig, NodeError};
 
 /// How long a start waits for a lock. A killed process holds its locks until its memory is freed.
@@ -37,6 +39,10 @@ pub(crate) struct RecoveredWal {
 /// an empty directory makes it recover from its peers.
 pub fn format_node(config: &NodeConfig, version: FormatVersion) -> Result<(), NodeError> {
     let _lock = lock_data_directory(config)?;
+    format_wal(config, version)
+}
+
+pub(crate) fn format_wal(config: &NodeConfig, version: FormatVersion) -> Result<(), NodeError> {
     let directory = get_wal_directory(config);
     Wal::create(&directory)?;
     let (mut wal, _) = Wal::open(&directory)?;
@@ -72,17 +78,11 @@ pub(crate) fn lock_data_directory(config: &NodeConfig) -> Result<File, NodeError
 /// Only a founding member has a `start_file`.
 pub(crate) fn recover_wal(
     config: &NodeConfig,
-    start_file: Option<&StartFile>,
+    start_file: Option<&MarkerFile>,
+    fence_file: Option<&MarkerFile>,
 ) -> Result<RecoveredWal, NodeError> {
-    crate::shards::release_ballast_if_full(&config.data_directory);
-    let (wal, contents) = open_or_reset_wal(config)?;
+    let (wal, contents, mut replay) = replay_wal(config)?;
     let cluster_id = config.root_public_key.to_cluster_id();
-    let mut replay = WalReplay::default();
-    for record in &contents.records {
-        replay
-            .push(record.sequence, &record.payload)
-            .map_err(|error| build_directory_error(config, error))?;
-    }
     // A host uses a later identity only after it has deleted the earlier one's key.
     if let Err(StartupError::WrongNode(owner)) = replay.check_owner(cluster_id, config.id)
         && (crate::promotion::find_unverified_origin(config) == Some(owner)
@@ -90,7 +90,7 @@ pub(crate) fn recover_wal(
     {
         drop(wal);
         wal::discard_segments(&get_wal_directory(config), None)?;
-        return recover_wal(config, start_file);
+        return recover_wal(config, start_file, fence_file);
     }
     // Opening the mark and the shards changes them, so a wrong directory is refused first.
     replay
@@ -98,12 +98,17 @@ pub(crate) fn recover_wal(
         .map_err(|error| build_directory_error(config, error))?;
     if let Some(start_file) = start_file
         && wal.position().sequence == FORMAT_RECORD_SEQUENCE
-        && start_file.has_started()?
+        && start_file.is_present()?
     {
         tracing::error!(
             "this node has run before, but data_directory is unused; it counts as damaged"
         );
         replay.record_rollback();
+    }
+    if !replay.is_fenced() && fence_file.map(MarkerFile::is_present).transpose()? == Some(true) {
+        let reason =
+            "this node was fenced on another disk, and a fence is final; run `cluster recover`";
+        return Err(build_directory_error(config, reason));
     }
     let (mark_file, evidence) =
         MarkFile::open(&config.runtime_directory, &cluster_id.0, config.id.0.into(), |position| {
@@ -124,6 +129,33 @@ pub(crate) fn recover_wal(
         }
     };
     Ok(RecoveredWal { wal, replay, mark_file, mark })
+}
+
+pub(crate) fn replay_wal(
+    config: &NodeConfig,
+) -> Result<(Wal, wal::WalReplay, WalReplay), NodeError> {
+    crate::shards::release_ballast_if_full(&config.data_directory);
+    let ((wal, contents), mut replay) = (open_or_reset_wal(config)?, WalReplay::default());
+    for record in &contents.records {
+        replay
+            .push(record.sequence, &record.payload)
+            .map_err(|error| build_directory_error(config, error))?;
+    }
+    Ok((wal, contents, replay))
+}
+
+/// Fails if release 0.3.0 fenced this node on another disk, and has not yet resumed on this one.
+pub(crate) fn require_no_old_fence_record(
+    config: &NodeConfig,
+    replay: &WalReplay,
+    checkpoints: &[Arc<ShardVersion>],
+) -> Result<(), FileError> {
+    let lacks_reset =
+        replay.precedes_any_reset() && checkpoints.iter().all(|it| it.resets.ids.is_empty());
+    match list_copies(config, "fences")?.iter().find(|path| lacks_reset && path.exists()) {
+        Some(path) => Err(FileError::new(path, StartupError::PendingReset)),
+        None => Ok(()),
+    }
 }
 
 /// A missing or corrupt WAL is replaced by an empty, unformatted one, which recovery treats as a

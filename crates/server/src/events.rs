@@ -9,7 +9,7 @@ use freshledger_replica::{
     ClientRequest, HeadComparison, HeadConflict, NodeMetrics, RequestHandle, VerifiedHead,
 };
 use freshledger_service::Completion;
-use freshledger_wire::{DiskSurvey, MembershipChange, NodeStatus, Roster, SignedLearnerList};
+use freshledger_wire::{MembershipChange, NodeStatus, Roster, SignedLearnerList};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::NodeError;
@@ -22,9 +22,8 @@ pub(crate) type ComparisonSender = oneshot::Sender<Result<HeadComparison, Refusa
 
 pub(crate) enum EvidenceEvent {
     Head(VerifiedHead, ComparisonSender),
-    /// The reply follows the fence's WAL sync, and its record.
+    /// The reply follows the fence's WAL sync, and its marker file.
     Conflict(HeadConflict, oneshot::Sender<()>),
-    RecordedHead(Result<Option<HeadConflict>, Refusal>),
 }
 
 pub(crate) enum Event {
@@ -37,7 +36,6 @@ pub(crate) enum Event {
     Request(RequestHandle, ClientRequest, Option<Instant>, CompletionSender),
     Cancel(RequestHandle),
     GetStatus(oneshot::Sender<CoreStatus>),
-    SurveyDisks(oneshot::Sender<DiskSurvey>),
     /// The reply is the node's newest manifest, once that is durable.
     InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, Refusal>>),
     /// The reply is the version of the node's list, once that is durable.

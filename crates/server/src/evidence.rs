@@ -13,18 +13,19 @@ use tokio::task::spawn_blocking;
 
 use crate::context::NodeContext;
 use crate::events::{ComparisonSender, Event, EvidenceEvent};
-use crate::fence_file::FenceFile;
+use crate::marker_file::MarkerFile;
 
 /// The core's unanswered [`EvidenceEvent`]s. Admission bounds their number.
 pub(crate) struct EvidenceReplies {
-    fence_file: FenceFile,
+    /// Taken when it is written. A learner has none.
+    fence_file: Option<MarkerFile>,
     head_count: u64,
     heads: BTreeMap<RequestHandle, ComparisonSender>,
     conflicts: Vec<oneshot::Sender<()>>,
 }
 
 impl EvidenceReplies {
-    pub(crate) fn new(fence_file: FenceFile) -> Self {
+    pub(crate) fn new(fence_file: Option<MarkerFile>) -> Self {
         Self { fence_file, head_count: 0, heads: BTreeMap::new(), conflicts: Vec::new() }
     }
 
@@ -42,29 +43,17 @@ impl EvidenceReplies {
                 node.handle_head_conflict(conflict);
                 self.conflicts.push(reply);
             }
-            EvidenceEvent::RecordedHead(result) => node.handle_recorded_head(result),
         }
     }
 
     /// Must follow each flush of `node`.
-    pub(crate) fn send_replies(&mut self, node: &mut Node, context: &Arc<NodeContext>) {
+    pub(crate) fn send_replies(&mut self, node: &mut Node) {
         while let Some((handle, result)) = node.poll_head_comparison() {
             drop(self.heads.remove(&handle).expect("each head has one result").send(result));
         }
-        if let Some(comparison) = node.poll_recorded_head() {
-            let context = Arc::clone(context);
-            tokio::spawn(async move {
-                let result = find_conflict(&context, comparison).await;
-                context.core.send(Event::Evidence(Box::new(EvidenceEvent::RecordedHead(result))));
-            });
-        }
-        // The write blocks the core, which signs nothing any more.
-        if let Some(Err(error)) =
-            node.poll_fence_record().map(|it| self.fence_file.save_record(&it))
-        {
-            tracing::error!(%error, "cannot save the fence record; restart the node before you change its disk");
-        }
         if node.are_fences_durable() {
+            // The write blocks the core, which signs nothing any more.
+            self.fence_file.take_if(|_| node.is_fenced()).inspect(MarkerFile::write_copies);
             self.conflicts.drain(..).for_each(|reply| _ = reply.send(()));
         }
     }

@@ -118,7 +118,7 @@ pub(crate) fn change_role(
     }
 }
 
-fn load_optional<T: TextFile>(path: &Path) -> Result<Option<T>, FileError> {
+pub(crate) fn load_optional<T: TextFile>(path: &Path) -> Result<Option<T>, FileError> {
     is_present(path)?.then(|| T::load(path)).transpose()
 }
 

@@ -13,8 +13,8 @@ mod data_directory;
 mod error;
 mod events;
 mod evidence;
-mod fence_file;
 mod gateway;
+mod generation;
 mod host;
 mod host_share;
 mod installation;
@@ -22,6 +22,7 @@ mod learner_store;
 mod listener;
 mod logging;
 mod manifest_store;
+mod marker_file;
 mod metrics;
 mod monitoring;
 mod node_scrub;
@@ -30,12 +31,12 @@ mod process;
 mod promotion;
 mod shard_moves;
 mod shards;
-mod start_file;
 mod wal_writer;
 
 pub use config::{ClientSettings, ConfigError, NodeConfig, compute_archive_digest};
 pub use data_directory::{LOCK_TIMEOUT, format_node, get_wal_directory};
 pub use error::NodeError;
+pub use generation::{DiskSurvey, GENERATION_FILE, GenerationStart, survey_disk};
 pub use process::{NodeExit, run_node};
 pub use shards::{
     ArchiveSettings, NodeBuilder, ShardBuildError, ShardBuilder, ShardError, StorageSettings,

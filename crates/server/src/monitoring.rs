@@ -16,7 +16,7 @@ use freshledger_replica::NodeMetrics;
 use freshledger_replica::consensus::{ConsensusCounters, TrafficCount, TrafficKind};
 use freshledger_service::Load;
 use freshledger_wire::{
-    ClockStatus, DiskSurvey, HealingBlocker, HealingStatus, HostStatus, NodeStatus, ReplicaState,
+    ClockStatus, HealingBlocker, HealingStatus, HostStatus, NodeStatus, ReplicaState,
     ReplicaStatus, SlowCause,
 };
 use hyper::server::conn::http1;
@@ -29,11 +29,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 
 use crate::context::NodeContext;
-use crate::events::{CoreStatus, Event};
+use crate::events::CoreStatus;
 use crate::gateway::register_statistics;
 use crate::listener::accept_connection;
 use crate::peers::search_links;
@@ -52,7 +52,7 @@ pub(crate) async fn serve_monitoring(listener: TcpListener, context: Arc<NodeCon
     let router = Router::new()
         .route("/health", get(check_health))
         .route("/ready", get(check_readiness))
-        .route("/disks", get(survey_disks))
+        .route("/links", get(list_silent_hosts))
         .route("/metrics", get(render_metrics))
         .with_state(context);
     serve_routes(listener, router).await
@@ -118,14 +118,12 @@ async fn check_readiness(State(context): NodeState) -> Result<&'static str, Erro
     }
 }
 
-/// Serves `freshledger vouch`.
-async fn survey_disks(State(context): NodeState) -> Result<String, ErrorResponse> {
-    // The core handles the hosts' links before the survey.
-    let (silent_hosts, (sender, receiver)) = (search_links(&context).await, oneshot::channel());
-    context.core.send(Event::SurveyDisks(sender));
-    let survey = receiver.await.map_err(|_| build_unavailable("the node is stopping"))?;
-    let survey = DiskSurvey { silent_hosts, ..survey };
-    Ok(serde_json::to_string(&survey).expect("a survey is representable in JSON"))
+/// Serves `freshledger vouch`: asks the cell's other hosts for links, and lists those that do not answer.
+async fn list_silent_hosts(State(context): NodeState) -> Result<String, ErrorResponse> {
+    let silent_hosts = search_links(&context).await;
+    // The core answers only after it has handled the links.
+    get_core_status(&context).await?;
+    Ok(serde_json::to_string(&silent_hosts).expect("ids are representable in JSON"))
 }
 
 async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, ErrorResponse> {

@@ -14,7 +14,7 @@ use freshledger_service::{Service, ServiceConfig};
 use freshledger_transport::{
     ENROLLMENT_FILE, FileError, NodeTls, PrivateKey, TextFile, TlsIdentity,
 };
-use freshledger_wire::{MovePlan, Voucher};
+use freshledger_wire::MovePlan;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -26,16 +26,19 @@ use tokio_util::sync::CancellationToken;
 use crate::clients::{BulkProvers, DiskReaders, accept_clients, tick_service};
 use crate::context::NodeContext;
 use crate::core_loop::{Clock, CoreLoop};
-use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
+use crate::data_directory::{
+    RecoveredWal, lock_data_directory, recover_wal, require_no_old_fence_record, watch_disk_space,
+};
 use crate::events::{CoreHandle, Event};
-use crate::fence_file::FenceFile;
 use crate::gateway::{GatewayHandle, run_gateway};
+use crate::generation::start_generation;
 use crate::host::{Host, StartRole, change_role, list_identity_ids, load_enrollment};
 use crate::host_share::HostShare;
 use crate::learner_store::LearnerStore;
 use crate::listener::bind_listener;
 use crate::logging::install_logging;
 use crate::manifest_store::ManifestStore;
+use crate::marker_file::{FENCED_EXTENSION, MarkerFile, STARTED_EXTENSION};
 use crate::metrics::Metrics;
 use crate::monitoring::serve_monitoring;
 use crate::node_scrub::NodeScrub;
@@ -43,7 +46,6 @@ use crate::peers::{PeerChannels, PeerDialer, accept_peers, watch_for_links};
 use crate::promotion::{find_unverified_origin, record_verification};
 use crate::shard_moves::get_released_shards;
 use crate::shards::{Shards, ShardsConfig};
-use crate::start_file::StartFile;
 use crate::wal_writer::WalWriter;
 use crate::{NodeConfig, NodeError};
 
@@ -76,8 +78,8 @@ pub enum NodeExit {
 /// Runs the node as the only work of this process.
 ///
 /// It logs JSON lines to standard error, and aborts the process if any thread panics. The caller
-/// must exit afterward. `voucher` is the operator's assertion that the disk is current.
-pub fn run_node(config: NodeConfig, voucher: Option<Voucher>) -> Result<NodeExit, NodeError> {
+/// must exit afterward. `is_vouched` is the operator's assertion that the disk is current.
+pub fn run_node(config: NodeConfig, is_vouched: bool) -> Result<NodeExit, NodeError> {
     let metrics = Metrics::new();
     let log = install_logging(metrics.dropped_log_lines.clone())?;
     if let Err(error) = freshledger_transport::raise_file_limit() {
@@ -87,7 +89,7 @@ pub fn run_node(config: NodeConfig, voucher: Option<Voucher>) -> Result<NodeExit
         Ok(Some(enrollment)) if enrollment.role == HostRole::Gateway => {
             run_gateway(config, metrics).map(|()| NodeExit::Stopped)
         }
-        Ok(_) => run_threads(config, voucher, metrics),
+        Ok(_) => run_threads(config, is_vouched, metrics),
         Err(error) => Err(error.into()),
     };
     log.flush_lines();
@@ -96,7 +98,7 @@ pub fn run_node(config: NodeConfig, voucher: Option<Voucher>) -> Result<NodeExit
 
 fn run_threads(
     config: NodeConfig,
-    voucher: Option<Voucher>,
+    is_vouched: bool,
     metrics: Metrics,
 ) -> Result<NodeExit, NodeError> {
     let (host, dialer) = open_host(&config)?;
@@ -106,16 +108,17 @@ fn run_threads(
     let public_key = private_key.as_ref().map(PrivateKey::to_public_key);
     let connections_max = compute_connections_max(&config, &dialer)?;
     let lock = lock_data_directory(&config)?;
-    let fence_file = FenceFile::new(&config);
-    let fence_record = fence_file.load_record()?;
-    let start_file =
-        public_key.filter(|_| dialer.is_voter).map(|key| StartFile::new(&config, &key));
-    let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config, start_file.as_ref())?;
+    start_generation(&config, &dialer.manifests.get_newest().contents)?;
+    let open_marker = |extension| public_key.map(|key| MarkerFile::new(&config, extension, &key));
+    let start_file = open_marker(STARTED_EXTENSION).transpose()?.filter(|_| dialer.is_voter);
+    let fence_file = open_marker(FENCED_EXTENSION).transpose()?;
+    let RecoveredWal { wal, replay, mark_file, mark } =
+        recover_wal(&config, start_file.as_ref(), fence_file.as_ref())?;
     let (core, events) = CoreHandle::new();
     let (context, checkpoints) =
         open_context(&config, &dialer, &core, metrics, (connections_max, host_share))?;
+    require_no_old_fence_record(&config, &replay, &checkpoints)?;
     let clock = Clock::start();
-    let is_vouched = voucher.is_some();
     let startup = Startup {
         node: config.id,
         signing_key: (),
@@ -129,8 +132,7 @@ fn run_threads(
         next_wal_sequence: wal.position().sequence + 1,
         checkpoints,
         mark,
-        voucher,
-        fence_record,
+        is_vouched,
     };
     let node = create_node(startup, role, private_key, &context.learners)
         .map_err(|error| FileError::new(&config.manifest_file, error))?;

@@ -12,7 +12,7 @@ use freshledger_storage::wal::{SEGMENT_BYTES, Wal, WalSegment};
 
 use crate::context::NodeContext;
 use crate::events::{CoreHandle, Event};
-use crate::start_file::StartFile;
+use crate::marker_file::MarkerFile;
 
 /// Each time the WAL grows by this much beyond the last truncation, checkpoints are requested.
 /// The regular checkpoint cycle is half as long, so this only happens when it falls behind.
@@ -30,7 +30,7 @@ pub(crate) struct WalWriter {
     pub(crate) wal: Wal,
     pub(crate) mark_file: MarkFile,
     /// Present until a shard has completed log recovery in this process.
-    pub(crate) start_file: Option<StartFile>,
+    pub(crate) start_file: Option<MarkerFile>,
     pub(crate) core: CoreHandle,
     pub(crate) context: Arc<NodeContext>,
 }
@@ -111,7 +111,7 @@ impl WalWriter {
             })?;
             // A node that was started before its formatted data arrived has acknowledged nothing.
             if let Some(start_file) = self.start_file.take_if(|_| !recovered_shards.is_empty()) {
-                start_file.record_start();
+                start_file.write_copies();
             }
             self.core.send(Event::WalSynced(wal_position.sequence));
         }

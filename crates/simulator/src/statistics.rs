@@ -78,9 +78,13 @@ pub enum Counter {
     MoveCompletedUnderFaults,
     /// Three disks of a cell were wiped at once.
     ThreeLostDisks,
-    /// Those held the only copies of acknowledged writes.
+    /// A cell started a new generation.
+    Recovery,
+    /// It ended an unfinished handover.
+    RecoveryInHandover,
+    /// A recovered shard lost a head that a client had accepted.
     LostWrites,
-    /// Those held the only copies of a seal and an activation.
+    /// Three lost disks held the only copies of a seal and an activation.
     LostHandover,
     /// A learner answered with a certificate.
     LearnerAnswer,

@@ -34,9 +34,13 @@ impl World {
         Ok(Self { clients: clients.collect(), environment, hosts })
     }
 
-    /// Returns the ids of all nodes.
+    /// Returns the ids of all nodes whose keys exist.
     pub(crate) fn list_nodes(&self) -> Vec<u32> {
-        self.hosts.iter().map(|host| host.machine.node.0).collect()
+        self.hosts
+            .iter()
+            .filter(|host| !host.is_decommissioned)
+            .map(|host| host.machine.node.0)
+            .collect()
     }
 
     /// Returns the status of `node`, unless it is stopped.

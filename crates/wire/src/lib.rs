@@ -15,7 +15,6 @@ mod roster;
 pub mod schedule;
 mod slow_members;
 mod status;
-mod voucher;
 
 pub use frames::{
     DEPENDENT_READS_MAX, Declaration, FOLLOWED_DOCUMENTS_MIN, FULL_CELL_REASON, FollowUpRequest,
@@ -35,4 +34,3 @@ pub use status::{
     ClockStatus, HealingBlocker, HealingStatus, HostState, HostStatus, NodeStatus, RELEASE,
     ReplicaState, ReplicaStatus, StatusDetails, describe_release,
 };
-pub use voucher::{DiskSurvey, Voucher};

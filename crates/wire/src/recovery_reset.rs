@@ -1,4 +1,4 @@
-//! The leaf that a shard appends after a recovery in which it may have lost acknowledged writes.
+//! The leaf that follows a loss of acknowledged writes before format version 5.
 //!
 //! The lost writes may include marks of the [account filter](freshledger_protocol::account_filter), or its
 //! activation. So a reset lowers the stage `Complete`, and checks stop relying on the filter. From
@@ -16,7 +16,7 @@ use crate::filter_changes::{RESET_SECTION, build_filter_write, list_arguments};
 
 const CHANGE_NAME: &str = "reset";
 
-/// Bounds the heads of a history that an operator has discarded. The default bounds none.
+/// Bounds the heads of a history that release 0.3.0 discarded without new keys. The default bounds none.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
@@ -26,20 +26,9 @@ pub struct DiscardedHistory {
 }
 
 impl DiscardedHistory {
-    /// Returns the bound that also covers `head`.
-    #[must_use]
-    pub fn with_head(self, head: &Head) -> Self {
-        self.merge_bounds(Self { epoch: head.epoch.0, size: head.size })
-    }
-
     /// Returns whether `head` may belong to that history.
     pub fn may_contain(self, head: &Head) -> bool {
         head.epoch.0 <= self.epoch && head.size <= self.size
-    }
-
-    /// Returns how many leaves must follow `head` until no later head may belong to that history.
-    pub fn count_missing_leaves(self, head: &Head) -> u64 {
-        if self.may_contain(head) { self.size - head.size + 1 } else { 0 }
     }
 
     fn merge_bounds(self, other: Self) -> Self {

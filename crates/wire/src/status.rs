@@ -196,9 +196,6 @@ pub struct StatusDetails {
     pub is_disk_nearly_full: bool,
     /// The shards that it no longer certifies, because a client has proven a rollback or fork.
     pub fenced_shards: Vec<ShardId>,
-    /// The shards that have applied a [reset](freshledger_wire::RecoveryReset), or require one.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub reset_shards: Vec<ShardId>,
     /// Whether it cannot keep its runtime mark, so that a restart needs answers from three peers.
     pub lacks_runtime_mark: bool,
     /// Whether it has reached no majority of its cell for some seconds, and so certifies nothing.

@@ -65,6 +65,8 @@ pub(crate) enum Command {
     Node(node::NodeArguments),
     /// State that a waiting node's disk is current; a wrong statement voids every promise
     Vouch(node::VouchArguments),
+    /// Describe a stopped node's disk for `cluster recover`
+    Survey(node::SurveyArguments),
     /// Set a principal's role on a document
     Grant(write::GrantArguments),
     /// Remove a principal's grant on a document
@@ -142,6 +144,7 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::Cluster(command) => cluster::run_cluster_command(command),
         Command::Credential(command) => credential::run_credential_command(command),
         Command::Node(arguments) => node::run_node(&arguments),
+        Command::Survey(arguments) => node::run_survey(&arguments),
         Command::Vouch(arguments) => node::run_vouch(&arguments),
         Command::Grant(arguments) => write::run_grant(&arguments),
         Command::Revoke(arguments) => write::run_revoke(&arguments),

@@ -5,18 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use clap::Args;
-use freshledger_cluster::{get_node_pid, run_node_process, survey_disks, vouch_for_node};
+use freshledger_cluster::{get_node_pid, list_silent_hosts, run_node_process, vouch_for_node};
 use freshledger_protocol::NodeId;
-use freshledger_protocol::limits::QUORUM;
-use freshledger_server::NodeConfig;
-use freshledger_wire::DiskSurvey;
+use freshledger_server::{NodeConfig, survey_disk};
+use freshledger_transport::TextFile;
 use serde_json::json;
 
 use crate::output::{Report, print_diagnostic};
-
-const DATA_LOSS_WARNING: &str = "you are accepting the loss of every write that no answering node holds,\n\
-    acknowledged ones included. Revoked access can then be certified as fresh, and clients that\n\
-    have seen a lost write report a rollback or a fork.";
 
 #[derive(Debug, Args)]
 pub(crate) struct NodeArguments {
@@ -29,12 +24,18 @@ pub(crate) struct NodeArguments {
 pub(crate) struct VouchArguments {
     #[command(flatten)]
     node: NodeArguments,
-    /// For a disk that is not current: accept the loss of every write that no answering node holds
-    #[arg(long)]
-    accept_data_loss: bool,
-    /// Confirm without a prompt: node-ID-pid-PID-disk-is-current, or node-ID-pid-PID-accept-data-loss
+    /// Confirm without a prompt: node-ID-pid-PID-disk-is-current
     #[arg(long, value_name = "STATEMENT")]
     confirm: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct SurveyArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// Where to write the survey
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
 }
 
 pub(crate) fn run_node(arguments: &NodeArguments) -> anyhow::Result<Report> {
@@ -45,19 +46,23 @@ pub(crate) fn run_node(arguments: &NodeArguments) -> anyhow::Result<Report> {
 pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
     let config = NodeConfig::load(&arguments.node.config)?;
     let pid = get_node_pid(&config)?;
-    let survey = survey_disks(&config)?;
+    let silent_hosts = list_silent_hosts(&config)?;
     let NodeConfig { id, data_directory, .. } = config;
-    let (claim, warning) = match arguments.accept_data_loss {
-        true => ("accept-data-loss", DATA_LOSS_WARNING.to_owned()),
-        false => ("disk-is-current", format_current_disk_warning(id, &data_directory)),
-    };
     print_diagnostic(&format!(
-        "WARNING: {warning}\n{}\n\
-         The safe alternative is to start the peers that `cluster status` names, on current disks.",
-        describe_survey(&survey)
+        "WARNING: {}\n\
+         The safe alternative is to start the peers that `cluster status` names, on current disks.\n\
+         If you doubt this disk, or three are damaged, run `cluster recover` instead.",
+        format_current_disk_warning(id, &data_directory)
     ));
+    if !silent_hosts.is_empty() {
+        print_diagnostic(&format!(
+            "Spares that do not answer: {}. If the cell promoted any of them without this node, \
+             the voucher revives a retired configuration; start them first.",
+            Vec::from_iter(silent_hosts.iter().map(NodeId::to_string)).join(", ")
+        ));
+    }
     // With the pid, a command that stays in a script or a history cannot vouch for a later start.
-    let expected = format!("node-{id}-pid-{pid}-{claim}");
+    let expected = format!("node-{id}-pid-{pid}-disk-is-current");
     let mut statement = arguments.confirm.clone().unwrap_or_default();
     if arguments.confirm.is_none() && io::stdin().is_terminal() {
         print_diagnostic(&format!("To continue, type {expected}"));
@@ -67,35 +72,23 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
         statement.trim() == expected,
         "not confirmed; to accept the risk, pass --confirm {expected}"
     );
-    let voucher = survey.voucher;
-    vouch_for_node(&arguments.node.config, &voucher)?;
+    vouch_for_node(&arguments.node.config)?;
     let text = format!("Node {id} restarted with the voucher, which applies to no later start.");
-    let damaged_nodes = Vec::from_iter(voucher.damaged_disks.keys());
-    Ok(Report::new(text, json!({ "vouched": id, "damaged_nodes": damaged_nodes })))
+    Ok(Report::new(text, json!({ "vouched": id, "silent_spares": silent_hosts })))
 }
 
-fn describe_survey(DiskSurvey { voucher, silent_peers, silent_hosts }: &DiskSurvey) -> String {
-    let format_ids = |ids: Vec<&NodeId>| match ids.is_empty() {
-        true => "none".to_owned(),
-        false => Vec::from_iter(ids.iter().map(ToString::to_string)).join(", "),
-    };
-    let consequence = match voucher.damaged_disks.len() >= QUORUM {
-        true => "The voucher discards every write that only the damaged disks held.",
-        false => "If three disks turn out to be damaged, the cell waits for a new voucher.",
-    };
-    let hosts = match silent_hosts.is_empty() {
-        true => String::new(),
-        false => format!(
-            "\nSpares that do not answer: {}. If the cell promoted any of them without this node, \
-             the voucher revives a retired configuration; start them first.",
-            format_ids(silent_hosts.iter().collect())
-        ),
-    };
-    format!(
-        "Nodes with damaged disks: {}. Nodes that do not answer: {}.\n{consequence}{hosts}",
-        format_ids(voucher.damaged_disks.keys().collect()),
-        format_ids(silent_peers.iter().collect()),
-    )
+pub(crate) fn run_survey(
+    SurveyArguments { node, output }: &SurveyArguments,
+) -> anyhow::Result<Report> {
+    let survey = survey_disk(&NodeConfig::load(&node.config)?)?;
+    survey.save(output)?;
+    let (id, heads) = (survey.host, Vec::from_iter(survey.shards.values().map(|it| it.head)));
+    let text = format!(
+        "Shards on this disk: {}. Copy {output:?} to nodes/{id}/survey in the cluster directory, and \
+         keep the node stopped.",
+        heads.len()
+    );
+    Ok(Report::new(text, json!({ "id": id, "is_fenced": survey.is_fenced, "heads": heads })))
 }
 
 fn format_current_disk_warning(id: NodeId, data_directory: &Path) -> String {

@@ -276,8 +276,17 @@ impl Client {
         &self,
         credential: CredentialId,
     ) -> Vec<Result<ObjectStatus, Error>> {
+        self.get_credential_statuses_on(credential, self.manifest().shards()).await
+    }
+
+    /// Like [`Self::get_credential_statuses`], for only `shards`.
+    pub async fn get_credential_statuses_on(
+        &self,
+        credential: CredentialId,
+        shards: freshledger_protocol::ShardMask,
+    ) -> Vec<Result<ObjectStatus, Error>> {
         let read = Read::Header { object: ObjectKey::for_credential(credential) };
-        let reads = self.manifest().shards().iter().map(|shard| (shard, read)).collect();
+        let reads = shards.iter().map(|shard| (shard, read)).collect();
         extract_statuses(self.begin_call().read_on_shards(reads).await)
     }
 

@@ -14,8 +14,8 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::VerifiedBackup;
-use super::stopped_nodes::list_refusing_nodes;
 use crate::files::{is_present, read_toml, write_toml};
+use crate::stopped_nodes::list_refusing_nodes;
 use crate::wait::block_on;
 use crate::{ClusterDirectory, ClusterError};
 
@@ -83,7 +83,7 @@ impl ClusterDirectory {
     ) -> Result<(), ClusterError> {
         let mut comparisons = backup.compare_heads(observed)?.into_iter();
         observed.heads.retain(|_| comparisons.next().is_some_and(|it| !it.is_in_backup));
-        let manifest = self.select_newest_manifest(backup)?;
+        let manifest = self.select_newest_manifest(Some(backup.heads.manifest()))?;
         let refusing_nodes = list_refusing_nodes(&self.list_nodes(&manifest)?);
         let may_answer = |cell: &&Cell| {
             cell.members.iter().filter(|it| !refusing_nodes.contains(&it.id)).count() >= QUORUM

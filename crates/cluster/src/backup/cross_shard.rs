@@ -101,10 +101,8 @@ impl CrossShardState {
         self.revocations.values_mut().for_each(|shards| *shards = ShardMask::EMPTY);
     }
 
-    /// Returns the id that the restore's writes record: the highest that no shard rejects.
-    pub(super) fn choose_credential(&self) -> CredentialId {
-        let mut ids = (0..=u32::MAX).rev().map(CredentialId);
-        ids.find(|id| !self.revocations.contains_key(id)).expect("some id is not revoked")
+    pub(super) fn list_revocations(&self) -> BTreeSet<CredentialId> {
+        self.revocations.keys().copied().collect()
     }
 
     /// Returns the write that must precede `body` on `shard`, once that has this state.

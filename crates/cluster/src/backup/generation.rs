@@ -1,10 +1,7 @@
 //! Builds the data directories of a new generation: the backup's logs, and the leaves that the root
 //! key appends to them.
 //!
-//! The new manifest replaces all five members of each cell. The restore appends the five epochs'
-//! leaves to each log, and the root key signs their activations instead of the old members. So the
-//! log records the restore, and every signer of an older head is retired, which makes that head
-//! unusable for fencing.
+//! Each log gets the epochs of a [generation](freshledger_replica::generation), so it records the restore.
 //!
 //! The appended writes record the credential 4294967295, and all appended leaves repeat the
 //! timestamp of the shard's last leaf.
@@ -15,22 +12,22 @@ use std::path::Path;
 
 use freshledger_client::{HostList, TrustedManifest};
 use freshledger_protocol::{
-    Cell, Command, DocumentChange, EpochStatement, Head, IndexWrite, MembershipCommand, Principal,
-    RequestId, SigningKey, Write, WriteBody,
+    Cell, Command, DocumentChange, Head, IndexWrite, Principal, RequestId, SigningKey, Write,
+    WriteBody,
 };
+use freshledger_replica::generation::Generation;
 use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
-use freshledger_wire::MembershipChange;
 
 use super::narrowings::{ParentCycle, build_narrowing, find_change};
 use super::reverse_index::select_moves;
 use super::store::LogPrefix;
 use super::{VerifiedBackup, map_in_parallel};
 use crate::ClusterError;
-use crate::cell_changes::list_missing_records;
 use crate::error::WithPath;
 use crate::files::create_private_directory;
+use crate::generation::list_roster_commands;
 
-pub(super) struct Generation<'a> {
+pub(super) struct RestoredData<'a> {
     pub(super) backup: &'a VerifiedBackup<'a>,
     /// The enrollments and removals that the cells begin with.
     pub(super) hosts: &'a HostList,
@@ -40,7 +37,7 @@ pub(super) struct Generation<'a> {
     pub(super) root: SigningKey,
 }
 
-impl Generation<'_> {
+impl RestoredData<'_> {
     /// Fills the empty data directories of `members`, which are those of `cell`.
     pub(super) fn build_cell(
         &self,
@@ -84,54 +81,30 @@ impl Generation<'_> {
         builder.save_checkpoint().with_path(directory)
     }
 
-    /// Lists what an ordering shard lacks to serve the hosts besides its members, and to refuse the old ones.
-    fn list_roster_commands(&self, builder: &ShardBuilder) -> Vec<MembershipCommand> {
-        let (manifest, roster) = (self.manifest, builder.get_roster());
-        let shard = builder.get_head().shard;
-        let cell_index = manifest.cells.iter().position(|it| it.get_ordering_shard() == shard);
-        let has_other_hosts = !roster.enrollments.is_empty()
-            || self.hosts.list_hosts().any(|host| manifest.find_node_cell(host.host).is_none());
-        let Some(cell_index) = cell_index.filter(|_| manifest.is_chained && has_other_hosts) else {
-            return Vec::new();
-        };
-        let records = list_missing_records(manifest, self.hosts, cell_index, &[roster]).into_iter();
-        let records = records.filter_map(|change| match change {
-            MembershipChange::Enroll(signed) => Some(MembershipCommand::Enroll(signed)),
-            MembershipChange::Remove(signed) => Some(MembershipCommand::Remove(signed)),
-            _ => None,
-        });
-        [MembershipCommand::Members(manifest.signed().clone())].into_iter().chain(records).collect()
-    }
-
     /// Brings the shard to the epoch of its cell, completes the operations that span shards, and
     /// appends the narrowings of the backup's cut.
     fn append_leaves(&self, builder: &mut ShardBuilder) -> Result<(), ShardBuildError> {
         let VerifiedBackup { shards, cross_shard, concurrent_moves, uncertain_parents, .. } =
             self.backup;
-        let Head { shard, mut epoch, .. } = builder.get_head();
+        let (head, manifest) = (builder.get_head(), self.manifest);
+        let (shard, shard_count) = (head.shard, manifest.shard_count);
         // No cell has checked the clock of this machine, so it must not enter the log.
         let timestamp_ms = shards[shard.index()].last_timestamp_ms.unwrap_or_default();
-        let (cluster_id, version) = (self.manifest.cluster_id, cross_shard.get_format_version());
-        while let Some(next_epoch) = self.manifest.find_next_epoch(shard, epoch) {
-            epoch = next_epoch;
-            let signature = self.root.sign(&EpochStatement { cluster_id, shard, epoch });
-            let signatures = vec![(EpochStatement::ROOT_SIGNER, signature)];
-            builder.append_command(
-                &Command::Epoch(self.manifest.signed().clone()),
-                version,
-                timestamp_ms,
-            )?;
-            builder.append_command(
-                &Command::Activation(epoch, signatures),
-                version,
-                timestamp_ms,
-            )?;
+        let (version, revocations) =
+            (cross_shard.get_format_version(), &cross_shard.list_revocations());
+        let generation = Generation {
+            manifest: manifest.signed(),
+            root: &self.root,
+            format_version: version,
+            revocations,
+        };
+        for command in generation.list_epoch_commands(&head, true) {
+            builder.append_command(&command, version, timestamp_ms)?;
         }
-        for command in self.list_roster_commands(builder) {
-            builder.append_command(&command.into(), version, timestamp_ms)?;
+        for command in list_roster_commands(manifest, self.hosts, shard, builder.get_roster()) {
+            builder.append_command(&command, version, timestamp_ms)?;
         }
-        let (credential, shard_count) =
-            (cross_shard.choose_credential(), self.manifest.shard_count);
+        let credential = generation.select_credential();
         let append_body = |builder: &mut ShardBuilder, body| {
             let (request_id, base_size) = (RequestId(rand::random()), builder.get_head().size);
             let write = Write { request_id, base_size, if_version: None, actor: None, body };

@@ -15,7 +15,6 @@ mod restore;
 mod restored_heads;
 mod reverse_index;
 mod rollbacks;
-mod stopped_nodes;
 mod store;
 mod untrashes;
 mod used_locations;

@@ -7,29 +7,28 @@
 use std::fs;
 use std::path::PathBuf;
 
-use freshledger_client::{ClientConfig, HostList, TrustedManifest, load_cursor};
+use freshledger_client::{HostList, TrustedManifest};
 use freshledger_protocol::{
-    FormatVersion, Head, InputError, Manifest, MovePhase, NodeId, Signed, SignedManifest, encode,
+    FormatVersion, Head, Manifest, MovePhase, NodeId, SignedManifest, encode,
 };
 use freshledger_server::NodeConfig;
-use freshledger_transport::{
-    ENROLLMENT_FILE, FileAccess, PrivateKey, TextFile, write_file_atomically,
-};
+use freshledger_transport::{FileAccess, PrivateKey, TextFile, write_file_atomically};
 use freshledger_wire::NodeLocation;
 
 use super::VerifiedBackup;
 use super::archive_name::ArchiveName;
 use super::comparison::OBSERVED_HEADS_FILE;
-use super::generation::Generation;
+use super::generation::RestoredData;
 use super::interrupted_build::{mark_build, unmark_build};
-use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
+use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::error::WithPath;
 use crate::files::{
     is_present, read_toml, remove_file_durably, require_empty_directory, write_toml,
 };
+use crate::generation::Successor;
 use crate::inventory::list_hosts;
 use crate::lifecycle::require_loopback;
-use crate::node_files::{DATA_DIRECTORY, NewNode};
+use crate::node_files::DATA_DIRECTORY;
 use crate::{ClusterDirectory, ClusterError, CurrentRole};
 
 /// Exists from just before the commit until the nodes' and clients' directories have the manifest.
@@ -44,12 +43,6 @@ pub struct RestoreSummary {
     pub newer_head_files: Vec<PathBuf>,
 }
 
-/// A member of the new generation, and the node whose settings it takes.
-struct Successor {
-    node: NewNode,
-    retired: NodeId,
-}
-
 impl ClusterDirectory {
     /// Starts a new generation at `backup`, and deletes the old members' keys in this directory.
     ///
@@ -61,10 +54,10 @@ impl ClusterDirectory {
         destroyed_nodes: &[NodeId],
     ) -> Result<RestoreSummary, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
-        let previous = self.select_newest_manifest(backup)?;
+        let previous = self.select_newest_manifest(Some(backup.heads.manifest()))?;
         // This directory may be older than the backup.
         self.store_hosts(backup.cross_shard.get_hosts())?;
-        self.require_stopped(&previous, destroyed_nodes)?;
+        self.require_stopped(&previous, self.list_nodes(&previous)?, destroyed_nodes)?;
         let directories = self.list_local_data_directories(&previous)?;
         directories.iter().try_for_each(|it| self.move_interrupted_build(it))?;
         if !self.is_committed(&previous, backup)? {
@@ -77,7 +70,8 @@ impl ClusterDirectory {
     /// It signs and changes nothing.
     pub fn validate_restore(&self, backup: &VerifiedBackup) -> Result<(), ClusterError> {
         self.load_root_private_key()?;
-        self.replace_all_members(&*self.select_newest_manifest(backup)?).map(drop)
+        self.replace_all_members(&*self.select_newest_manifest(Some(backup.heads.manifest()))?)
+            .map(drop)
     }
 
     /// Replaces the members of `previous` by ones that hold `backup`.
@@ -108,12 +102,12 @@ impl ClusterDirectory {
             hosts.removals.insert(host, self.sign_removal(host)?);
         }
         let generation =
-            Generation { backup, hosts: &hosts, manifest: &trusted, root: root.to_signing_key() };
+            RestoredData { backup, hosts: &hosts, manifest: &trusted, root: root.to_signing_key() };
         let archive_name = ArchiveName::new(manifest.version, &successors[0].node.to_member());
         for (cell_index, cell) in manifest.cells.iter().enumerate() {
             let members = successors.iter().filter(|it| it.node.placement.cell == cell_index);
             let configs = members
-                .map(|member| self.write_successor_files(member, &root, &signed, &archive_name));
+                .map(|member| self.write_restored_files(member, &root, &signed, &archive_name));
             let configs = configs.collect::<Result<Vec<_>, _>>()?;
             for config in &configs {
                 if config.data_directory != self.node_directory(config.id).join(DATA_DIRECTORY) {
@@ -132,7 +126,8 @@ impl ClusterDirectory {
         write_file_atomically(&self.path.join(MARKER_FILE), &marker, FileAccess::Private)?;
         // This also ends an unfinished replacement, whose manifest the new one extends.
         self.lock_copies().and_then(|_lock| Ok(signed.save(&self.path.join(MANIFEST_FILE))?))?;
-        let newer_head_files = self.list_newer_head_files(backup)?;
+        let newer_head_files = self
+            .list_newer_head_files(&Vec::from_iter(backup.heads.heads().iter().map(|it| **it)))?;
         self.finish_commit(&trusted)?;
         Ok(RestoreSummary { manifest, newer_head_files })
     }
@@ -150,38 +145,6 @@ impl ClusterDirectory {
             && manifest.members().all(|member| !self.has_hosted_node(member.id)))
     }
 
-    /// The backup's manifest is the newest if this directory is itself an old copy.
-    pub(super) fn select_newest_manifest(
-        &self,
-        backup: &VerifiedBackup,
-    ) -> Result<TrustedManifest, ClusterError> {
-        let mut newest = self.load_manifest()?;
-        for other in self.load_next_manifest()?.into_iter().chain([backup.heads.manifest().clone()])
-        {
-            // A restore of a backup from before format 5 succeeds a chained manifest only by its version.
-            let has_history = |a: &Manifest, b: &Manifest| {
-                a.version >= b.version && a.cells.iter().zip(&b.cells).all(|(a, b)| a.extends(b))
-            };
-            newest = match newest.merge(&other) {
-                _ if has_history(&newest, &other) => newest,
-                _ if has_history(&other, &newest) => other,
-                result => result.map_err(|_| {
-                    let reason =
-                        "its manifest and this directory's have different histories of members";
-                    InputError::new("backup", reason)
-                })?,
-            };
-        }
-        // A cell may have replaced members since the last command. Clients would refuse a manifest without those.
-        let hosts = self.list_nodes(&newest)?.into_iter().map(|host| self.node_directory(host.id));
-        for directory in hosts.chain(self.list_client_directories()?) {
-            if let Ok(held) = self.load_manifest_file(&directory.join(MANIFEST_FILE)) {
-                newest = newest.append_links(held.signed().get_links()).unwrap_or(newest);
-            }
-        }
-        Ok(newest)
-    }
-
     fn list_local_data_directories(
         &self,
         manifest: &Manifest,
@@ -197,66 +160,29 @@ impl ClusterDirectory {
         &self,
         previous: &Manifest,
     ) -> Result<(Manifest, Vec<Successor>), ClusterError> {
-        let (mut manifest, mut successors) = (previous.clone(), Vec::new());
-        // Every cell is built from the backup, so an unfinished move needs no further step.
-        manifest.move_phase = MovePhase::Complete;
         for host in self.list_nodes(previous)?.iter().filter(|it| it.role != CurrentRole::Voter) {
             self.require_current_archive(host.id)?;
         }
-        for member in previous.members() {
-            // Only `previous` has the ids of a copying cell.
-            let id =
-                self.compute_unused_host_id(previous)?.max(self.compute_unused_host_id(&manifest)?);
-            if self.has_hosted_node(id) {
-                return Err(ClusterError::AlreadyExists { path: self.node_directory(id) });
-            }
-            let retired = self.find_configured_predecessor(previous, member.id)?;
-            self.require_current_archive(retired)?;
-            // The addresses stay, so that a client with an old manifest finds the new one.
-            let cell = previous.find_node_cell(member.id).expect("a member has a cell");
-            let placement =
-                self.load_placement(&NodeLocation::from_member(member, cell), retired)?;
-            let node = NewNode::generate(id, placement);
-            manifest = manifest.replace_member(member.id, node.to_member())?;
-            successors.push(Successor { node, retired });
-        }
-        Ok((manifest, successors))
-    }
-
-    /// Returns `member`, or else the newest node that it succeeds whose configuration is here.
-    fn find_configured_predecessor(
-        &self,
-        manifest: &Manifest,
-        member: NodeId,
-    ) -> Result<NodeId, ClusterError> {
-        let mut nodes = std::iter::successors(Some(member), |node| {
-            let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
-            Some(replacements.find(|it| it.successor == *node)?.retired.id)
+        let seats = previous.cells.iter().enumerate().flat_map(|(index, cell)| {
+            cell.members.iter().map(move |it| (it.id, NodeLocation::from_member(it, index)))
         });
-        let node = nodes.find(|node| self.node_config_path(*node).exists());
-        node.ok_or("a restore needs this configuration").with_path(&self.node_config_path(member))
+        // Every cell is built from the backup, so an unfinished move needs no further step.
+        self.replace_members(previous, seats)
     }
 
     /// Returns a configuration whose data directory is empty and on this machine.
-    fn write_successor_files(
+    fn write_restored_files(
         &self,
-        Successor { node, retired }: &Successor,
+        Successor { node, configured_node }: &Successor,
         root: &PrivateKey,
         manifest: &SignedManifest,
         archive_name: &ArchiveName,
     ) -> Result<NodeConfig, ClusterError> {
-        let own_directory = self.node_directory(node.id).join(DATA_DIRECTORY);
-        // Only an interrupted restore can have written it, since no node has run there.
-        if own_directory.exists() {
-            fs::remove_dir_all(&own_directory).with_path(&own_directory)?;
-        }
-        let mut settings = self.load_node_settings(*retired)?;
+        let mut settings = self.load_node_settings(*configured_node)?;
         archive_name.append_to_settings(&mut settings);
-        let mut config = self.write_node_files(node, root, manifest, &settings)?;
-        // Until the commit, a repeated restore reuses this epoch, so the node must not be able to start.
-        remove_file_durably(&self.node_directory(node.id).join(MANIFEST_FILE))?;
+        let mut config = self.write_successor_files(node, root, manifest, &settings)?;
         if !node.placement.address.is_loopback() {
-            config.data_directory = own_directory;
+            config.data_directory = self.node_directory(node.id).join(DATA_DIRECTORY);
         }
         require_empty_directory(&config.data_directory).map(|()| config)
     }
@@ -309,9 +235,7 @@ impl ClusterDirectory {
     fn finish_commit(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
         remove_file_durably(&self.path.join(NEXT_MANIFEST_FILE))?;
         self.record_removals(self.list_displaced_hosts(manifest)?)?;
-        let paths = manifest.members().map(|it| self.node_directory(it.id).join(ENROLLMENT_FILE));
-        let enrollments = paths.filter(|path| path.exists()).map(|path| Signed::load(&path));
-        self.record_enrollments(enrollments.collect::<Result<Vec<_>, _>>()?)?;
+        self.record_own_enrollments(manifest.members().map(|member| member.id))?;
         for node in self.list_node_ids()? {
             let directory = self.node_directory(node);
             if directory.exists() {
@@ -323,16 +247,6 @@ impl ClusterDirectory {
         self.list_local_data_directories(manifest)?.iter().try_for_each(|it| unmark_build(it))?;
         remove_file_durably(&self.path.join(OBSERVED_HEADS_FILE))?;
         remove_file_durably(&self.path.join(MARKER_FILE))
-    }
-
-    fn list_newer_head_files(&self, backup: &VerifiedBackup) -> Result<Vec<PathBuf>, ClusterError> {
-        let find_newer_file = |directory: PathBuf| {
-            let path = ClientConfig::load(directory.join(CLIENT_CONFIG_FILE)).ok()?.head_file;
-            let saved = load_cursor(&path, &self.root_key).ok()?;
-            let get_size = |shard| backup.heads.get_head(shard).map_or(0, |head| head.size);
-            saved.heads().iter().any(|head| head.size > get_size(head.shard)).then_some(path)
-        };
-        Ok(self.list_client_directories()?.into_iter().filter_map(find_newer_file).collect())
     }
 }
 

@@ -128,7 +128,7 @@ pub(super) fn vouch_after_reboot(harness: &mut Harness) -> Result<()> {
     harness.cut_power(&nodes[..1])?;
     harness.start_nodes(&nodes[..1])?;
     expect_waiting(harness, nodes[0], &nodes[3..])?;
-    vouch_for_node(&harness.cluster.node_config_path(nodes[0]), &Default::default())?;
+    vouch_for_node(&harness.cluster.node_config_path(nodes[0]))?;
     harness.expect_denial(&nodes[..3], document)
 }
 

@@ -67,8 +67,7 @@ impl CoreThread {
             checkpoints: storage.shards.values().map(ShardState::get_version).collect(),
             mark: storage.mark,
             cell_index: None,
-            voucher: None,
-            fence_record: Default::default(),
+            is_vouched: false,
         };
         let list = Signed::new(deployment.learners.clone(), &derive_key(NodeId(0)));
         let node = match deployment.learners.find_learner(id) {

@@ -12,7 +12,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
@@ -48,11 +47,6 @@ impl ClockReading {
 
     pub(super) fn to_request_id(self) -> ClockRequestId {
         ClockRequestId(self.monotonic_ns)
-    }
-
-    /// Returns the monotonic time since this reading of the node's own clocks.
-    pub(super) fn compute_age(self, now: Time) -> Duration {
-        now.monotonic.saturating_sub(Duration::from_nanos(self.monotonic_ns))
     }
 
     fn to_monotonic_ms(self) -> u64 {

@@ -58,7 +58,6 @@ pub(super) struct Context {
     pub(super) cell_index: usize,
     /// As applied on the ordering shard of `cell`.
     pub(super) roster: Arc<Roster>,
-    pub(super) shard_count: u8,
     /// Whether `cell` has replaced this node.
     pub(super) is_retired: bool,
     /// The version that the node has activated.

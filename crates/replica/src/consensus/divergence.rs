@@ -103,7 +103,6 @@ impl Consensus {
                     }
                 }
             }
-            [LearnerMessage::AcceptedSeals(roots)] => self.handle_accepted_seals(from, roots),
             _ => return Ok(false),
         }
         Ok(true)

@@ -5,13 +5,15 @@
 //! A fence is not in the Raft log, which is the thing that has proven unreliable. It is in each
 //! member's WAL and in every frame that the member sends. A new or wiped node needs frames from
 //! three peers to complete log recovery, so it has adopted the cell's fences before it can sign.
+//!
+//! A fence is final. Only a new [generation](crate::generation) serves the shards again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{FENCE_WITNESS_COUNT, NodeId, ShardMask};
 
-use super::{Consensus, FenceRecord};
+use super::Consensus;
 use crate::{BrokenVariant, HeadComparison, HeadConflict, RequestHandle, VerifiedHead};
 
 #[derive(Default)]
@@ -21,22 +23,15 @@ pub(super) struct Fences {
     sequence: u64,
     /// The fenced shards in each peer's last frame, if it had any.
     peer_shards: BTreeMap<NodeId, ShardMask>,
-    pub(super) record: FenceRecord,
-    pub(super) is_record_dirty: bool,
-    /// The peers that have sent a frame without a fence while a recorded reset was pending.
-    pub(super) unfenced_peers: BTreeSet<NodeId>,
-    /// The fenced peers whose frames were dropped while this node awaited the others' records.
-    pub(super) deferred_peers: BTreeSet<NodeId>,
-    pub(super) has_awaited_records: bool,
 }
 
 impl Fences {
-    pub(super) fn restore(shards: ShardMask, record: FenceRecord) -> Self {
+    pub(super) fn restore(shards: ShardMask) -> Self {
         if shards.is_empty() || BrokenVariant::VolatileFence.is_enabled() {
-            return Self { record, ..Self::default() };
+            return Self::default();
         }
         tracing::error!(shards = ?Vec::from_iter(shards.iter()), "the WAL has fenced shards");
-        Self { shards, record, ..Self::default() }
+        Self { shards, ..Self::default() }
     }
 
     /// Returns the trailer of frames and WAL records, which only a cell with a fence pays for.
@@ -59,10 +54,6 @@ impl Consensus {
         if !self.context.cell.shards.contains(shard) {
             return Err(Refusal::Invalid(format!("shard {shard} is not in this node's cell")));
         }
-        // Until its reset, the state lacks the bound of the discarded history.
-        if self.awaits_reset(shard) {
-            return Err(Refusal::NotActive);
-        }
         self.replicas.get_mut(shard).queue_evidence(handle, head)
     }
 
@@ -78,7 +69,6 @@ impl Consensus {
             let shard = applied.shard;
             tracing::error!(%shard, ?reported, ?applied, "fenced: the log lacks a certified head");
         }
-        self.update_fence_record(Some(reported));
     }
 
     /// Takes the trailer of a frame from the peer `from`. A fence holds whatever its incarnation.

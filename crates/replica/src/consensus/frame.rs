@@ -16,7 +16,7 @@ use super::incarnation::IncarnationVector;
 use super::placement::Fitness;
 use super::raft_message::RaftMessage;
 use super::recovery::{RecoveryNonce, ReplicaReport};
-use super::resets::RequiredReset;
+use super::wal_record::RequiredReset;
 use crate::RaftPosition;
 use crate::certification::CertificationMessage;
 
@@ -48,7 +48,7 @@ pub(super) enum PeerMessage {
     /// It accompanies each ping, and precedes a write with an expiry.
     ReportRequest(ClockReading),
     Report(MemberReport),
-    /// The answer of a node that reports a voucher, or has resets to apply.
+    /// The answer of a node of release 0.3.0 that reports a voucher, or has resets to apply.
     RecoveryAnswerWithResets(RecoveryNonce, Vec<ReplicaReport>, Vec<RequiredReset>),
     /// A member's signature of the applied decision that starts this epoch.
     TransitionSignature(Epoch, Signature),

@@ -10,7 +10,6 @@ use super::Consensus;
 use super::frame::{Frame, PeerMessage};
 use super::incarnation::Incarnation;
 use super::recovery::{DiskState, RecoveryNonce, RecoveryRound, ReplicaReport};
-use super::resets::RequiredReset;
 use crate::BrokenVariant;
 
 impl Consensus {
@@ -124,8 +123,6 @@ impl Consensus {
     fn build_replica_report(&self, shard: ShardId) -> ReplicaReport {
         let disk = if self.node_state.damaged_shards.contains(shard) {
             DiskState::Damaged
-        } else if self.accepts_all_losses(shard) {
-            DiskState::Vouched
         } else {
             DiskState::Undamaged
         };
@@ -134,12 +131,7 @@ impl Consensus {
 
     pub(super) fn answer_recovery_request(&mut self, from: NodeId, nonce: RecoveryNonce) {
         let reports = self.replicas.iter().map(|it| self.build_replica_report(it.shard()));
-        let (reports, resets) = (Vec::from_iter(reports), self.resets.list_pending());
-        let answer =
-            match resets.is_empty() && reports.iter().all(|it| it.disk != DiskState::Vouched) {
-                true => PeerMessage::RecoveryAnswer(nonce, reports),
-                false => PeerMessage::RecoveryAnswerWithResets(nonce, reports, resets.to_vec()),
-            };
+        let answer = PeerMessage::RecoveryAnswer(nonce, reports.collect());
         // The asker's incarnation and everything reported must be durable first.
         self.context.outbox.send_after_flush(from, answer);
     }
@@ -149,30 +141,22 @@ impl Consensus {
         from: NodeId,
         nonce: RecoveryNonce,
         reports: Vec<ReplicaReport>,
-        resets: Vec<RequiredReset>,
     ) {
-        self.record_peer_disk(from, &reports);
         let Some(mut round) = self.recovery.take_if(|round| round.nonce == nonce) else {
             return;
         };
-        let (own_id, accepted_losses) = (self.context.node, self.list_accepted_losses());
+        let own_id = self.context.node;
         for report in reports {
             if !self.replicas.get(report.shard).needs_target() {
                 continue;
             }
-            self.require_resets(resets.iter().filter(|it| it.shard == report.shard).copied());
             round.record_report(from, report);
             round.record_report(own_id, self.build_replica_report(report.shard));
             // A voucher shortens only the first recovery of the process.
-            let is_vouched = self.vouching.shards.contains(report.shard)
-                && self.unproven_shards.contains(report.shard);
-            let accepted_losses = is_vouched.then_some(&accepted_losses[..]);
+            let is_vouched = self.is_vouched && self.unproven_shards.contains(report.shard);
             if let Some(target) =
-                round.find_target(own_id, report.shard, &self.context.cell, accepted_losses)
+                round.find_target(own_id, report.shard, &self.context.cell, is_vouched)
             {
-                if target.is_lossy {
-                    self.require_reset_after_loss(report.shard);
-                }
                 self.replicas.get_mut(report.shard).adopt_target(target);
                 round.discard_reports(report.shard);
             }

@@ -11,7 +11,6 @@ mod context;
 mod delays;
 mod divergence;
 mod error;
-mod fence_record;
 mod fences;
 mod frame;
 mod frame_access;
@@ -34,7 +33,6 @@ mod raft_message;
 mod recovery;
 mod replica;
 mod replica_set;
-mod resets;
 mod slow_members;
 mod startup;
 #[cfg(test)]
@@ -43,7 +41,6 @@ mod traffic;
 mod transitions;
 mod tuning;
 mod upgrade;
-mod voucher;
 mod wal_record;
 mod wal_tracker;
 
@@ -58,7 +55,6 @@ pub use self::context::ConsensusCounters;
 use self::context::Context;
 pub use self::delays::ServiceDelays;
 pub use self::error::{FrameError, MembershipError};
-pub use self::fence_record::FenceRecord;
 pub use self::frame::PEER_FRAME_BYTES_MAX;
 use self::frame::{Frame, ManifestStamp, PeerMessage};
 pub use self::frame_access::{build_certification_frame, list_certification_messages};
@@ -95,7 +91,8 @@ pub struct Consensus {
     recovered_shards: ShardMask,
     /// The shards that have never completed log recovery in this process.
     unproven_shards: ShardMask,
-    vouching: voucher::Vouching,
+    /// Whether an operator has stated that this process found its disk current.
+    is_vouched: bool,
     recovery: Option<RecoveryRound>,
     is_base_record_due: bool,
     manifest_stamp: ManifestStamp,
@@ -107,7 +104,6 @@ pub struct Consensus {
     leases: Leases,
     root_exchange: divergence::RootExchange,
     fences: fences::Fences,
-    resets: resets::Resets,
     /// Whether the runtime has yet to be told of the manifest.
     is_manifest_dirty: bool,
 }
@@ -146,8 +142,6 @@ impl Consensus {
         }
         if tick.is_multiple_of(RETRY_TICKS) {
             self.request_recovery();
-            self.refresh_peer_disks();
-            self.propose_resets();
             self.request_retirement();
         }
         if tick.is_multiple_of(ELECTION_TICKS) {
@@ -183,9 +177,7 @@ impl Consensus {
             let retired = self.context.cell.find_member_of_any_epoch(from);
             return retired.map(|_| Vec::new()).ok_or(FrameError::UnknownPeer(from));
         }
-        if !self.admit_version(from, frame.versions)
-            || self.is_on_discarded_disk(from, frame.fenced_shards.is_some())
-        {
+        if !self.admit_version(from, frame.versions) {
             return Ok(Vec::new());
         }
         self.handle_peer_fences(from, frame.fenced_shards);
@@ -223,10 +215,12 @@ impl Consensus {
                 PeerMessage::Report(report) => self.handle_member_report(from, report),
                 PeerMessage::RecoveryRequest(nonce) => self.answer_recovery_request(from, nonce),
                 PeerMessage::RecoveryAnswer(nonce, reports) => {
-                    self.handle_recovery_answer(from, nonce, reports, Vec::new());
+                    self.handle_recovery_answer(from, nonce, reports);
                 }
-                PeerMessage::RecoveryAnswerWithResets(nonce, reports, resets) => {
-                    self.handle_recovery_answer(from, nonce, reports, resets);
+                // The sender answers again, and has then applied its resets.
+                PeerMessage::RecoveryAnswerWithResets(nonce, mut reports, resets) => {
+                    reports.retain(|report| resets.iter().all(|it| it.shard != report.shard));
+                    self.handle_recovery_answer(from, nonce, reports);
                 }
                 PeerMessage::Manifest(_) => {}
                 PeerMessage::Health(report) => self.handle_health_report(from, report),
@@ -364,13 +358,8 @@ impl Consensus {
                 true => recovered_shards.insert(replica.shard()),
                 false => recovered_shards.remove(replica.shard()),
             }
-            if replica.state() == ReplicaState::Active {
-                self.vouching.shards.remove(replica.shard());
-            }
         }
         self.request_clock_confirmation();
-        self.remove_applied_resets();
-        self.update_fence_record(None);
         if recovered_shards != self.recovered_shards {
             self.recovered_shards = recovered_shards;
             self.unproven_shards = self.unproven_shards - recovered_shards;
@@ -379,9 +368,7 @@ impl Consensus {
         }
         if std::mem::take(&mut self.is_node_state_dirty) || is_base {
             record.node_state = Some(self.node_state.clone());
-            record.resets = self.build_reset_trailer();
-            let empty_trailer = record.resets.as_ref().map(|_| ShardMask::EMPTY);
-            record.fenced_shards = self.fences.to_trailer().or(empty_trailer);
+            record.fenced_shards = self.fences.to_trailer();
         }
         if record.node_state.is_some() || !record.updates.is_empty() {
             self.emit_record(&record, outputs);
@@ -409,12 +396,11 @@ impl Consensus {
 
     /// Returns whether the replica of `shard` may sign: it has completed log recovery and ReadIndex
     /// catch-up, and has applied the activation of the manifest's epoch, of which this node is a
-    /// member, and every reset that a recovery requires.
+    /// member.
     pub fn is_active(&self, shard: ShardId) -> bool {
         let configuration = Configuration::from_cell(&self.context.cell);
         !self.context.is_retired
             && self.context.cell.shards.contains(shard)
-            && !self.awaits_reset(shard)
             && self.replicas.find(shard).is_some_and(|replica| {
                 replica.state() == ReplicaState::Active
                     && !replica.has_diverged()
@@ -487,7 +473,6 @@ impl Consensus {
                 healing: self.healing.status.clone(),
                 disk_wait_ms: self.context.delays.get_disk_wait_ms(),
                 fenced_shards: self.get_fenced_shards().iter().collect(),
-                reset_shards: self.get_reset_shards().iter().collect(),
                 ..StatusDetails::new(self.format_version())
             },
         }

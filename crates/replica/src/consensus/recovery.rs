@@ -6,8 +6,9 @@
 //! nodes, hence two peers of the asker. Three peers that have completed log recovery include one of
 //! those two (case b), and all five disks include a good one of the three (case c).
 //!
-//! With three or more damaged disks no such argument exists, so only an operator ends the wait
-//! (case d). The target is then the most advanced of all five logs: nothing better survives.
+//! An operator's voucher stands for the missing answers, if three undamaged disks answer (case d).
+//! With three or more damaged disks no such argument exists, so only a new
+//! [generation](crate::generation) ends the wait.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +18,7 @@ use freshledger_protocol::{Cell, Epoch, NodeId, ShardId};
 
 use super::configuration::{Configuration, list_voters};
 use super::raft_message::COUNTER_MAX;
-use crate::{BrokenVariant, RaftIndex, RaftPosition};
+use crate::{BrokenVariant, RaftPosition};
 
 pub(super) type RecoveryNonce = [u8; 16];
 
@@ -28,9 +29,7 @@ pub(super) enum DiskState {
     Undamaged,
     /// It is known to have lost data.
     Damaged,
-    /// It is undamaged, an operator vouched for it and saw all of the peers' present damage, and the
-    /// replica has not been active since.
-    /// Programs below format version 3 cannot decode this.
+    /// Like `Undamaged`. Only release 0.3.0 reports it.
     Vouched,
 }
 
@@ -59,8 +58,6 @@ impl ReplicaReport {
 pub(super) struct RecoveryTarget {
     pub(super) term: u64,
     pub(super) position: RaftPosition,
-    /// Whether three disks are damaged, so that the position may lack committed entries.
-    pub(super) is_lossy: bool,
 }
 
 /// The answers to one nonce.
@@ -85,32 +82,23 @@ impl RecoveryRound {
     }
 
     /// Returns the target of `asker`'s replica of `shard`, if the answers suffice. The asker's own
-    /// report must have been recorded. `accepted_losses` is `None` unless the asker is vouched for.
+    /// report must have been recorded.
     pub(super) fn find_target(
         &self,
         asker: NodeId,
         shard: ShardId,
         cell: &Cell,
-        accepted_losses: Option<&[NodeId]>,
+        is_vouched: bool,
     ) -> Option<RecoveryTarget> {
         let voter_sets = self.list_voter_sets(shard, cell)?;
-        if !voter_sets.iter().all(|voters| self.has_quorum(asker, shard, voters, accepted_losses)) {
+        if !voter_sets.iter().all(|voters| self.has_quorum(asker, shard, voters, is_vouched)) {
             return None;
         }
-        let is_lossy = voter_sets.iter().any(|voters| {
-            let reports = self.list_reports(shard, voters);
-            reports.filter(|(_, it)| it.disk == DiskState::Damaged).count() >= QUORUM
-        });
         let voters = voter_sets.concat();
         let reports = || self.list_reports(shard, &voters).map(|(_, report)| report);
-        // A log that holds the applied seal of a move lacks nothing that this cell has committed.
-        let is_sealed =
-            !cell.shards.contains(shard) && reports().any(|it| it.configuration.epoch > cell.epoch);
-        let is_lossy = is_lossy && !is_sealed;
         Some(RecoveryTarget {
             term: reports().map(|report| report.term).max()?,
             position: reports().map(|report| report.last).max()?,
-            is_lossy,
         })
     }
 
@@ -144,7 +132,7 @@ impl RecoveryRound {
         asker: NodeId,
         shard: ShardId,
         voters: &[NodeId],
-        accepted_losses: Option<&[NodeId]>,
+        is_vouched: bool,
     ) -> bool {
         let (mut report_count, mut recovered_count, mut damaged_count) = (0, 0, 0);
         for (node, report) in self.list_reports(shard, voters) {
@@ -158,19 +146,8 @@ impl RecoveryRound {
         let is_case_b =
             recovered_count + usize::from(BrokenVariant::TwoRecoveredPeers.is_enabled()) >= QUORUM;
         let is_case_c = is_complete && damaged_count < QUORUM;
-        // A voucher cannot make a damaged disk current, so empty disks never found a ledger.
-        let has_ledger = self.list_reports(shard, voters).any(|(_, report)| {
-            report.disk != DiskState::Damaged || report.last.index > RaftIndex(0)
-        });
-        let is_case_d = accepted_losses.is_some_and(|losses| {
-            let is_loss_accepted = (self.list_reports(shard, voters))
-                .all(|(node, it)| it.disk != DiskState::Damaged || losses.contains(&node));
-            report_count - damaged_count >= QUORUM || is_complete && has_ledger && is_loss_accepted
-        });
-        let has_disk = |disk| self.list_reports(shard, voters).any(|(_, it)| it.disk == disk);
-        let are_survivors_vouched =
-            is_complete && has_disk(DiskState::Vouched) && !has_disk(DiskState::Undamaged);
-        is_case_b || is_case_c || is_case_d || are_survivors_vouched
+        let is_case_d = is_vouched && report_count - damaged_count >= QUORUM;
+        is_case_b || is_case_c || is_case_d
     }
 
     fn list_reports(

@@ -7,7 +7,7 @@ use freshledger_protocol::{
     Cell, ClusterId, FormatVersion, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest,
     SigningKey,
 };
-use freshledger_wire::{MovePlan, Voucher};
+use freshledger_wire::MovePlan;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -20,10 +20,9 @@ use super::learners::LearnerPeers;
 use super::moves::{Moves, is_founder_of_new_cell};
 use super::replica::Replica;
 use super::replica_set::ReplicaSet;
-use super::voucher::Vouching;
 use super::wal_record::{NodeState, WalReplay};
 use super::wal_tracker::WalTracker;
-use super::{Consensus, FenceRecord, Tuning};
+use super::{Consensus, Tuning};
 use crate::certification::Identity;
 use crate::{Mark, ShardVersion, Time};
 
@@ -56,9 +55,7 @@ pub struct Startup<Key = SigningKey> {
     /// The runtime mark, only if it is from this boot and matches the WAL.
     pub mark: Option<Mark>,
     /// An operator's assertion that the disk is current (log recovery case d).
-    pub voucher: Option<Voucher>,
-    /// The last result of [`Node::poll_fence_record`](crate::Node::poll_fence_record) on this host.
-    pub fence_record: FenceRecord,
+    pub is_vouched: bool,
 }
 
 /// Why a node cannot start.
@@ -82,9 +79,20 @@ pub enum StartupError {
     /// A node of another cluster wrote the WAL.
     #[error("the data directory belongs to another cluster")]
     WrongCluster,
+    /// The node may lack writes, and this release does not append the reset that it awaits.
+    #[error(
+        "a recovery of release 0.3.0 is unfinished; run that release until the node is active, or \
+         run `cluster recover`"
+    )]
+    PendingReset,
 }
 
 impl WalReplay {
+    /// Returns the node that wrote this WAL.
+    pub fn find_owner(&self) -> Option<NodeId> {
+        self.node_state.as_ref().map(|state| state.node)
+    }
+
     /// Fails if another node wrote this WAL.
     pub fn check_owner(&self, cluster_id: ClusterId, node: NodeId) -> Result<(), StartupError> {
         match &self.node_state {
@@ -99,7 +107,7 @@ impl<Key: Clone> Startup<Key> {
     /// Replaces the key.
     pub fn with_key<Other>(self, signing_key: Other) -> Startup<Other> {
         let Self { node, root_key, manifest, tuning, seed, now, wal, checkpoints, mark, .. } = self;
-        let Self { cell_index, next_wal_sequence, voucher, fence_record, .. } = self;
+        let Self { cell_index, next_wal_sequence, is_vouched, .. } = self;
         Startup {
             node,
             signing_key,
@@ -113,8 +121,7 @@ impl<Key: Clone> Startup<Key> {
             next_wal_sequence,
             checkpoints,
             mark,
-            voucher,
-            fence_record,
+            is_vouched,
         }
     }
 
@@ -175,7 +182,6 @@ impl Startup {
             cell: cell.clone(),
             cell_index,
             roster: Arc::default(),
-            shard_count: manifest.shard_count,
             is_retired: cell.find_member(self.node).is_none(),
             format_version: self.wal.format_version.max(FormatVersion::OLDEST_ACTIVE),
             tuning: self.tuning,
@@ -231,9 +237,10 @@ impl Consensus {
         node_state.damaged_shards = node_state.damaged_shards | lost_shards;
         // Release 0.2.0 fenced only the shard of the evidence.
         if !(startup.wal.fenced_shards & shards).is_empty() {
-            startup.wal.fenced_shards = startup.wal.fenced_shards | shards;
+            startup.wal.fenced_shards = shards;
+        } else if startup.wal.resets.as_ref().is_some_and(|pending| !pending.is_empty()) {
+            return Err(StartupError::PendingReset);
         }
-        let recorded_resets = startup.fence_record.list_resets(startup.wal.fenced_shards);
         let mut consensus = Self {
             next_tick_time: startup.now.monotonic + startup.tuning.tick_interval(),
             manifest_stamp: ManifestStamp::new(manifest, &context.cell),
@@ -244,8 +251,7 @@ impl Consensus {
             size_reports: Default::default(),
             leases: Default::default(),
             root_exchange: Default::default(),
-            fences: Fences::restore(startup.wal.fenced_shards, startup.fence_record),
-            resets: Default::default(),
+            fences: Fences::restore(startup.wal.fenced_shards),
             is_manifest_dirty: context.manifest != configured_manifest,
             context,
             replicas,
@@ -254,13 +260,12 @@ impl Consensus {
             incarnation_sequence: 0,
             recovered_shards: ShardMask::EMPTY,
             unproven_shards: shards,
-            vouching: startup.voucher.map(|it| Vouching::new(it, shards)).unwrap_or_default(),
+            is_vouched: startup.is_vouched,
             recovery: None,
             is_base_record_due: true,
         };
         consensus.update_peers();
         consensus.update_roster();
-        consensus.require_resets(startup.wal.resets.into_iter().chain(recorded_resets));
         // The mark covers only the WAL, so it proves nothing about a disk that lost other files.
         match startup.mark.filter(|_| lost_shards.is_empty()) {
             Some(mark) => consensus.resume_incarnation(mark),

@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    ClusterId, Command, DecodeError, FormatVersion, NodeId, ShardId, ShardMask, SignedManifest,
-    decode, deserialize_trailer, encode, serialize_trailer,
+    ClusterId, Command, DecodeError, FormatVersion, Head, NodeId, ShardId, ShardMask,
+    SignedManifest, decode, deserialize_trailer, encode, serialize_trailer,
 };
+use freshledger_wire::RecoveryReset;
 
 use super::incarnation::IncarnationVector;
 use super::log::{LogEntry, MemoryLog};
 use super::raft_message::COUNTER_MAX;
-use super::resets::RequiredReset;
-use crate::{BrokenVariant, RaftIndex, RaftPosition};
+use crate::{BrokenVariant, CommittedEntry, RaftIndex, RaftPosition};
 
 /// Durable state that belongs to no single shard.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,6 +52,14 @@ pub(super) struct ShardUpdate {
     pub(super) entries: Vec<LogEntry>,
 }
 
+/// A reset that a node of release 0.3.0 must apply before it signs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct RequiredReset {
+    pub(super) shard: ShardId,
+    pub(super) reset: RecoveryReset,
+    pub(super) head: Option<Head>,
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct WalRecord {
     /// Whether the record holds the node state and an update for every shard that has any state.
@@ -63,8 +71,7 @@ pub(super) struct WalRecord {
     /// The node's fences, if it has any, in each record with `node_state`.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub(super) fenced_shards: Option<ShardMask>,
-    /// The pending resets, in each such record of a node that has ever had one. It needs
-    /// `fenced_shards`.
+    /// Only release 0.3.0 writes it: the pending resets of a node that has ever had one.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub(super) resets: Option<Vec<RequiredReset>>,
 }
@@ -126,7 +133,7 @@ pub struct WalReplay {
     /// The timestamp of the last entry, if the members' clocks have bounded it.
     pub(super) timestamp_ms: u64,
     pub(super) fenced_shards: ShardMask,
-    pub(super) resets: Vec<RequiredReset>,
+    pub(super) resets: Option<Vec<RequiredReset>>,
     pub(super) node_state: Option<NodeState>,
     pub(super) manifest: Option<SignedManifest>,
     pub(super) shards: BTreeMap<ShardId, ReplayedShard>,
@@ -136,6 +143,42 @@ impl WalReplay {
     /// Notes that the runtime mark proves this WAL old, so that every shard counts as damaged.
     pub fn record_rollback(&mut self) {
         self.is_rolled_back = !BrokenVariant::IgnoreRollbackEvidence.is_enabled();
+    }
+
+    /// Returns whether any record has a fence.
+    pub fn is_fenced(&self) -> bool {
+        !self.fenced_shards.is_empty()
+    }
+
+    /// Returns whether this is a voter's whole WAL of release 0.3.0 that shows no fence and no reset.
+    pub fn precedes_any_reset(&self) -> bool {
+        let is_old = self.has_base && self.format_version <= FormatVersion::V3;
+        is_old && !self.is_fenced() && self.resets.is_none()
+    }
+
+    /// Returns the highest version of any record.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.format_version
+    }
+
+    /// Returns the newest manifest in any record.
+    pub fn find_manifest(&self) -> Option<&SignedManifest> {
+        self.manifest.as_ref()
+    }
+
+    /// Returns whether any record concerns `shard`.
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        self.shards.contains_key(&shard)
+    }
+
+    /// Lists the entries of `shard` that follow a checkpoint at `position`: those that are known to be
+    /// committed, and the others.
+    pub fn list_entries(&self, shard: ShardId, position: RaftPosition) -> [Vec<CommittedEntry>; 2] {
+        let replayed = self.shards.get(&shard).filter(|it| it.log.contains(position));
+        let Some(ReplayedShard { log, commit, .. }) = replayed else { return Default::default() };
+        let indexes = position.index.0 + 1..=log.last_position().index.0;
+        let entries = indexes.map(|index| log.get_committed(index));
+        entries.partition(|entry| entry.position.index.0 <= *commit).into()
     }
 
     /// Replays the next record, whose WAL sequence number is `sequence`.
@@ -153,7 +196,7 @@ impl WalReplay {
         self.has_base |= record.is_base;
         self.fenced_shards = self.fenced_shards | record.fenced_shards.unwrap_or_default();
         if record.node_state.is_some() {
-            self.resets = record.resets.unwrap_or_default();
+            self.resets = record.resets.or(self.resets.as_ref().map(|_| Vec::new()));
         }
         self.node_state = record.node_state.or(self.node_state.take());
         self.manifest = record.manifest.or(self.manifest.take());

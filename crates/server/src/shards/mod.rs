@@ -28,6 +28,7 @@ mod settings;
 mod shard;
 mod shard_builder;
 mod shard_set;
+mod stopped_shard;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -70,6 +71,7 @@ use self::settings::convert_mib_to_bytes;
 pub use self::settings::{ArchiveSettings, StorageSettings};
 pub use self::shard_builder::{ShardBuildError, ShardBuilder};
 use self::shard_set::ShardSet;
+pub(crate) use self::stopped_shard::StoppedShards;
 use self::transfer::SnapshotRequest;
 pub(crate) use self::transfer::{ConnectFuture, PeerConnector, Recipient, TransferStream};
 use crate::host_share::HostShare;
@@ -144,6 +146,11 @@ pub enum ShardError {
         "no voter confirms the learner's data of shard {0}; if three are up, empty data_directory to copy theirs"
     )]
     UnverifiedCheckpoint(ShardId),
+    /// The store may hold writes that `cluster recover` has not seen.
+    #[error(
+        "shard {0} differs from this host's survey; repeat `cluster recover` with new surveys, or empty data_directory to discard it"
+    )]
+    ChangedSinceSurvey(ShardId),
     /// A read of a shard's log failed, although the log may be intact.
     #[error("cannot read the log of shard {shard}: {reason}")]
     UnreadableLog {

@@ -147,7 +147,7 @@ fn restore_checkpoint(
 }
 
 impl Shard {
-    fn open(
+    pub(super) fn open(
         id: ShardId,
         node: &ShardsConfig,
         archive: &Archive,
@@ -196,6 +196,24 @@ impl Shard {
             retired_versions: Mutex::default(),
             unsaved_bytes: AtomicU64::new(0),
         })
+    }
+
+    /// Replaces the store by an empty one. The leaves stay on the disk until a snapshot has reused them.
+    pub(super) fn discard_store(
+        self,
+        node: &ShardsConfig,
+        archive: &Archive,
+        cache: &Arc<PageCache>,
+    ) -> Result<(), ShardError> {
+        let location = ShardLocation {
+            cluster_id: node.manifest.cluster_id,
+            directory: &get_shard_directory(node.data_directory, self.id),
+            archive: archive.join_shard(self.id.0),
+            cache,
+        };
+        let empty = StateMachine::new(self.config.clone());
+        drop(self);
+        CheckpointStore::create(&location, empty.version()).map(drop)
     }
 
     /// Returns the newest applied version.
@@ -286,7 +304,7 @@ impl Shard {
         Ok((self.log.size() == machine.version().head.size).then_some(machine))
     }
 
-    fn apply_entry(
+    pub(super) fn apply_entry(
         &self,
         machine: &mut StateMachine,
         entry: &CommittedEntry,

@@ -71,6 +71,13 @@ impl Application {
         }
     }
 
+    /// Like [`Self::restore_backup`], with the operator's manifest. A real client finds that at the old
+    /// members' addresses.
+    pub(crate) fn restore_with_manifest(&mut self, environment: &mut Environment) {
+        self.restore_backup(environment);
+        self.backup = SavedHeads::new(environment.manifest.clone(), self.backup.heads().to_vec());
+    }
+
     pub(crate) fn hold_requests(&mut self, environment: &mut Environment, shards: ShardMask) {
         self.held_shards = shards;
         for process in &mut self.processes {

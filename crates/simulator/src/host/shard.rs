@@ -59,6 +59,10 @@ impl ShardRuntime {
         }
     }
 
+    pub(super) fn into_parts(self) -> (StateMachine, MemoryLog) {
+        (self.state_machine, self.log)
+    }
+
     pub(super) fn get_version(&self) -> Arc<ShardVersion> {
         Arc::clone(self.state_machine.version())
     }

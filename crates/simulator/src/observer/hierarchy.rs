@@ -37,9 +37,8 @@ impl ShardHistory {
             _ => None,
         });
         let has_version_5 = |leaf: &TrueLeaf| leaf.format_version >= FormatVersion::V5;
-        let resets = (1..).zip(&self.leaves).filter(|(_, it)| it.is_reset && has_version_5(it));
         let first = self.leaves.first().filter(|leaf| has_version_5(leaf)).map(|_| 0);
-        begins.chain(resets.map(|(size, _)| size)).chain(first).max()
+        begins.chain(first).max()
     }
 
     fn has_reverse_record(&self, edge: &Edge) -> bool {

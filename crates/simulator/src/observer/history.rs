@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use freshledger_protocol::{
-    CredentialId, FormatVersion, Head, Leaf, LeafContent, NodeId, ObjectKey, ObjectStatus, Outcome,
-    Rejection, Write, WriteBody,
+    FormatVersion, Head, Leaf, LeafContent, NodeId, ObjectKey, ObjectStatus, Outcome, Rejection,
+    Write, WriteBody,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{CommittedEntry, RaftIndex, ShardVersion};
@@ -120,8 +120,6 @@ impl ShardHistory {
         raft_index: RaftIndex,
         window: u64,
     ) -> Result<(), Violation> {
-        let is_reset =
-            matches!(leaf.content, LeafContent::Write { credential: CredentialId::RECOVERY, .. });
         let logged = match leaf.content {
             LeafContent::Write { ref write, outcome, .. } => {
                 check_property!(
@@ -141,7 +139,6 @@ impl ShardHistory {
         };
         self.leaves.push(TrueLeaf {
             logged,
-            is_reset,
             format_version: leaf.format_version,
             timestamp_ms: leaf.timestamp_ms,
             raft_index,

@@ -1,73 +1,90 @@
-//! What an operator's vouchers may discard, and the reset that must follow.
+//! What a recovery may discard, and the leaves that must follow it.
 
-use freshledger_protocol::{Head, NodeId, ShardId, ShardMask};
+use std::time::Duration;
+
+use freshledger_protocol::{Head, IndexWrite, Leaf, LeafContent, NodeId, WriteBody};
 use freshledger_replica::RaftIndex;
 
 use super::history::ShardHistory;
 use super::{Observer, Timestamp};
-use crate::Violation;
+use crate::host::ReplayedShard;
+use crate::recoveries::REVOKED_CREDENTIAL;
 use crate::violation::check_property;
+use crate::{Counter, Violation};
 
-/// The last loss of three disks of a shard.
+/// The last recovery of a shard.
 pub(super) struct Loss {
     time: Timestamp,
-    /// The index of the first reset that was logged afterward.
-    reset_index: Option<u64>,
+    /// The size of the log once it has invalidated its index or its filter afterward.
+    invalidated_size: Option<u64>,
+    /// The size of the log once it has revoked [`REVOKED_CREDENTIAL`] afterward.
+    revoked_size: Option<u64>,
 }
 
 impl ShardHistory {
-    /// Notes that the next leaf is a reset.
-    pub(super) fn record_reset(&mut self) {
-        let index = self.size();
-        self.loss.iter_mut().for_each(|loss| _ = loss.reset_index.get_or_insert(index));
+    /// Notes that `leaf`, which no client has written, is the next one.
+    pub(super) fn record_generation_write(&mut self, leaf: &Leaf) {
+        let size = Some(self.size() + 1);
+        let (Some(loss), LeafContent::Write { write, .. }) = (&mut self.loss, &leaf.content) else {
+            return;
+        };
+        match &write.body {
+            WriteBody::RevokeCredential { credential: REVOKED_CREDENTIAL, .. } => {
+                loss.revoked_size = size
+            }
+            WriteBody::Index(write) if !matches!(**write, IndexWrite::Begin { .. }) => {}
+            _ => loss.invalidated_size = size,
+        }
     }
 
-    /// Checks that `head` includes a reset if its nonce was sent after a loss.
-    pub(super) fn check_reset(&self, sent_at: Timestamp, head: &Head) -> Result<(), Violation> {
-        let loss = self.loss.as_ref().filter(|loss| loss.time < sent_at);
+    /// Checks that `head` includes those leaves if its nonce was sent after a recovery.
+    pub(super) fn check_recovery(&self, sent_at: Timestamp, head: &Head) -> Result<(), Violation> {
+        let Some(loss) = self.loss.as_ref().filter(|loss| loss.time < sent_at) else {
+            return Ok(());
+        };
+        let is_included = |size: Option<u64>| size.is_some_and(|size| size <= head.size);
         check_property!(
             Durability,
-            loss.is_none_or(|loss| loss.reset_index.is_some_and(|index| index < head.size)),
-            "{head:?} was certified after the loss of three disks, and lacks a reset"
+            is_included(loss.invalidated_size),
+            "{head:?} was certified after a recovery, and may have a complete index or filter"
+        );
+        check_property!(
+            Revocation,
+            is_included(loss.revoked_size),
+            "{head:?} was certified after a recovery, and accepts a revoked credential"
         );
         Ok(())
+    }
+
+    /// Returns the highest index up to which `disk` holds the entries that any replica has committed.
+    fn find_held_index(&self, disk: &ReplayedShard) -> RaftIndex {
+        let entries = disk.entries.iter().map(|(entry, _)| entry);
+        let held = entries.take_while(|it| self.entries.get(&it.position.index) == Some(it));
+        held.last().map_or(disk.checkpoint_position, |entry| entry.position).index
     }
 }
 
 impl Observer {
-    /// Returns the highest index of `shard` that any replica has applied.
-    pub(crate) fn get_applied_index(&self, shard: ShardId) -> RaftIndex {
-        self.shards[shard.index()].entry_heads.keys().next_back().copied().unwrap_or_default()
-    }
-
-    pub(crate) fn require_resets(&mut self, shards: ShardMask) {
-        let time = self.take_timestamp();
-        for shard in shards.iter() {
-            self.shards[shard.index()].loss = Some(Loss { time, reset_index: None });
-        }
-    }
-
-    /// Stops comparing what `source_nodes` commit for `shard`, and the terms in which they lead it.
-    pub(crate) fn ignore_source(&mut self, shard: ShardId, source_nodes: Vec<NodeId>) {
-        self.ignored_leaders.extend(source_nodes.iter().map(|node| (shard, *node)));
-        self.shards[shard.index()].ignored_nodes = source_nodes;
-    }
-
-    /// Forgets the entries of `shard` after its last leaf, and their elections.
-    pub(crate) fn discard_empty_entries(&mut self, shard: ShardId) {
-        let last_leaf = self.shards[shard.index()].leaves.last();
-        let index = last_leaf.map(|leaf| leaf.raft_index).unwrap_or_default();
-        self.discard_entries_after(shard, index, Vec::new());
-    }
-
-    /// Forgets the entries of `shard` after `index`, and their elections. No call may be in progress.
-    pub(crate) fn discard_entries_after(
+    /// Makes the log of `source` the shard's history. It must hold every committed entry of `surviving`.
+    /// What `former_nodes` apply from now on is ignored. No call may be in progress.
+    pub(crate) fn record_recovery(
         &mut self,
-        shard: ShardId,
-        index: RaftIndex,
+        (node, source): (NodeId, &ReplayedShard),
+        surviving: &[&ReplayedShard],
         former_nodes: Vec<NodeId>,
-    ) {
+        now: Duration,
+    ) -> Result<(), Violation> {
+        let (shard, time) = (source.survey.head.shard, self.take_timestamp());
         let history = &mut self.shards[shard.index()];
+        let index = history.find_held_index(source);
+        check_property!(
+            Durability,
+            surviving.iter().all(|disk| history.find_held_index(disk) <= index),
+            "shard {shard} continues after index {index}, although a disk holds a later committed entry"
+        );
+        let is_lossy =
+            history.leaves.iter().any(|it| it.raft_index > index && it.accepted_at < time);
+        self.statistics.add_count(Counter::LostWrites, is_lossy.into());
         history.ignored_nodes = former_nodes;
         history.entries.retain(|entry_index, _| *entry_index <= index);
         history.entry_heads.retain(|entry_index, _| *entry_index <= index);
@@ -75,7 +92,13 @@ impl Observer {
         let size = history.size();
         history.heads.retain(|head_size, _| *head_size <= size);
         history.positions.truncate_sizes(size);
-        let term = history.entries.get(&index).map_or(0, |entry| entry.position.term);
-        self.leaders.retain(|key, _| key.0 != shard || key.1 <= term);
+        history.loss = Some(Loss { time, invalidated_size: None, revoked_size: None });
+        self.leaders.retain(|key, _| key.0 != shard);
+        for (entry, applied) in &source.entries {
+            let leaves = &source.log.leaves()[..applied.version.head.size as usize];
+            self.record_commit(node, shard, entry)?;
+            self.record_apply(node, applied, leaves, now)?;
+        }
+        Ok(())
     }
 }

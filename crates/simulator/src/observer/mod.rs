@@ -32,8 +32,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
-    Certificate, CredentialId, EntryPosition, FormatVersion, Head, Leaf, LeafContent, NodeId,
-    Nonce, ObjectKey, Outcome, Read, Rejection, ShardId, decode,
+    Certificate, EntryPosition, FormatVersion, Head, Leaf, LeafContent, NodeId, Nonce, ObjectKey,
+    Outcome, Read, Rejection, ShardId, decode,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
@@ -50,6 +50,7 @@ use self::true_leaf::LoggedWrite;
 pub(crate) use self::wall_clocks::CheckTimes;
 use self::wall_clocks::WallClocks;
 use self::writes::Writes;
+use crate::deployment::CREDENTIAL;
 use crate::violation::{build_violation, check_property};
 use crate::{Config, Counter, Statistics, Violation};
 
@@ -70,7 +71,6 @@ pub(crate) struct Observer {
     now: Timestamp,
     shards: Vec<ShardHistory>,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
-    ignored_leaders: Vec<(ShardId, NodeId)>,
     /// When a client sent each nonce.
     nonce_times: BTreeMap<[u8; 32], Timestamp>,
     writes: Writes,
@@ -91,7 +91,6 @@ impl Observer {
             now: Timestamp(0),
             shards: (0..config.shard_count).map(|_| ShardHistory::default()).collect(),
             leaders: BTreeMap::new(),
-            ignored_leaders: Vec::new(),
             nonce_times: BTreeMap::new(),
             writes: Writes::default(),
             conditions: CallConditions::default(),
@@ -140,9 +139,6 @@ impl Observer {
         term: u64,
     ) -> Result<(), Violation> {
         self.statistics.add_count(Counter::Election, 1);
-        if self.ignored_leaders.contains(&(shard, node)) {
-            return Ok(());
-        }
         let previous = self.leaders.insert((shard, term), node);
         check_property!(
             Agreement,
@@ -182,13 +178,12 @@ impl Observer {
             self.check_leaf_version(&leaf)?;
             self.deadlines.record_leaf(now, &leaf);
             self.decisions.record_leaf(&leaf)?;
-            // No client has issued a reset.
-            let is_reset = matches!(
+            let is_from_generation = matches!(
                 leaf.content,
-                LeafContent::Write { credential: CredentialId::RECOVERY, .. }
+                LeafContent::Write { credential, .. } if credential != CREDENTIAL.id
             );
-            if is_reset {
-                self.shards[shard.index()].record_reset();
+            if is_from_generation {
+                self.shards[shard.index()].record_generation_write(&leaf);
                 logged_count += 1;
             } else if let LeafContent::Write { write, outcome, .. } = &leaf.content {
                 self.writes.record_leaf(write, *outcome)?;
@@ -210,7 +205,7 @@ impl Observer {
                 version.position.index,
                 self.window,
             )?;
-            if !is_reset {
+            if !is_from_generation {
                 self.check_conditions(shard, &leaf)?;
                 self.check_hierarchy(shard)?;
             }
@@ -232,7 +227,7 @@ impl Observer {
             history.heads.get(&size).map_or(size == 0, |expected| expected.head == *head),
             "{head:?} is not in the true history"
         );
-        history.check_reset(sent_at, head)?;
+        history.check_recovery(sent_at, head)?;
         self.check_freshness(sent_at, shard, size)
     }
 

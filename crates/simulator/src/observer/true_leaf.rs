@@ -16,7 +16,6 @@ pub(super) struct LoggedWrite {
 pub(super) struct TrueLeaf {
     /// `None` for the leaves of a membership change.
     pub(super) logged: Option<LoggedWrite>,
-    pub(super) is_reset: bool,
     pub(super) format_version: FormatVersion,
     pub(super) timestamp_ms: u64,
     pub(super) raft_index: RaftIndex,

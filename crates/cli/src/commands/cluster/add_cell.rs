@@ -66,8 +66,9 @@ pub(super) fn add_cell(arguments: AddCellArguments) -> anyhow::Result<Report> {
         (start_result.and_then(|()| cluster.hand_over_shards(timeout)))
             .and_then(|()| cluster.finish_move(timeout))
             .context(
-                "the move is unfinished; repeat the command to resume it (if a cell that owns \
-                 shards is lost for good, `cluster restore` ends the move)",
+                "the move is unfinished; repeat the command to resume it (after three lost disks, \
+                 run `cluster recover`; if a cell that owns shards is lost for good, `cluster \
+                 restore` ends the move)",
             )?;
     }
     cluster.require_added_cell(index, &cell)?;
@@ -130,6 +131,6 @@ fn cancel_move(cluster: &ClusterDirectory, timeout: Duration) -> anyhow::Result<
     Ok(Report::new(text, json!({ "discarded": nodes })))
 }
 
-fn join_values(values: impl IntoIterator<Item: ToString>) -> String {
+pub(super) fn join_values(values: impl IntoIterator<Item: ToString>) -> String {
     Vec::from_iter(values.into_iter().map(|value| value.to_string())).join(", ")
 }

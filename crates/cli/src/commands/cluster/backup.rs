@@ -36,7 +36,7 @@ const CHOICE_REQUEST: &str = "the newest backup is partial, so its shards are fr
     restore it: until you repeat the lost narrowings of the older shards, it may allow what the ledger never allowed. Or pass \
     --last-complete to restore the last complete backup, and lose the newer shards' writes since then";
 const CONFLICT_ADVICE: &str = "the cluster does not extend the backup. If you have discarded the backup's history \
-    on purpose, by a restore, a vouched loss or putting the current disks back, keep this location as evidence and back up to a new one";
+    on purpose, by a restore or a recovery, keep this location as evidence and back up to a new one";
 const CONFIRMATION_REQUEST: &str = "Nothing was changed. To test the backup, use --rehearse, never --yes: every client of this \
     cluster accepts the result of --yes. For a real restore, stop every node, empty its data directory, and destroy every copy of its \
     signing.key and tls.pem outside this directory. Then confirm that and the loss with --yes.";
@@ -338,7 +338,7 @@ fn describe_move(
     (format!("{quoted_document} {advice}: {command} --override-deletion -- {ids}"), row)
 }
 
-fn format_time(timestamp_ms: u64) -> String {
+pub(super) fn format_time(timestamp_ms: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(timestamp_ms)).to_string()
 }
 

@@ -4,6 +4,7 @@ mod add_cell;
 mod backup;
 mod certificates;
 mod hosts;
+mod recover;
 mod replace;
 mod restart;
 mod start;
@@ -66,8 +67,17 @@ pub(crate) enum ClusterCommand {
     Backup(backup::BackupArguments),
     /// Return the whole stopped cluster to a backup, on empty disks and with new keys
     Restore(backup::RestoreArguments),
+    /// Give a stopped cell that may have lost writes new keys, and continue from its surviving disks;
+    /// repeat the command to resume
+    Recover(recover::RecoverArguments),
     /// Stop the nodes and keep the data
-    Down(DirectoryArgument),
+    Down {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// Stop only the members, learners and spares of this cell
+        #[arg(long, value_name = "N")]
+        cell: Option<usize>,
+    },
 }
 
 pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Report> {
@@ -98,9 +108,11 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
         }
         ClusterCommand::Backup(arguments) => backup::run_backup(&arguments),
         ClusterCommand::Restore(arguments) => backup::run_restore(&arguments),
-        ClusterCommand::Down(directory) => {
+        ClusterCommand::Recover(arguments) => recover::run_recover(&arguments),
+        ClusterCommand::Down { directory, cell } => {
+            let cluster = ClusterDirectory::open_to_stop(&directory.path)?;
             let stopped_count =
-                ClusterDirectory::open_to_stop(&directory.path)?.stop_all_nodes()?;
+                cell.map_or_else(|| cluster.stop_all_nodes(), |index| cluster.stop_cell(index))?;
             let text = format!("Nodes stopped: {stopped_count}. The data is kept.");
             Ok(Report::new(text, json!({ "stopped_count": stopped_count })))
         }

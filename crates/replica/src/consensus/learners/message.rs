@@ -61,7 +61,7 @@ pub(in crate::consensus) enum LearnerMessage {
         unactivated_shards: ShardMask,
     },
     SourceReport(SourceReport),
-    /// A source member's signature of the statement for the new cell's first epoch, after the move.
+    /// Release 0.3.0 sends it beside [`Self::SealStatementWithRoot`]. It does not count.
     SealStatement(ShardId, Signature),
     /// The applied index and the log root of each active replica of a voter. It has a frame of its own.
     LogRoots(BTreeMap<ShardId, (u64, RootPrefix)>),
@@ -69,10 +69,9 @@ pub(in crate::consensus) enum LearnerMessage {
     LogRootRequest,
     /// From a fenced voter to a learner, with each report. It has a frame of its own too.
     FencedShards(ShardMask),
-    /// That signature during the move. It has a frame of its own too.
-    SealStatementAfterLoss(ShardId, Signature, RecoveredSeal),
-    /// Between the members of a new cell: the log roots of the seals that the sender accepts from a source
-    /// which has lost three disks. It has a frame of its own too.
+    /// A source member's signature of the statement for the new cell's first epoch. It has a frame of its own too.
+    SealStatementWithRoot(ShardId, Signature, Seal),
+    /// Only release 0.3.0 sends it, after a source has lost three disks. It is ignored.
     AcceptedSeals(BTreeMap<ShardId, RootPrefix>),
     /// Like [`Self::Forward`], with the credential that the write names (R9).
     SignedForward(ShardId, Vec<u8>, freshledger_protocol::SignedCredential),
@@ -95,13 +94,13 @@ pub(in crate::consensus) enum LearnerMessage {
     RetirementConfirmation,
 }
 
-/// What the new cell needs because its copy may come from a lost or diverged log.
+/// What the new cell needs because its copy may come from a diverged log.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(in crate::consensus) struct RecoveredSeal {
+pub(in crate::consensus) struct Seal {
     pub(in crate::consensus) index: u64,
     /// The log root after the seal.
     pub(in crate::consensus) log_root: RootPrefix,
-    /// The resets that the log lacks. The new cell appends them with its activation.
+    /// Empty, except from a source of release 0.3.0 that has lost writes. Such a statement does not count.
     pub(in crate::consensus) resets: Vec<RecoveryReset>,
 }
 
@@ -224,8 +223,7 @@ impl LearnerOutbox {
                     LearnerMessage::LogRoots(_)
                         | LearnerMessage::LogRootRequest
                         | LearnerMessage::FencedShards(_)
-                        | LearnerMessage::SealStatementAfterLoss(..)
-                        | LearnerMessage::AcceptedSeals(_)
+                        | LearnerMessage::SealStatementWithRoot(..)
                 )
             });
             let frames = roots.map(|message| encode(&(FRAME_PREFIX, version, vec![message])));

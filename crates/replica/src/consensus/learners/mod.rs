@@ -21,7 +21,7 @@ pub(crate) use self::follower::Follower;
 pub(super) use self::history_check::{HistoryCheck, RootPrefix, truncate_root};
 pub use self::message::is_learner_frame;
 pub(super) use self::message::{
-    Cursor, LearnerMessage, RecoveredSeal, SourceReport, Subscription, decode_frame,
+    Cursor, LearnerMessage, Seal, SourceReport, Subscription, decode_frame,
 };
 pub use self::roster::FollowerHost;
 pub use self::spare_pool::ReadySpare;

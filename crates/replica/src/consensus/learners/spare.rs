@@ -203,7 +203,7 @@ impl Follower {
             checkpoints,
             mark: None,
             // The operator vouched for a spare's disk, which says nothing about a vote.
-            voucher: None,
+            is_vouched: false,
             ..template.clone()
         }
     }

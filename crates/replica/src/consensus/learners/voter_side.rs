@@ -194,12 +194,7 @@ impl Consensus {
                 {
                     self.context.learners.send_manifest(from, &self.context.manifest);
                 }
-                LearnerMessage::MovePing { unactivated_shards, .. } => {
-                    self.repeat_statements(from, unactivated_shards);
-                }
-                LearnerMessage::SealStatement(shard, signature) => {
-                    self.handle_repeated_statement(from, shard, signature);
-                }
+                LearnerMessage::MovePing { .. } | LearnerMessage::AcceptedSeals(_) => {}
                 // A host that is a member anywhere is no empty spare.
                 LearnerMessage::Claim(..) => outbox.send(from, LearnerMessage::ClaimRefusal),
                 LearnerMessage::ClaimRefusal => spares.finish_claim(from),

@@ -11,13 +11,12 @@ use super::state::UnconfirmedStatement;
 use crate::BrokenVariant;
 use crate::consensus::configuration::Configuration;
 use crate::consensus::learners::{LearnerMessage, RootPrefix, Subscription, truncate_root};
-use crate::consensus::log::LogEntry;
 use crate::consensus::replica::Replica;
 use crate::consensus::tuning::HEARTBEAT_TICKS;
 use crate::consensus::{Consensus, FrameError, MembershipError};
 
 /// A source member counts as silent after this many ticks without a report.
-pub(super) const SILENCE_TICKS: u64 = 3 * HEARTBEAT_TICKS;
+const SILENCE_TICKS: u64 = 3 * HEARTBEAT_TICKS;
 
 impl Consensus {
     /// Runs once in each heartbeat interval.
@@ -27,8 +26,6 @@ impl Consensus {
             self.ping_source(index);
             self.send_subscriptions(index);
         }
-        self.announce_accepted_seals();
-        self.request_lost_statements();
     }
 
     pub(in crate::consensus) fn ping_source(&mut self, index: usize) {
@@ -45,9 +42,6 @@ impl Consensus {
     }
 
     fn assess_progress(&mut self, index: usize) {
-        let shards = self.context.moves.incoming[index].shards.keys().copied();
-        let copied_shards: ShardMask =
-            shards.filter(|shard| self.context.can_copy_shard(*shard)).collect();
         let (incoming, tick) = (&mut self.context.moves.incoming[index], self.context.tick);
         let expiry = self.context.now.monotonic + self.context.tuning.election_timeout;
         incoming.reports.retain(|_, (_, report_tick)| tick < *report_tick + SILENCE_TICKS);
@@ -63,9 +57,7 @@ impl Consensus {
                 }
                 report_count += usize::from(has_equal_root == Some(true));
             }
-            if copied_shards.contains(*shard) {
-                replica.commit_copied_entries(commit_index);
-            }
+            replica.commit_copied_entries(commit_index);
             let cursor = replica.get_cursor();
             if report_count >= QUORUM {
                 progress.recency.record_size(commit_index, expiry, cursor.applied_index);
@@ -75,10 +67,7 @@ impl Consensus {
             has_failed |= starved_index.is_some() && starved_index == progress.starved_index;
             progress.starved_index = starved_index;
         }
-        // Another sender would repeat the deferred entries, and delay the reports that they await.
-        let awaits_reports =
-            copied_shards.is_empty() && incoming.shards.values().any(|it| !it.deferred.is_empty());
-        if has_failed && !awaits_reports {
+        if has_failed {
             incoming.replace_sender();
         }
     }
@@ -118,29 +107,20 @@ impl Consensus {
                     report.unix_ms,
                     context.now,
                 );
-                for (shard, progress) in &mut incoming.shards {
-                    if report.commit_indexes.contains_key(shard) {
-                        progress.deferred.record_report(from, report.requested_at, context.now);
-                    }
-                }
                 incoming.reports.insert(from, (report, context.tick));
                 context.update_clock();
-                shards.iter().for_each(|shard| self.append_deferred_entries(index, shard));
             }
             LearnerMessage::Entries { stream_id, shard, previous_index, entries }
                 if shards.contains(shard) =>
             {
-                let has_gap = !self.receive_entries(index, shard, previous_index, entries);
-                let incoming = &mut self.context.moves.incoming[index];
+                let has_gap =
+                    !self.replicas.get_mut(shard).append_committed(previous_index, entries);
                 if has_gap && incoming.stream_id.take_if(|own_id| *own_id == stream_id).is_some() {
                     self.send_subscriptions(index);
                 }
             }
             LearnerMessage::Compacted { shard, base_index, .. } if shards.contains(shard) => {
-                // The sender repeats this message with each heartbeat.
-                if context.can_copy_shard(shard) {
-                    self.replicas.get_mut(shard).handle_compacted_source(base_index);
-                }
+                self.replicas.get_mut(shard).handle_compacted_source(base_index);
             }
             LearnerMessage::LogRoots(roots) => {
                 for (shard, (root_index, root)) in roots {
@@ -151,9 +131,8 @@ impl Consensus {
                     }
                 }
             }
-            // Release 0.3.0 sends it beside the next message. Without a log root, it does not count.
             LearnerMessage::SealStatement(..) => {}
-            LearnerMessage::SealStatementAfterLoss(shard, signature, seal)
+            LearnerMessage::SealStatementWithRoot(shard, signature, seal)
                 if shards.contains(shard) =>
             {
                 let statement = UnconfirmedStatement { public_key, signature, seal };
@@ -164,25 +143,6 @@ impl Consensus {
         Ok(())
     }
 
-    /// Appends or defers the `entries` of the source with `index`. Returns `false` if earlier ones are missing.
-    fn receive_entries(
-        &mut self,
-        index: usize,
-        shard: ShardId,
-        previous_index: u64,
-        entries: Vec<LogEntry>,
-    ) -> bool {
-        self.append_deferred_entries(index, shard);
-        let (replica, context) = (self.replicas.get_mut(shard), &mut self.context);
-        if context.can_copy_shard(shard) {
-            return replica.append_committed(previous_index, entries);
-        }
-        let logged_index = replica.get_cursor().last_index;
-        context.moves.incoming[index].shards.get_mut(&shard).is_some_and(|progress| {
-            progress.deferred.push_entries(logged_index, previous_index, entries, context.now)
-        })
-    }
-
     /// Takes the `statement` of the member `from` of the source with `index`.
     fn handle_seal_statement(
         &mut self,
@@ -191,15 +151,8 @@ impl Consensus {
         statement: UnconfirmedStatement,
     ) {
         let (replica, cell, seal) = (self.replicas.get(shard), &self.context.cell, &statement.seal);
-        let is_after_loss = !seal.resets.is_empty();
-        // An active cell keeps its log, even if its source has lost that seal and made another.
-        if replica.configuration() >= Configuration::from_cell(cell)
-            || is_after_loss && replica.has_logged_activation(cell)
-        {
+        if replica.configuration() >= Configuration::from_cell(cell) || !seal.resets.is_empty() {
             return;
-        }
-        if is_after_loss {
-            self.accept_seal(shard, seal.log_root);
         }
         self.compare_source_root((index, from), shard, seal.index, seal.log_root);
         self.context.moves.unconfirmed.entry(shard).or_default().insert(from, statement);
@@ -215,12 +168,7 @@ impl Consensus {
         root: RootPrefix,
     ) {
         let (replica, context) = (self.replicas.get_mut(shard), &self.context);
-        // A second seal must not contradict the first, which the replica may get from its leader.
-        let is_uncopied =
-            replica.is_arriving(&context.cell) && replica.get_copied_index() < root_index;
-        if !is_uncopied || context.can_copy_shard(shard) {
-            replica.compare_log_root(&context.moves.incoming[index].source, from, root_index, root);
-        }
+        replica.compare_log_root(&context.moves.incoming[index].source, from, root_index, root);
     }
 
     /// Records the statements of `shard` that name the log root which its replica has applied.
@@ -232,7 +180,6 @@ impl Consensus {
             let UnconfirmedStatement { public_key, signature, seal } = &statement;
             // No leaf lies between the seal and the activation.
             if truncate_root(&log_root) == seal.log_root {
-                self.context.moves.resets.entry(shard).or_default().extend(&seal.resets);
                 self.record_seal_statement((signer, *public_key), shard, *signature);
             } else if applied_index < seal.index {
                 self.context.moves.unconfirmed.entry(shard).or_default().insert(signer, statement);
@@ -240,7 +187,7 @@ impl Consensus {
         }
     }
 
-    pub(super) fn record_seal_statement(
+    fn record_seal_statement(
         &mut self,
         (signer, public_key): (NodeId, PublicKey),
         shard: ShardId,

@@ -5,14 +5,10 @@
 //! destination's first epoch. It neither applies nor passes on any later entry. A destination
 //! replica campaigns only once it has applied the seal, so each of its leaders has all of the
 //! source's entries, and a higher term. It signs only after the activation, which holds the
-//! statements of three source members with the same log root. [`lost_activation`] covers the loss of both,
-//! and [`second_seal`] a source that loses its seal.
+//! statements of three source members with the same log root.
 
 mod copying_phase;
-mod deferred_entries;
 mod destination;
-mod lost_activation;
-mod second_seal;
 mod source;
 mod state;
 
@@ -54,7 +50,7 @@ impl Consensus {
     }
 
     /// A source that loses three disks may be left with no member that knows of the move. It then
-    /// waits for an operator, and learns the manifest meanwhile.
+    /// waits for a recovery, and learns the manifest meanwhile.
     pub(super) fn offer_manifest_to_sources(&mut self) {
         let moves = &self.context.moves;
         for &member in moves.source_members.iter().filter(|it| !moves.is_partner(**it)) {

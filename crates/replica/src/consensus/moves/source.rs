@@ -1,11 +1,10 @@
 //! What a member of a source cell does for the destination: reports, entries and statements.
 
 use freshledger_protocol::{NodeId, ShardId, ShardMask};
-use freshledger_wire::DiscardedHistory;
 
 use crate::BrokenVariant;
 use crate::consensus::clock::ClockReading;
-use crate::consensus::learners::{LearnerMessage, RecoveredSeal, SourceReport, truncate_root};
+use crate::consensus::learners::{LearnerMessage, Seal, SourceReport, truncate_root};
 use crate::consensus::{Consensus, FrameError};
 
 impl Consensus {
@@ -33,11 +32,8 @@ impl Consensus {
     }
 
     fn send_source_report(&mut self, to: NodeId, shards: ShardMask, requested_at: ClockReading) {
-        // Until its reset, the shard sends no roots, so the destination must not accept the handover.
         // Before log recovery, the node may have lost the manifest of the handover.
-        let is_reported = |shard: &ShardId| {
-            !self.awaits_reset(*shard) && self.replicas.get(*shard).can_serve_log()
-        };
+        let is_reported = |shard: &ShardId| self.replicas.get(*shard).can_serve_log();
         let shards: ShardMask = shards.iter().filter(is_reported).collect();
         let roots = self.build_shard_roots(shards);
         let (context, shards) = (&mut self.context, shards.iter());
@@ -62,31 +58,26 @@ impl Consensus {
     /// States that this node has applied the seal of `shard`, if it has.
     ///
     /// Before log recovery, an earlier process of the node may still sign. A fenced shard must not resume
-    /// in another cell, nor one whose disks were put back and not yet compared with the fence's head.
-    /// A reset after a vouched loss needs no comparison, so the statement passes it on.
+    /// in another cell.
     fn send_statement(&mut self, shard: ShardId, receivers: &[NodeId]) {
         let is_fenced = self.get_fenced_shards().contains(shard)
             && !BrokenVariant::StatementDespiteFence.is_enabled();
-        let pending = self.resets.list_pending().iter().filter(|it| it.shard == shard);
-        let resets = Vec::from_iter(pending.map(|it| it.reset));
-        let was_fenced = self.awaits_reset(shard)
-            && resets.iter().any(|it| it.discarded != DiscardedHistory::default());
         let (replica, context) = (self.replicas.get(shard), &mut self.context);
         let has_recovered =
             replica.can_serve_log() || BrokenVariant::StatementBeforeRecovery.is_enabled();
-        if !replica.is_sealed(&context.cell) || !has_recovered || is_fenced || was_fenced {
+        if !replica.is_sealed(&context.cell) || !has_recovered || is_fenced {
             return;
         }
         let statement = context.build_epoch_statement(shard, replica.configuration().epoch);
         let own_entry = context.moves.statements.entry(shard).or_default().entry(context.node);
         let signature = *own_entry.or_insert_with(|| context.signing_key.sign(&statement));
         let (index, log_root) = replica.get_applied_root();
-        let seal = RecoveredSeal { index, log_root: truncate_root(&log_root), resets };
+        let seal = Seal { index, log_root: truncate_root(&log_root), resets: Vec::new() };
         let outbox = &mut context.learners.outbox;
         for &receiver in receivers {
             outbox.send(
                 receiver,
-                LearnerMessage::SealStatementAfterLoss(shard, signature, seal.clone()),
+                LearnerMessage::SealStatementWithRoot(shard, signature, seal.clone()),
             );
         }
     }

@@ -1,21 +1,17 @@
 //! What a node knows about the move that is in progress.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{
     Cell, Epoch, Manifest, MovePhase, NodeId, PublicKey, ShardId, ShardMask, ShardMove, Signature,
 };
-use freshledger_wire::{MovePlan, RecoveryReset};
+use freshledger_wire::MovePlan;
 
 use super::copying_phase::CopyingWitnesses;
-use super::deferred_entries::DeferredEntries;
-use super::lost_activation::{CompleteMove, list_complete_moves};
-use super::second_seal::AcceptedSeals;
 use crate::consensus::clock::CellClock;
 use crate::consensus::clock_confirmation::ClockRequestId;
-use crate::consensus::configuration::Configuration;
-use crate::consensus::learners::{RecoveredSeal, SourceReport};
+use crate::consensus::learners::{Seal, SourceReport};
 use crate::consensus::lease::ShardLease;
 use crate::consensus::tuning::Tuning;
 use crate::{BrokenVariant, Time};
@@ -34,25 +30,19 @@ pub(in crate::consensus) struct Moves {
     pub(super) outgoing: Option<(ShardMask, Epoch)>,
     /// On the destination, one for each source.
     pub(super) incoming: Vec<IncomingMove>,
-    pub(super) complete: Vec<CompleteMove>,
-    /// The shards whose loss of writes an operator has accepted, as of the last heartbeat.
-    pub(super) lossy_shards: ShardMask,
     pub(super) is_copying_phase: bool,
     pub(in crate::consensus) witnesses: CopyingWitnesses,
     /// Verified signatures of each shard's statement for the destination's first epoch.
     pub(super) statements: BTreeMap<ShardId, BTreeMap<NodeId, Signature>>,
-    /// The resets that came with those statements.
-    pub(super) resets: BTreeMap<ShardId, BTreeSet<RecoveryReset>>,
     /// The statements whose seal the replica has yet to apply.
     pub(super) unconfirmed: BTreeMap<ShardId, BTreeMap<NodeId, UnconfirmedStatement>>,
-    pub(super) accepted_seals: AcceptedSeals,
 }
 
 /// A source member's statement, which counts only for a log with the root of `seal`.
 pub(super) struct UnconfirmedStatement {
     pub(super) public_key: PublicKey,
     pub(super) signature: Signature,
-    pub(super) seal: RecoveredSeal,
+    pub(super) seal: Seal,
 }
 
 impl Moves {
@@ -72,7 +62,6 @@ impl Moves {
         let takeovers = manifest.moves.iter().filter(|it| it.destination == cell_index);
         let sources = takeovers.filter_map(|it| manifest.find_cell(it.source));
         self.source_members = sources.flat_map(|cell| &cell.members).map(|it| it.id).collect();
-        self.complete = list_complete_moves(manifest, cell_index);
         self.is_copying_phase = matches!(manifest.move_phase, MovePhase::Copying(_));
         self.partners = manifest.list_move_partners(cell_index).map(|member| member.id).collect();
         self.outgoing = (pending.iter().find(|it| it.source == cell_index))
@@ -80,9 +69,7 @@ impl Moves {
         if !self.is_destination_in(manifest) {
             self.incoming.clear();
             self.statements.clear();
-            self.resets.clear();
             self.unconfirmed.clear();
-            self.accepted_seals.clear();
         }
     }
 
@@ -104,32 +91,9 @@ impl Moves {
         self.outgoing.map(|(_, epoch)| epoch)
     }
 
-    /// Returns the move that brought `shard` to this cell, if it is complete and the shard is lossy.
-    pub(super) fn find_lost_arrival(&self, shard: ShardId) -> Option<&CompleteMove> {
-        self.complete.iter().filter(|_| self.lossy_shards.contains(shard)).find(
-            |CompleteMove { shard_move, .. }| {
-                shard_move.destination == self.cell_index && shard_move.shards.contains(shard)
-            },
-        )
-    }
-
-    /// Returns the configuration that the seal of `shard` follows, if its source has deleted that seal.
-    pub(in crate::consensus) fn find_deleted_seal_base(
-        &self,
-        shard: ShardId,
-    ) -> Option<Configuration> {
-        let epoch = self.find_lost_arrival(shard)?.shard_move.source_epoch;
-        Some(Configuration { epoch, is_activated: true })
-    }
-
     /// Lists the statements for the activation of `shard`, in ascending order of node.
     pub(in crate::consensus) fn list_statements(&self, shard: ShardId) -> Vec<(NodeId, Signature)> {
         self.statements.get(&shard).cloned().into_iter().flatten().collect()
-    }
-
-    /// Lists the resets that the source of `shard` could not append before its seal.
-    pub(in crate::consensus) fn list_resets(&self, shard: ShardId) -> Vec<RecoveryReset> {
-        self.resets.get(&shard).into_iter().flatten().copied().collect()
     }
 
     /// Returns the source member that sends the entries of `shard`.
@@ -188,7 +152,6 @@ pub(super) struct CopyProgress {
     pub(super) recency: ShardLease,
     /// Its last index, if it lacked a committed entry at the last heartbeat and had applied all others.
     pub(super) starved_index: Option<u64>,
-    pub(super) deferred: DeferredEntries,
 }
 
 impl IncomingMove {

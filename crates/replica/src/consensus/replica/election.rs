@@ -103,9 +103,7 @@ impl Replica {
         self.has_recovered_log()
             && !self.has_diverged
             && self.epoch.has_voters
-            && (!self.is_arriving(&context.cell)
-                || self.may_replace_seal(context)
-                || BrokenVariant::CampaignBeforeSeal.is_enabled())
+            && (!self.is_arriving(&context.cell) || BrokenVariant::CampaignBeforeSeal.is_enabled())
             && self.raft.promotable()
             && !self.fetch.blocks_apply()
             && !context.is_stopping

@@ -22,7 +22,6 @@ use crate::consensus::configuration::{Configuration, list_voters};
 use crate::consensus::context::Context;
 use crate::consensus::frame::PeerMessage;
 use crate::consensus::log::LogEntry;
-use crate::consensus::resets::encode_reset_command;
 use crate::consensus::tuning::HEARTBEAT_TICKS;
 
 /// The state of one configuration; it is reset when the next one is applied.
@@ -104,13 +103,7 @@ impl Replica {
         if context.is_retired && self.transfer_leadership(context) {
             return;
         }
-        let mut commands = Vec::from_iter(commands.iter().map(encode));
-        let resets = context.moves.list_resets(self.shard());
-        // In the activation's entry, so that no head of this cell lacks them.
-        if is_handover && !resets.is_empty() {
-            commands.push(encode_reset_command(&self.head, context.shard_count, &resets, None));
-        }
-        self.append_commands(context, commands, Some(epoch));
+        self.append_commands(context, commands.iter().map(encode).collect(), Some(epoch));
         self.raft.pending_conf_index = self.raft.raft_log.last_index();
     }
 
@@ -144,7 +137,6 @@ impl Replica {
             Ordering::Less if !self.is_arriving(&context.cell) => {
                 Some(self.configuration.compute_successor().epoch)
             }
-            Ordering::Less if self.may_replace_seal(context) => Some(context.cell.first_epoch()),
             Ordering::Equal if self.is_departing(&context.cell) => context.moves.find_seal_epoch(),
             _ => None,
         }

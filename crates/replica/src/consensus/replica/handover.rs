@@ -1,15 +1,15 @@
 //! A shard's side of a [move](crate::consensus::moves): the log ends at the seal in the source cell,
 //! and is copied up to the seal in the destination.
 
-use freshledger_protocol::{Cell, Command, NodeId, decode};
+use freshledger_protocol::{Cell, NodeId};
 use raft::INVALID_ID;
 
 use super::Replica;
+use crate::BrokenVariant;
 use crate::consensus::configuration::Configuration;
 use crate::consensus::context::Context;
 use crate::consensus::learners::Cursor;
 use crate::consensus::log::{LogEntry, MemoryLog};
-use crate::{BrokenVariant, EntryData};
 
 impl Replica {
     /// Returns whether `cell`, the node's own, has handed the shard over.
@@ -25,29 +25,6 @@ impl Replica {
     /// Returns whether the replica has yet to apply the seal that brought the shard to `cell`.
     pub(crate) fn is_arriving(&self, cell: &Cell) -> bool {
         self.configuration.epoch < cell.first_epoch()
-    }
-
-    /// Returns whether the log holds the seal that brought the shard to `cell`, even if it is uncommitted.
-    pub(crate) fn has_logged_seal(&self, cell: &Cell) -> bool {
-        !self.is_arriving(cell) || self.list_unapplied_epochs().any(|it| it == cell.first_epoch())
-    }
-
-    /// Returns whether the log holds the activation that follows the seal, even if it is uncommitted.
-    pub(crate) fn has_logged_activation(&self, cell: &Cell) -> bool {
-        let activated = Configuration { epoch: cell.first_epoch(), is_activated: true };
-        // The entries of the seal and of the activation name the same epoch.
-        let entry_count = self.list_unapplied_epochs().filter(|it| *it == activated.epoch).count();
-        self.configuration >= activated || entry_count > usize::from(self.is_arriving(cell))
-    }
-
-    /// Returns the last index whose entry may have come from the source, and not from a leader of this cell.
-    pub(crate) fn get_copied_index(&self) -> u64 {
-        self.copied_index
-    }
-
-    /// Returns whether the replica lacks only the seal, and no source can send that any longer.
-    pub(super) fn may_replace_seal(&self, context: &Context) -> bool {
-        context.moves.find_deleted_seal_base(self.shard()) == Some(self.configuration)
     }
 
     /// Returns whether the copy may hold entries that its source has lost. That includes a copy whose
@@ -71,29 +48,6 @@ impl Replica {
     /// Raft compares only indexes and terms, so the copy must not follow a leader.
     pub(super) fn is_disputed_copy(&self, context: &Context) -> bool {
         self.is_unactivated_copy(context) && self.history.is_disputed()
-    }
-
-    /// Removes an activation with resets, and all that follows, from a leader's `entries`, until a statement with
-    /// resets has confirmed this copy's seal. The copy may hold lost entries with the leader's indexes and terms.
-    pub(super) fn remove_unconfirmed_activation(
-        &self,
-        context: &Context,
-        entries: &mut Vec<LogEntry>,
-    ) {
-        let is_write = |command: &Vec<u8>| matches!(decode(command), Ok(Command::Write(..)));
-        let has_resets = |entry: &LogEntry| {
-            entry.epoch == Some(context.cell.first_epoch())
-                && decode::<EntryData>(&entry.data)
-                    .is_ok_and(|data| data.commands.iter().any(is_write))
-        };
-        if self.is_unactivated_copy(context)
-            && self.copied_index > 0
-            && let Some(offset) = entries.iter().position(has_resets)
-            && !self.has_logged_activation(&context.cell)
-            && context.moves.list_resets(self.shard()).is_empty()
-        {
-            entries.truncate(offset);
-        }
     }
 
     /// Returns whether a learner or a new cell may copy the log. One from a discarded history may never
@@ -139,7 +93,6 @@ impl Replica {
                 self.raft.raft_log.append(&[entry.into_raft(index)]);
             }
             self.raft.raft_log.commit_to(index);
-            self.copied_index = self.copied_index.max(index);
         }
         true
     }

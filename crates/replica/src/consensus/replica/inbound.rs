@@ -32,9 +32,6 @@ impl Replica {
                 }
                 self.replicated_index = *replicated_index;
             }
-            RaftBody::Append { entries, .. } => {
-                self.remove_unconfirmed_activation(context, entries)
-            }
             RaftBody::VoteRequest { is_pre_vote: true, last, .. } => {
                 self.resolve_pre_vote_conflict(context, from, term, *last);
             }

@@ -59,8 +59,6 @@ pub(super) struct Replica {
     history: HistoryCheck,
     /// Whether three members have had another log root at one of its indexes.
     has_diverged: bool,
-    /// The last index from before this process, from a snapshot, or from the source of a move.
-    copied_index: u64,
     configuration: Configuration,
     epoch: EpochProgress,
     /// Whether the commit index must be written even without new entries.
@@ -130,7 +128,6 @@ impl Replica {
             roster: Arc::clone(&checkpoint.roster),
             history: HistoryCheck::new(applied.index.0, truncate_root(&checkpoint.head.log_root)),
             has_diverged: false,
-            copied_index: last.index.0,
             configuration: Configuration::from_version(checkpoint),
             epoch: EpochProgress::default(),
             is_commit_dirty: false,
@@ -187,14 +184,6 @@ impl Replica {
     /// Returns the commit position.
     pub(super) fn applied_size(&self) -> u64 {
         self.head.size
-    }
-
-    pub(super) fn get_applied_head(&self) -> Head {
-        self.head
-    }
-
-    pub(super) fn get_resets(&self) -> &AppliedResets {
-        &self.resets
     }
 
     pub(super) fn get_roster(&self) -> &Arc<Roster> {

@@ -15,14 +15,8 @@
 //! damaged.
 //!
 //! **d. An operator vouches for the disk.** The node still asks its peers. It continues once three
-//! disks that are not known to be damaged have answered, its own included, or once all five have
-//! and at least one is undamaged or still holds a log. The latter needs a voucher that
-//! [names](crate::consensus::voucher) every damaged disk. Vouching for a disk that is in fact old
-//! voids every promise: a revoked grant can return.
-//!
-//! From format version 3 on, a vouched node also reports such a voucher until it is active. A peer
-//! then continues without one of its own if all five have answered, and the undamaged disks, of
-//! which there must be one, are all vouched.
+//! disks that are not known to be damaged have answered, its own included. Vouching for a disk that is
+//! in fact old voids every promise: a revoked grant can return.
 //!
 //! In b, c and d the replica takes the highest term and the most advanced `(term, index)` from the
 //! answers.

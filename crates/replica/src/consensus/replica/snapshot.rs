@@ -71,7 +71,6 @@ impl Replica {
         }
         self.raft.raft_log.commit_to(position.index.0);
         self.dispatched_index = position.index.0;
-        self.copied_index = self.copied_index.max(position.index.0);
         self.handle_applied(context, version);
     }
 
@@ -102,8 +101,8 @@ impl Replica {
         let peers: Vec<NodeId> =
             voters.map(|voter| voter.id).filter(|&id| id != context.node).collect();
         let leader = self.leader().filter(|&leader| leader != context.node);
-        let can_copy = self.is_arriving(&context.cell) && context.can_copy_shard(self.shard());
-        let source = context.moves.find_sender(self.shard()).filter(|_| can_copy);
+        let is_arriving = self.is_arriving(&context.cell);
+        let source = context.moves.find_sender(self.shard()).filter(|_| is_arriving);
         let from = leader.or(source).or_else(|| peers.iter().copied().choose(&mut context.rng))?;
         // If this replica is the only one that could lead, nothing else tells the peers to apply
         // as far as `index_min`.

@@ -1,12 +1,12 @@
-//! Random runs in which a cell loses three disks, and the operator vouches for the other two.
+//! Random runs in which the operator recovers a cell: after the loss of three disks, or amid calls and faults.
 //!
-//! The observer forgets exactly the entries that those two lacked. It checks every promise for all
-//! other entries, and that the cell certifies nothing before its reset.
+//! The observer forgets exactly the entries that no surviving disk holds. It checks every promise for all
+//! other entries, and that no head of an old generation fences a new one.
 
 use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{MovePhase, NodeId, ShardMask};
+use freshledger_protocol::{HeadEvidence, MovePhase};
 use freshledger_wire::ReplicaState;
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -14,37 +14,38 @@ use rand::seq::SliceRandom;
 use crate::fault_generator::FaultGenerator;
 use crate::random::Random;
 use crate::random_run::{STEP_GAP_MAX, check_progress, run_call_step};
+use crate::violation::check_property;
 use crate::workload::build_write_to_all_shards;
 use crate::{Config, Counter, CrashKind, Fault, Statistics, Violation, World};
 
-/// Runs from this seed on lose three disks of a cell. They also add cells, but no other nodes.
-pub const FIRST_VOUCHER_SEED: u64 = 1 << 36;
+/// Runs from this seed on recover cells. They also add cells, but no other nodes.
+pub const FIRST_RECOVERY_SEED: u64 = 1 << 36;
 /// Several elections fit into it.
 const SETTLING_DELAY: Duration = Duration::from_secs(3);
-/// Only the first has faults and calls between its steps.
-const VOUCHING_ATTEMPT_COUNT: usize = 4;
 
-struct VoucherRun {
+struct RecoveryRun {
     world: World,
     random: Random,
     faults: FaultGenerator,
 }
 
-pub(crate) fn run_voucher_seed(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
+pub(crate) fn run_recovery_seed(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
     let mut random = Random::new(seed);
     let shard_count = random.choose_from(&[2, 2, 3]);
     let config = Config { is_traced, shard_count, ..Config::generate(&mut random) };
     let (world, faults) = (World::new(config, random.random())?, FaultGenerator::new(&mut random));
-    let mut run = VoucherRun { world, random, faults };
+    let mut run = RecoveryRun { world, random, faults };
     for _ in 0..3 {
         run.run_steps(20)?;
         run.lose_three_disks()?;
+        run.run_steps(8)?;
+        run.recover_busy_cell()?;
     }
     check_progress(&mut run.world, &mut run.random)?;
     Ok(run.world.collect_statistics())
 }
 
-impl VoucherRun {
+impl RecoveryRun {
     fn run_steps(&mut self, count_max: u32) -> Result<(), Violation> {
         let Self { world, random, faults } = self;
         for _ in 0..random.random_range(0..=count_max) {
@@ -70,19 +71,45 @@ impl VoucherRun {
         nodes[usize::from(is_arriving)..].shuffle(&mut *self.random);
         let (lost_nodes, survivors) = nodes.split_at(QUORUM);
 
-        // The observer has one history, so no new cell may keep a copy of lost entries.
-        let may_lose_writes = is_arriving || manifest.move_phase == MovePhase::Complete;
-        let is_lossy = may_lose_writes && self.random.random();
-        match is_lossy {
-            true => self.write_without_survivors(survivors, lost_nodes, cell.shards)?,
+        let is_copying = cell_index == manifest.cells.len();
+        let mut evidence = Vec::new();
+        match is_copying || self.random.random() {
+            true => evidence = self.write_without_survivors(survivors, lost_nodes, is_arriving)?,
             false => self.power_off_hosts(lost_nodes)?,
-        }
-        if is_lossy || !is_arriving {
-            self.world.environment.observer.require_resets(cell.shards);
         }
         self.world.lose_disks(lost_nodes)?;
         self.world.environment.increment_counter(Counter::ThreeLostDisks);
-        self.vouch_for_survivors(survivors, lost_nodes)
+        let members = self.world.recover_cell(cell_index)?;
+        if self.random.random() {
+            self.world.wait_until_active(&members)?;
+        }
+        self.world.report_evidence(&members, &evidence);
+        Ok(())
+    }
+
+    /// Stops a cell at any instant, so that its disks have different uncommitted entries. No write is
+    /// lost, so every client keeps its heads.
+    fn recover_busy_cell(&mut self) -> Result<(), Violation> {
+        let manifest = self.world.environment.manifest.clone();
+        // Only its source may hold the end of an arriving shard, and the operator would copy that disk.
+        if manifest.move_phase == MovePhase::HandingOver {
+            self.settle_world()?;
+        }
+        let write = build_write_to_all_shards(manifest.shard_count);
+        self.world.start_call(0, &self.world.list_nodes(), write, SETTLING_DELAY);
+        self.world.run_for(self.random.draw_duration(STEP_GAP_MAX))?;
+        let mut clients = 0..self.world.clients.len();
+        clients.try_for_each(|client| self.world.inject_fault(Fault::BackUpClient(client)))?;
+        let count_losses =
+            |world: &World| world.collect_statistics().get_count(Counter::LostWrites);
+        let loss_count = count_losses(&self.world);
+        self.world.recover_cell(self.random.random_range(0..manifest.cells.len()))?;
+        check_property!(
+            Durability,
+            count_losses(&self.world) == loss_count,
+            "a recovery with at most two bad disks has lost an accepted head"
+        );
+        Ok(())
     }
 
     /// Ends all faults and calls, so that every replica holds all committed entries and no other.
@@ -101,61 +128,31 @@ impl VoucherRun {
         self.world.wait_until_current(&nodes)
     }
 
-    /// Leaves the cell stopped, after writes and the end of any move that `survivors` have missed.
+    /// Leaves the cell stopped, after writes that `survivors` have missed, and with `is_arriving` the end
+    /// of its move. Returns a client's heads with those writes.
     fn write_without_survivors(
         &mut self,
         survivors: &[u32],
         lost_nodes: &[u32],
-        shards: ShardMask,
-    ) -> Result<(), Violation> {
-        let observer = &self.world.environment.observer;
-        let positions =
-            Vec::from_iter(shards.iter().map(|it| (it, observer.get_applied_index(it))));
+        is_arriving: bool,
+    ) -> Result<Vec<HeadEvidence>, Violation> {
         self.power_off_hosts(survivors)?;
         let world = &mut self.world;
-        if matches!(world.environment.manifest.move_phase, MovePhase::Copying(_)) {
-            world.environment.increment_counter(Counter::LostHandover);
+        if is_arriving {
+            let is_copying = matches!(world.environment.manifest.move_phase, MovePhase::Copying(_));
+            world
+                .environment
+                .observer
+                .statistics
+                .add_count(Counter::LostHandover, is_copying.into());
+            world.complete_move()?;
         }
-        world.complete_move()?;
         let write = build_write_to_all_shards(world.environment.config.shard_count);
         world.complete_call(0, &world.list_nodes(), write)?;
         world.run_for(SETTLING_DELAY)?;
         self.power_off_hosts(lost_nodes)?;
         self.world.run_for(SETTLING_DELAY)?;
-        // A client that has seen a lost write would fence the cell.
-        self.restart_clients()?;
-        // The sources of a cell have lower ids.
-        let first_node = *survivors.iter().chain(lost_nodes).min().expect("a cell has members");
-        for (shard, index) in positions {
-            let former_nodes = (1..first_node).map(NodeId).collect();
-            self.world.environment.observer.discard_entries_after(shard, index, former_nodes);
-        }
-        self.world.environment.increment_counter(Counter::LostWrites);
-        Ok(())
-    }
-
-    /// A voucher ends with its process, so the operator repeats it after the faults.
-    fn vouch_for_survivors(
-        &mut self,
-        survivors: &[u32],
-        lost_nodes: &[u32],
-    ) -> Result<(), Violation> {
-        for attempt in 0..VOUCHING_ATTEMPT_COUNT {
-            for &node in survivors {
-                self.run_steps(if attempt == 0 { 4 } else { 0 })?;
-                self.world.heal_faults()?;
-                let is_recovering = |node: &u32| {
-                    let replicas = &self.world.get_status(*node).expect("healed").replicas;
-                    replicas.iter().any(|it| it.state < ReplicaState::CatchingUp)
-                };
-                if lost_nodes.iter().any(is_recovering) {
-                    self.world.vouch_for_node(node)?;
-                }
-            }
-            self.run_steps(if attempt == 0 { 4 } else { 0 })?;
-            self.world.run_for(SETTLING_DELAY / 3)?;
-        }
-        Ok(())
+        Ok(self.world.collect_evidence(0))
     }
 
     fn power_off_hosts(&mut self, nodes: &[u32]) -> Result<(), Violation> {

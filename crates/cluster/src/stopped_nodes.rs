@@ -16,13 +16,14 @@ use crate::{ClusterDirectory, ClusterError, Host};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl ClusterDirectory {
-    /// Fails unless every node is proven to be stopped, or is silent and among `destroyed_nodes`.
-    pub(super) fn require_stopped(
+    /// Fails unless each of `nodes` is proven to be stopped, or is silent and among `destroyed_nodes`.
+    pub(crate) fn require_stopped(
         &self,
         manifest: &TrustedManifest,
+        mut nodes: Vec<Host>,
         destroyed_nodes: &[NodeId],
     ) -> Result<(), ClusterError> {
-        let mut nodes = self.list_nodes(manifest)?;
+        let all_nodes = self.list_nodes(manifest)?;
         // A repeated restore may have replaced the named nodes. Their successors have their addresses.
         let retired =
             manifest.cells.iter().flat_map(|cell| &cell.replacements).map(|it| &it.retired);
@@ -30,14 +31,15 @@ impl ClusterDirectory {
         for node in destroyed_nodes {
             destroyed_addresses.push(match retired.clone().find(|member| member.id == *node) {
                 Some(member) => member.address.clone(),
-                None => get_node(&nodes, *node)?.address.clone(),
+                None => get_node(&all_nodes, *node)?.address.clone(),
             });
         }
         for report in
             self.collect_reports(manifest, &Vec::from_iter(nodes.iter().map(|it| it.id)))?
         {
             if report.has_answered() || self.find_pid(report.id)?.is_some() {
-                let reason = format!("node {} is running; stop every node first", report.id);
+                let ids = Vec::from_iter(nodes.iter().map(|it| it.id.to_string())).join(",");
+                let reason = format!("node {} is running; stop every node first: {ids}", report.id);
                 return Err(InputError::new("cluster state", reason).into());
             }
         }
@@ -57,7 +59,7 @@ impl ClusterDirectory {
 }
 
 /// Lists those of `nodes` whose host refuses a connection, which proves that no process listens.
-pub(super) fn list_refusing_nodes(nodes: &[Host]) -> Vec<NodeId> {
+pub(crate) fn list_refusing_nodes(nodes: &[Host]) -> Vec<NodeId> {
     let probe_node = async |node: &Host| {
         let result = tokio::time::timeout(CONNECT_TIMEOUT, is_refused(&node.address)).await;
         (result == Ok(true)).then_some(node.id)

@@ -1,0 +1,24 @@
+//! `cluster recover`: starts a new [generation](freshledger_replica::generation) of stopped cells from
+//! their surviving disks, while the other cells run. See `docs/guide/runbook.md`.
+
+mod commit;
+mod disks;
+mod plan;
+
+use std::collections::BTreeSet;
+
+use freshledger_protocol::NodeId;
+
+pub use self::commit::Recovery;
+pub use self::plan::{RecoveredShard, RecoveryPlan};
+
+/// What the operator states about a recovery.
+#[derive(Debug, Clone, Default)]
+pub struct RecoveryOptions {
+    /// The indexes of the cells.
+    pub cells: BTreeSet<usize>,
+    /// The hosts that no longer exist, with their disks and keys.
+    pub destroyed_nodes: Vec<NodeId>,
+    /// The only hosts whose logs may continue. If it is empty, all disks must agree and be unfenced.
+    pub source_nodes: Vec<NodeId>,
+}
