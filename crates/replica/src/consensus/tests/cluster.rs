@@ -141,7 +141,7 @@ impl Cluster {
     }
 
     pub(super) fn build_startup(&self, node: u32) -> Startup {
-        let Host { disk, mark, voucher, is_rolled_back, .. } = self.host(node);
+        let Host { disk, mark, is_vouched, is_rolled_back, .. } = self.host(node);
         let mut wal = disk.replay_wal();
         if *is_rolled_back {
             wal.record_rollback();
@@ -162,8 +162,7 @@ impl Cluster {
                 .collect(),
             mark: *mark,
             cell_index: None,
-            voucher: voucher.clone(),
-            fence_record: Default::default(),
+            is_vouched: *is_vouched,
         }
     }
 
@@ -187,17 +186,10 @@ impl Cluster {
         }
     }
 
-    /// Restarts `nodes` with vouchers for the damage that each of them finds first.
+    /// Restarts `nodes` with vouchers.
     pub(super) fn vouch_for_nodes(&mut self, nodes: &[u32]) {
-        for _ in 0..5 {
-            nodes.iter().for_each(|&node| drop(self.driver_mut(node).survey_disks()));
-            self.run_for_ms(100);
-        }
-        for &node in nodes {
-            let voucher = self.driver_mut(node).survey_disks().voucher;
-            self.kill_nodes(&[node]);
-            self.host_mut(node).voucher = Some(voucher);
-        }
+        self.kill_nodes(nodes);
+        nodes.iter().for_each(|&node| self.host_mut(node).is_vouched = true);
         self.start_nodes(nodes);
     }
 

@@ -5,10 +5,7 @@ use std::sync::Arc;
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{
-    Command, CredentialId, Epoch, FormatVersion, Hash, Head, NodeId, ShardId, decode,
-};
-use freshledger_wire::{AppliedResets, RecoveryReset, Voucher};
+use freshledger_protocol::{Command, Epoch, FormatVersion, Hash, Head, NodeId, ShardId, decode};
 
 use crate::consensus::{Consensus, WalReplay};
 use crate::{CommittedEntry, EntryData, Mark, Output, RaftPosition, ShardVersion};
@@ -24,7 +21,6 @@ pub(super) struct Machine {
     pub(super) timestamp_ms: u64,
     /// Whether the last entry with commands has [`Command::IgnoreSendTimes`].
     pub(super) ignores_send_times: bool,
-    pub(super) resets: AppliedResets,
 }
 
 impl Machine {
@@ -39,7 +35,7 @@ impl Machine {
             state: StateTree::new(),
             is_activated: true,
             roster: Default::default(),
-            resets: Arc::new(self.resets.clone()),
+            resets: Arc::default(),
         })
     }
 
@@ -55,11 +51,6 @@ impl Machine {
             match decode(&command) {
                 Ok(Command::Upgrade(version)) => self.format_version = version,
                 Ok(Command::IgnoreSendTimes) => self.ignores_send_times = true,
-                Ok(Command::Write(credential @ CredentialId::RECOVERY, write)) => {
-                    for reset in RecoveryReset::list_resets(credential, &write.body) {
-                        self.resets.add_reset(reset);
-                    }
-                }
                 _ => {
                     self.log_root = hash_leaf(&[&self.log_root[..], &command].concat());
                     self.commands.push(command);
@@ -135,7 +126,7 @@ pub(super) struct Host {
     pub(super) is_paused: bool,
     pub(super) is_sync_stalled: bool,
     pub(super) is_apply_stalled: bool,
-    pub(super) voucher: Option<Voucher>,
+    pub(super) is_vouched: bool,
 }
 
 impl Host {
@@ -154,7 +145,7 @@ impl Host {
             is_paused: false,
             is_sync_stalled: false,
             is_apply_stalled: false,
-            voucher: None,
+            is_vouched: false,
         }
     }
 

@@ -25,8 +25,7 @@ fn start_learner(cluster: &Cluster) -> Follower {
         next_wal_sequence: 1,
         checkpoints: voter.checkpoints,
         mark: None,
-        voucher: None,
-        fence_record: Default::default(),
+        is_vouched: false,
     };
     Follower::new(startup, build_member(LEARNER.0).zone).unwrap()
 }

@@ -73,19 +73,19 @@ fn case_d_a_voucher_restores_a_majority_while_a_zone_is_down() {
 }
 
 #[test]
-fn three_empty_disks_wait_across_restarts_until_an_operator_vouches() {
+fn three_empty_disks_wait_across_restarts_and_vouchers() {
     let mut cluster = start_with_revocation();
     (1..=3).for_each(|node| cluster.restart_wiped(node));
     assert_stays_waiting(&mut cluster, 1, &[2, 3]);
     cluster.cut_power(&[1, 2, 3]);
     cluster.start_nodes(&[1, 2, 3]);
     assert_stays_waiting(&mut cluster, 1, &[2, 3]);
-    cluster.vouch_for_nodes(&[1]);
-    assert_recovers(&mut cluster, &NODES);
+    cluster.vouch_for_nodes(&NODES);
+    assert_stays_waiting(&mut cluster, 1, &[2, 3]);
 }
 
 #[test]
-fn three_empty_disks_recover_once_both_current_disks_are_vouched() {
+fn three_empty_disks_wait_although_both_current_disks_are_vouched() {
     for rebooted_nodes in [&[][..], &[4], &[5], &[4, 5]] {
         let mut cluster = start_with_revocation();
         cluster.wait_until(|cluster| cluster.has_applied(4, "revoke"));
@@ -95,9 +95,6 @@ fn three_empty_disks_recover_once_both_current_disks_are_vouched() {
         cluster.vouch_for_nodes(&[4]);
         assert_stays_waiting(&mut cluster, 1, &[2, 3]);
         cluster.vouch_for_nodes(&[5]);
-        assert_recovers(&mut cluster, &NODES);
-        // The vouchers are spent, so the next loss needs the operator again.
-        (1..=3).for_each(|node| cluster.restart_wiped(node));
         assert_stays_waiting(&mut cluster, 1, &[2, 3]);
     }
 }
@@ -129,8 +126,6 @@ fn pending_vouchers_accept_no_loss_of_a_disk_that_was_down() {
         later_losses.for_each(|node| cluster.restart_wiped(node));
         assert_stays_waiting(&mut cluster, 1, &[3, 4, 5]);
         assert!(NODES.iter().all(|&node| cluster.get_state(node) == ReplicaState::Waiting));
-        cluster.vouch_for_nodes(&[1, 2]);
-        cluster.wait_until_active(&NODES);
     }
 }
 

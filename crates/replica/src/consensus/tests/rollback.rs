@@ -84,7 +84,7 @@ fn two_disks_that_their_marks_prove_old_recover_and_no_longer_count_as_damaged()
 }
 
 #[test]
-fn five_disks_that_their_marks_prove_old_serve_only_after_a_voucher() {
+fn five_disks_that_their_marks_prove_old_wait_despite_vouchers() {
     let mut cluster = Cluster::start();
     cluster.commit_command(1, "grant");
     let backups = copy_disks(&cluster, &NODES);
@@ -93,6 +93,6 @@ fn five_disks_that_their_marks_prove_old_serve_only_after_a_voucher() {
     assert_eq!(cluster.get_state(1), ReplicaState::Waiting);
     assert_eq!(cluster.driver(1).status().waiting_for, [2, 3, 4, 5].map(NodeId));
     cluster.vouch_for_nodes(&MAJORITY);
-    cluster.wait_until_active(&NODES);
-    assert!(cluster.has_applied(5, "grant"));
+    cluster.run_for_ms(3_000);
+    assert!(NODES.iter().all(|&node| cluster.get_state(node) == ReplicaState::Waiting));
 }
