@@ -18,6 +18,7 @@ use crate::gateways::{check_after_revocation, check_during_deletion};
 use crate::late_writes::*;
 use crate::learners::*;
 use crate::records::*;
+use crate::recoveries::*;
 use crate::recovery_traces::*;
 use crate::restores::*;
 use crate::script::ScriptResult;
@@ -386,4 +387,22 @@ fn trusting_a_gateway_about_instants_allows_a_user_who_never_had_access() {
     assert_violation(UncommittedAnchor, Property::AtomicAllow, || {
         check_during_deletion(Some(GatewayForgery::LateAnchors)).map(drop)
     });
+}
+
+#[test]
+fn each_broken_recovery_loses_a_write_or_fences_the_new_generation() {
+    let [lost_disks, uncommitted_write, lost_head]: [fn() -> ScriptResult; 3] = [
+        only_a_new_generation_serves_after_three_lost_disks,
+        a_write_survives_in_the_uncommitted_entries_of_one_disk,
+        a_lost_head_does_not_fence_the_new_generation,
+    ];
+    assert_violation(BrokenVariant::IndexStaysComplete, Property::Durability, lost_disks);
+    assert_violation(BrokenVariant::LostCredentialRevocation, Property::Revocation, lost_disks);
+    assert_violation(
+        BrokenVariant::RecoveryFromCommitIndex,
+        Property::Durability,
+        uncommitted_write,
+    );
+    assert_violation(BrokenVariant::GenerationAtOtherHead, Property::Agreement, uncommitted_write);
+    assert_violation(BrokenVariant::EvidenceFromRetiredKeys, Property::Fencing, lost_head);
 }

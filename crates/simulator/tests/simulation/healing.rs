@@ -325,7 +325,7 @@ fn a_client_and_a_member_that_missed_a_hundred_replacements_follow_the_chain() -
 }
 
 #[test]
-fn vouchers_recover_a_healed_cell_that_has_lost_three_disks() -> ScriptResult {
+fn a_new_generation_recovers_a_healed_cell_that_has_lost_three_disks() -> ScriptResult {
     let mut world = start_with_spares(2)?;
     crash_nodes(&mut world, &[5])?;
     serve_until_healed(&mut world, 1)?;
@@ -335,11 +335,11 @@ fn vouchers_recover_a_healed_cell_that_has_lost_three_disks() -> ScriptResult {
     world.lose_disks(&members[..3])?;
     world.run_for(40 * SECOND)?;
     assert_eq!(run_check(&mut world, &members)?, CallResult::Unknown);
-    members[3..].iter().try_for_each(|node| world.vouch_for_node(*node))?;
-    world.wait_until("five active members", |world| is_healed(world, 1))?;
     assert_eq!(list_retirements(&world), [(5, Silent)]);
-    crash_nodes(&mut world, &[1])?;
-    world.wait_until("five active members", |world| is_healed(world, 2))?;
+    let members = world.recover_cell(0)?;
+    world.wait_until("five active members", |world| is_healed(world, 0))?;
+    crash_nodes(&mut world, &members[..1])?;
+    world.wait_until("five active members", |world| is_healed(world, 1))?;
     assert_eq!(run_check(&mut world, &members)?, DENIED);
     Ok(())
 }

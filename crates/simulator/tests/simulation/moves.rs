@@ -467,45 +467,87 @@ fn a_learner_and_a_member_that_missed_two_moves_serve_the_remaining_shards() -> 
     Ok(())
 }
 
+/// Loses three disks of the source, recovers it, and requires `expected` from every cell that remains.
+fn recover_source(world: &mut World, expected: CallResult) -> ScriptResult {
+    world.lose_disks(&[3, 4, 5])?;
+    let members = world.recover_cell(0)?;
+    world.heal_faults()?;
+    world.wait_until_activated(&members)?;
+    check_result(world, expected, Property::Durability)
+}
+
 #[test]
-fn a_sealed_source_finishes_the_move_after_vouchers_for_three_lost_disks() -> ScriptResult {
+fn a_recovery_ends_the_handover_of_a_sealed_source_whose_new_cell_is_down() -> ScriptResult {
     let mut world = start_with_copy()?;
     for node in NEW_NODES {
         world.inject_fault(Fault::Crash(node, CrashKind::Kill))?;
     }
     hand_over_through(&mut world, 1)?;
-    world.lose_disks(&[3, 4, 5])?;
-    [1, 2].into_iter().try_for_each(|node| world.vouch_for_node(node))?;
-    NEW_NODES.into_iter().try_for_each(|node| world.inject_fault(Fault::Start(node)))?;
-    world.complete_move()?;
-    check_result(&mut world, ALLOWED, Property::Progress)
+    recover_source(&mut world, ALLOWED)
 }
 
 #[test]
-fn a_new_cell_refuses_the_handover_while_its_source_waits_for_vouchers() -> ScriptResult {
+fn a_recovery_ends_a_handover_that_a_waiting_source_has_not_sealed() -> ScriptResult {
+    for node in [1, 6] {
+        let mut world = start_with_copy()?;
+        world.lose_disks(&[3, 4, 5])?;
+        world.run_for(SECOND)?;
+        hand_over_through(&mut world, node)?;
+        assert_ne!(get_moved_state(&world, 6), ReplicaState::Active);
+        recover_source(&mut world, ALLOWED)?;
+    }
+    Ok(())
+}
+
+/// Nodes 1, 2, 9 and 10 miss the seal, and only nodes 6 to 8 hold the revocation.
+#[test]
+fn a_recovery_keeps_the_writes_of_a_new_cell_whose_source_has_lost_its_seal() -> ScriptResult {
+    for emptied_nodes in [&[][..], &[8], &[7, 8]] {
+        let mut world = start_with_copy()?;
+        for node in [1, 2, 9, 10] {
+            world.inject_fault(Fault::Crash(node, CrashKind::PowerLoss))?;
+        }
+        world.run_for(SECOND)?;
+        hand_over_through(&mut world, 6)?;
+        revoke_access(&mut world, &[6])?;
+        world.lose_disks(emptied_nodes)?;
+        recover_source(&mut world, DENIED)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_recovery_of_the_source_cancels_a_copy_and_another_move_follows() -> ScriptResult {
     let mut world = start_with_copy()?;
-    world.lose_disks(&[3, 4, 5])?;
+    revoke_access(&mut world, &NODES)?;
+    world.wait_until_current(&NODES)?;
+    recover_source(&mut world, DENIED)?;
+    world.begin_move()?;
+    world.complete_move()?;
+    check_result(&mut world, DENIED, Property::Durability)
+}
+
+/// As on a saturated link, every report arrives more than three election timeouts after its ping.
+#[test]
+fn a_copy_advances_although_every_report_is_delayed() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    set_links(&mut world, &NEW_NODES, &NODES, LinkState::Held)?;
     world.run_for(SECOND)?;
-    hand_over_through(&mut world, 6)?;
-    [1, 2].into_iter().try_for_each(|node| world.vouch_for_node(node))?;
-    world.run_for(3 * SECOND)?;
-    world.complete_move()?;
-    check_result(&mut world, ALLOWED, Property::Progress)
-}
-
-/// The source holds the handover's manifest, so it can append no reset.
-#[test]
-fn an_unsealed_source_finishes_the_handover_after_vouchers_for_three_lost_disks() -> ScriptResult {
-    let mut world = start_with_copy()?;
-    let get_moved_size = |world: &World| world.get_status(6).unwrap().replicas[2].size;
-    let size = get_moved_size(&world);
-    world.lose_disks(&[3, 4, 5])?;
-    hand_over_through(&mut world, 1)?;
-    [1, 2].into_iter().try_for_each(|node| world.vouch_for_node(node))?;
-    world.complete_move()?;
-    world.wait_until_activated(&NEW_NODES)?;
-    assert_eq!(get_moved_size(&world), size + 3, "expected a seal, an activation and a reset");
-    check_result(&mut world, ALLOWED, Property::Progress)
+    set_links(&mut world, &NODES, &NEW_NODES, LinkState::Held)?;
+    revoke_access(&mut world, &NODES)?;
+    for _ in 0..6 {
+        for (from, to) in [(&NEW_NODES, &NODES), (&NODES, &NEW_NODES)] {
+            set_links(&mut world, from, to, LinkState::Open)?;
+            set_links(&mut world, from, to, LinkState::Held)?;
+            world.run_for(SECOND)?;
+        }
+    }
+    let get_moved_size = |node: u32| {
+        let replicas = &world.get_status(node).expect("the node is running").replicas;
+        replicas.iter().find(|it| it.shard == MOVED_SHARD).expect("the node has the shard").size
+    };
+    assert_eq!(NEW_NODES.map(get_moved_size), [get_moved_size(1); 5]);
+    Ok(())
 }
 
 fn corrupt_log_roots(world: &mut World, nodes: &[u32]) -> ScriptResult {
