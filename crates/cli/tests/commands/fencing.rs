@@ -9,6 +9,7 @@ use serde_json::json;
 use tokio::task::block_in_place;
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
+use crate::lost_disks::recover_cells;
 use crate::raw_connection::{fetch_endpoint, find_document};
 use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
@@ -87,7 +88,7 @@ fn fence_and_reboot_cell(cluster: &TestCluster) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_running_client_fences_after_each_restore_until_the_current_disks_return() {
+async fn a_running_client_fences_after_each_restore_until_a_recovery_from_the_current_disks() {
     let cluster = block_in_place(|| {
         let cluster = TestCluster::start_one_shard();
         lose_revocation(&cluster);
@@ -101,6 +102,11 @@ async fn a_running_client_fences_after_each_restore_until_the_current_disks_retu
     assert!(matches!(check_access(&client).await, Err(Error::Fork(_))));
     block_in_place(|| {
         wait_until_fenced(&cluster);
+        // The hosts are reinstalled.
+        for node in cluster.list_node_ids().unwrap() {
+            let path = cluster.node_directory(node).join(format!("node-{node}.fenced"));
+            wait_until(|| std::fs::remove_file(&path).is_ok());
+        }
         reboot_cell(&cluster, |data, backup| copy_directory(backup, data));
     });
     for _ in 0..2 {
@@ -111,7 +117,12 @@ async fn a_running_client_fences_after_each_restore_until_the_current_disks_retu
     assert!(matches!(result, Err(Error::Unavailable(Unavailable::Fenced(_)))), "{result:?}");
 
     block_in_place(|| {
-        reboot_cell(&cluster, |data, _| copy_directory(&data.with_extension("current"), data));
+        cluster.simulate_power_loss();
+        for node in cluster.list_node_ids().unwrap() {
+            let data = cluster.node_directory(node).join("data");
+            copy_directory(&data.with_extension("current"), &data);
+        }
+        recover_cells(&cluster, "0", "");
     });
     assert_eq!(block_in_place(|| cluster.check_access("plan user:alice")), "denied");
 }

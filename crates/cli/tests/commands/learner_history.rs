@@ -4,8 +4,9 @@ use std::fs;
 
 use freshledger_protocol::NodeId;
 
+use crate::lost_disks::power_off_hosts;
 use crate::raw_connection::{fetch_endpoint, fetch_node_metric};
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
 
 const LEARNER: NodeId = NodeId(6);
 const LOST_WRITE_COUNT: usize = 8;
@@ -28,26 +29,20 @@ fn learner_with_lost_writes_is_unready_until_it_is_rebuilt() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_successfully("cluster add-learner --dir . --cell 0");
     cluster.run_command("credential issue lost --role writer --dir .").expect_code(0);
-    let (survivors, lost_nodes) = ([1, 2].map(NodeId), [3, 4, 5].map(NodeId));
-    cluster.kill_nodes(&survivors).unwrap();
+    let voters = [1, 2, 3, 4, 5].map(NodeId);
+    let reboot_voters = |source: &str, destination: &str| {
+        power_off_hosts(&cluster, &voters);
+        for directory in voters.map(|node| cluster.node_directory(node)) {
+            copy_directory(&directory.join(source), &directory.join(destination));
+        }
+        voters.iter().for_each(|node| cluster.start_node(*node).unwrap());
+    };
+    reboot_voters("data", "old");
     for index in 0..LOST_WRITE_COUNT {
         let options = "--node 6 --config clients/lost/client.toml";
         cluster.run_successfully(&format!("grant plan user:lost-{index} editor {options}"));
     }
-    cluster.kill_nodes(&lost_nodes).unwrap();
-    lost_nodes.into_iter().for_each(|node| restart_empty(&cluster, node));
-    for node in survivors {
-        cluster.start_node(node).unwrap();
-    }
-    let voters = [&survivors[..], &lost_nodes].concat();
-    wait_until(|| voters.iter().all(|node| fetch_readiness(&cluster, *node).is_some()));
-    for node in survivors {
-        let pid = cluster.find_pid(node).unwrap().unwrap();
-        let options = format!("--confirm node-{node}-pid-{pid}-disk-is-current");
-        cluster
-            .run_command(&format!("vouch --config nodes/{node}/node.toml {options}"))
-            .expect_code(0);
-    }
+    reboot_voters("old", "data");
     wait_until(|| voters.iter().all(|node| fetch_readiness(&cluster, *node) == Some(true)));
     wait_until(|| fetch_readiness(&cluster, LEARNER) == Some(false));
 

@@ -5,14 +5,14 @@ use std::fs;
 use freshledger_protocol::{NodeId, ShardId, SignedManifest};
 use freshledger_transport::{PrivateKey, TextFile};
 
-use crate::lost_disks::{build_vouch_command, power_off_hosts};
+use crate::lost_disks::{power_off_hosts, recover_cells};
 use crate::raw_connection::find_document;
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 const NEW_NODES: [NodeId; 5] = [NodeId(6), NodeId(7), NodeId(8), NodeId(9), NodeId(10)];
 
 #[test]
-fn vouchers_recover_a_new_cell_whose_survivors_missed_the_handover() {
+fn new_cell_whose_survivors_missed_the_handover_recovers() {
     let (cluster, document) = (TestCluster::start(), find_document(ShardId(3)));
     cluster.run_successfully(&format!("grant {document} anyone editor"));
     cluster.begin_move(None, TIMEOUT).unwrap();
@@ -31,10 +31,6 @@ fn vouchers_recover_a_new_cell_whose_survivors_missed_the_handover() {
     }
     NEW_NODES.iter().for_each(|node| cluster.start_node(*node).unwrap());
     wait_until(|| cluster.read_status()["nodes"][9]["state"] == "waiting");
-    for node in surviving_nodes {
-        cluster
-            .run_command(&build_vouch_command(&cluster, *node, "disk-is-current"))
-            .expect_code(0);
-    }
+    recover_cells(&cluster, "1", "");
     assert_eq!(cluster.check_access(&format!("{document} anyone")), "editor");
 }

@@ -7,9 +7,18 @@ use serde_json::json;
 
 use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
 
-pub(crate) fn build_vouch_command(cluster: &TestCluster, node: NodeId, claim: &str) -> String {
+fn build_vouch_command(cluster: &TestCluster, node: NodeId) -> String {
     let pid = cluster.find_pid(node).unwrap().unwrap();
-    format!("vouch --config nodes/{node}/node.toml --confirm node-{node}-pid-{pid}-{claim}")
+    format!("vouch --config nodes/{node}/node.toml --confirm node-{node}-pid-{pid}-disk-is-current")
+}
+
+/// Stops the `cells`, and follows the runbook's recovery with further `options`.
+pub(crate) fn recover_cells(cluster: &TestCluster, cells: &str, options: &str) {
+    for cell in cells.split(',') {
+        cluster.run_command(&format!("cluster down --dir . --cell {cell}")).expect_code(0);
+    }
+    cluster
+        .run_successfully(format!("cluster recover --dir . --cell {cells} --yes {options}").trim());
 }
 
 pub(crate) fn power_off_hosts(cluster: &TestCluster, nodes: &[NodeId]) {
@@ -20,7 +29,7 @@ pub(crate) fn power_off_hosts(cluster: &TestCluster, nodes: &[NodeId]) {
 }
 
 #[test]
-fn vouchers_for_the_two_current_disks_recover_three_empty_ones() {
+fn two_current_disks_recover_three_empty_ones() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_successfully("grant plan user:alice editor --node 4");
     let lost_nodes = [1, 2, 3].map(NodeId);
@@ -32,12 +41,9 @@ fn vouchers_for_the_two_current_disks_recover_three_empty_ones() {
         cluster.start_node(node).unwrap();
     }
     wait_until(|| cluster.read_status()["nodes"][0]["waiting_for"] == json!([2, 3]));
-    for node in [4, 5].map(NodeId) {
-        let command = build_vouch_command(&cluster, node, "disk-is-current");
-        cluster.run_command(&command).expect_error(0, "only the damaged disks held");
-    }
+    recover_cells(&cluster, "0", "");
     cluster.wait_until_active(TIMEOUT).unwrap();
-    assert_eq!(cluster.check_access("plan user:alice --node 1"), "editor");
+    assert_eq!(cluster.check_access("plan user:alice --node 6"), "editor");
 }
 
 #[test]
@@ -54,7 +60,7 @@ fn pending_vouchers_accept_no_later_loss() {
     };
     wait_until(|| count_awaited_peers(0) == 3 && count_awaited_peers(1) == 3);
     for node in vouched_nodes {
-        cluster.run_command(&build_vouch_command(&cluster, node, "disk-is-current")).expect_code(0);
+        cluster.run_command(&build_vouch_command(&cluster, node)).expect_code(0);
     }
     let rename_disks = |source: &str, destination: &str| {
         for directory in unmounted_nodes.map(|node| cluster.node_directory(node)) {
@@ -97,22 +103,18 @@ fn five_restored_disks_serve_after_the_loss_is_accepted() {
         let status = cluster.read_status();
         status["nodes"].as_array().unwrap().iter().all(|node| node["state"] == "waiting")
     });
-    for node in &nodes {
-        let command = build_vouch_command(&cluster, *node, "accept-data-loss");
-        cluster.run_command(&command).expect_error(2, "not confirmed");
-        cluster.run_command(&format!("{command} --accept-data-loss")).expect_code(0);
-    }
+    recover_cells(&cluster, "0", "");
     cluster.wait_until_active(TIMEOUT).unwrap();
     assert_eq!(cluster.check_access("plan user:alice --config reader.toml"), "editor");
     cluster.run_json("check plan user:alice").expect_code(4);
 }
 
 #[test]
-fn vouch_fails_and_leaves_the_node_running_if_it_lists_no_disks() {
+fn vouch_fails_and_leaves_the_node_running_if_it_does_not_answer() {
     let cluster = TestCluster::start_one_shard();
-    let command = build_vouch_command(&cluster, NodeId(1), "disk-is-current");
+    let command = build_vouch_command(&cluster, NodeId(1));
     cluster.pause_node(NodeId(1)).unwrap();
-    cluster.run_command(&command).expect_error(3, "does not list the damaged disks");
+    cluster.run_command(&command).expect_error(3, "does not answer at");
     cluster.resume_node(NodeId(1)).unwrap();
     cluster.wait_until_active(TIMEOUT).unwrap();
     assert_eq!(cluster.read_file("nodes/1/node.log").matches("node started").count(), 1);
@@ -127,5 +129,5 @@ fn vouch_reaches_a_wildcard_listen_address_over_ipv4_loopback() {
     let wildcard = format!("[::]:{}", address.port());
     cluster.write_file("nodes/1/copy.toml", config.replace(&address.to_string(), &wildcard));
     let output = cluster.run_command("vouch --config nodes/1/copy.toml");
-    output.expect_error(2, "Nodes with damaged disks: none");
+    output.expect_error(2, "not confirmed");
 }

@@ -1,11 +1,9 @@
 //! An earlier state of a move never certifies again.
 
-use std::time::Duration;
-
 use freshledger_protocol::{NodeId, ShardId, SignedManifest};
 use freshledger_transport::{PrivateKey, TextFile};
 
-use crate::lost_disks::{build_vouch_command, power_off_hosts};
+use crate::lost_disks::{power_off_hosts, recover_cells};
 use crate::raw_connection::{fetch_node_metric, find_document};
 use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
@@ -88,23 +86,15 @@ fn new_cell_that_copied_writes_which_its_source_lost_does_not_take_over() {
         NEW_NODES.iter().all(|it| fetch_node_metric(&cluster, *it, size_metric) == lost_size)
     });
     restart_empty(&lost_nodes);
-    survivors.iter().for_each(|node| cluster.start_node(*node).unwrap());
-    wait_until(|| cluster.read_status()["nodes"][0]["manifest_version"] == 2);
-    wait_until(|| cluster.read_status()["nodes"][1]["manifest_version"] == 2);
-    for node in survivors {
-        cluster.run_command(&build_vouch_command(&cluster, node, "disk-is-current")).expect_code(0);
-    }
+    recover_cells(&cluster, "0", "");
     cluster.run_successfully(&format!("revoke {document} anyone"));
-
-    wait_until(|| get_new_states() == ["recovering"; 5]);
-    cluster.hand_over_shards(Duration::from_secs(2)).unwrap_err();
-    restart_empty(&NEW_NODES);
-    cluster.hand_over_shards(TIMEOUT).unwrap();
+    assert!(NEW_NODES.iter().all(|node| cluster.find_pid(*node).unwrap().is_none()));
+    cluster.run_successfully("cluster add-cell --dir .");
     cluster.run_command(&format!("check {document} anyone --config reader.toml")).expect_code(1);
 }
 
 #[test]
-fn vouchers_recover_a_source_that_loses_three_disks_during_its_handover() {
+fn source_that_loses_three_disks_during_its_handover_recovers_with_the_new_cell() {
     let (cluster, document) = (TestCluster::start(), find_document(ShardId(3)));
     cluster.run_successfully(&format!("grant {document} anyone editor"));
     for node in [1, 2] {
@@ -122,21 +112,16 @@ fn vouchers_recover_a_source_that_loses_three_disks_during_its_handover() {
     for node in SOURCE_NODES {
         handover.save(&cluster.node_directory(node).join("manifest")).unwrap();
     }
-    let (surviving_nodes, lost_nodes) = SOURCE_NODES.split_at(2);
-    for node in lost_nodes {
+    for node in &SOURCE_NODES[2..] {
         std::fs::remove_dir_all(cluster.load_node_config(*node).unwrap().data_directory).unwrap();
     }
     SOURCE_NODES.iter().for_each(|node| cluster.start_node(*node).unwrap());
     wait_until(|| cluster.read_status()["nodes"][4]["state"] == "waiting");
-    for node in surviving_nodes {
-        cluster
-            .run_command(&build_vouch_command(&cluster, *node, "disk-is-current"))
-            .expect_code(0);
-    }
-    // The source serves a shard that it keeps, so its recovery is complete.
+    cluster.run_command("cluster recover --dir . --cell 0").expect_error(2, "pass --cell 0,1");
+    recover_cells(&cluster, "0,1", "");
     let kept_document = find_document(ShardId(0));
     cluster.run_command(&format!("check {kept_document} anyone --timeout 60s")).expect_code(1);
-    let output = cluster.run_command("cluster add-cell --dir . --timeout 60s");
+    let output = cluster.run_command("cluster add-cell --dir . --cells 2 --timeout 60s");
     assert_ne!(output.code, Some(3), "the move does not end");
     output.expect_code(0);
     cluster.run_successfully(&format!("check {document} anyone"));

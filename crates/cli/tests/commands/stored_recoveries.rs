@@ -1,17 +1,18 @@
-//! Every version opens the files of an earlier version's recovery: fence records, resets and a
-//! partial backup.
+//! Every version opens the files of an earlier version's recovery: a new generation, or fence records
+//! and resets, and a partial backup.
 
 use std::path::Path;
 
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::{Identifier, ObjectKey, Principal};
+use freshledger_protocol::{Identifier, NodeId, ObjectKey, Principal};
 use serde_json::{Value, json};
 
 use crate::backup::{BACKUP, lose_all_disks};
 use crate::backup_cut::PREVIEW;
 use crate::fixtures::{Fixtures, pack_cluster, start_cluster};
+use crate::lost_disks::{power_off_hosts, recover_cells};
 use crate::partial_backup::{SECOND_CELL, copy_disks};
-use crate::support::{TestCluster, list_field, wait_until};
+use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
 const FIXTURES: Fixtures = Fixtures("tests/fixtures/recoveries");
 /// Each cell has one shard, and the second one is rolled back.
@@ -21,11 +22,28 @@ const LEAKED_CLIENT: &str = "heads --config clients/leaked/client.toml";
 #[test]
 fn recoveries_of_all_versions_open_with_their_contents() {
     FIXTURES.check_released(check_fixture);
+    // Two copies of one fixture cannot run at once, so this is no test of its own.
+    FIXTURES.check_released(recover_before_upgrade);
 }
 
 #[test]
 fn recovery_fixture_of_this_version_opens_with_its_contents() {
     FIXTURES.check_new(write_fixture, check_fixture);
+}
+
+fn recover_before_upgrade(cluster: TestCluster) {
+    let ([_, recovered], account) = find_objects();
+    for member in &cluster.load_manifest().unwrap().cells[1].members[2..] {
+        std::fs::remove_dir_all(cluster.node_directory(member.id).join("data")).unwrap();
+    }
+    (1..=5).for_each(|node| cluster.start_node(NodeId(node)).unwrap());
+    recover_cells(&cluster, "1", "");
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    for _ in 0..2 {
+        assert_eq!(cluster.check_access(&format!("{recovered} user:eve")), "denied");
+        assert_eq!(cluster.check_access(&format!("{recovered} {account}")), "denied");
+        cluster.run_script("audit; cluster upgrade --dir .");
+    }
 }
 
 /// Returns a document of each shard, and an account of the first one.
@@ -74,7 +92,11 @@ fn write_fixture(path: &Path) {
 
     cluster.run_successfully(&format!("grant {healthy} user:bob owner"));
     assert_eq!(cluster.run_json(BACKUP).expect_json(3)["fenced_shards"], json!([1]));
-    copy_disks(&cluster, &SECOND_CELL, "current", "data");
+    power_off_hosts(&cluster, &SECOND_CELL);
+    for directory in SECOND_CELL.map(|node| cluster.node_directory(node)) {
+        copy_directory(&directory.join("current"), &directory.join("data"));
+    }
+    recover_cells(&cluster, "1", "");
     cluster.run_successfully(&format!("grant {recovered} user:bob commenter"));
     cluster.kill_nodes(&cluster.list_node_ids().unwrap()).unwrap();
     pack_cluster(&cluster, path, &["ballast", "nodes/*/current", "clients/admin/heads"]);
@@ -94,16 +116,23 @@ fn check_fixture(cluster: TestCluster) {
         cluster.run_json(LEAKED_CLIENT).expect_error(2, "revoked");
     };
     cluster.start_stopped_nodes().unwrap();
-    // The stored reset keeps the discarded history from fencing the cell.
+    // The stored reset, or the new keys, keep the discarded history from fencing the cell.
     cluster.run_json("audit discarded.json --config reader.toml").expect_code(4);
     check_decisions("commenter");
     cluster.run_script("audit");
     check_decisions("commenter");
 
-    // No client with a newer head calls the cell, so only the fence records can stop it.
-    copy_disks(&cluster, &SECOND_CELL, "old", "data");
-    wait_until_fenced(&cluster);
-
+    // No client with a newer head calls the cell, so only the hosts' files can stop it.
+    let members = cluster.load_manifest().unwrap().cells[1].members.clone();
+    for (node, old_node) in members.iter().map(|member| member.id).zip(SECOND_CELL) {
+        power_off_hosts(&cluster, &[node]);
+        let old_disk = cluster.node_directory(old_node).join("old");
+        copy_directory(&old_disk, &cluster.node_directory(node).join("data"));
+        let expected = if node == old_node { "cluster recover" } else { "belongs to node" };
+        cluster
+            .run_command(&format!("node --config nodes/{node}/node.toml"))
+            .expect_error(2, expected);
+    }
     lose_all_disks(&cluster);
     let [complete, partial] = ["--last-complete", "--keep-newer-shards"]
         .map(|option| cluster.run_command(&format!("{PREVIEW} {option}")).expect_json(2));
