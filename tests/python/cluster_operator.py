@@ -127,20 +127,40 @@ class Operator:
             shutil.rmtree(self.get_node_path(node_id, "data"))
             self.get_node_path(node_id, name).rename(self.get_node_path(node_id, "data"))
 
-    def vouch_for_node(self, node_id: int) -> None:
-        statement = f"node-{node_id}-pid-{self.get_node(node_id)['pid']}-disk-is-current"
-        config_path = self.get_node_path(node_id, "node.toml")
-        run_program("vouch", "--config", config_path, "--confirm", statement)
+    def kill_nodes(self, node_ids: Iterable[int]) -> None:
+        for node_id in node_ids:
+            os.kill(self.get_node(node_id)["pid"], signal.SIGKILL)
+
+    def lose_disks(self, node_ids: list[int]) -> None:
+        self.power_off_hosts(node_ids)
+        for node_id in node_ids:
+            shutil.rmtree(self.get_node_path(node_id, "data"))
+
+    def list_members(self, cell: int) -> list[int]:
+        nodes = self.cluster.list_nodes()
+        return [it["id"] for it in nodes if (it["cell"], it["role"]) == (cell, "voter")]
+
+    def recover_cell(self, cells: int | str, *options: object) -> Any:
+        """Stop the comma-separated `cells`, and follow the runbook's recovery."""
+        for cell in str(cells).split(","):
+            self.run_command("cluster", "down", "--cell", cell)
+        options = ("--cell", cells, "--yes", "--timeout", "120s", *options)
+        return self.run_command("cluster", "recover", *options)
 
     def recover_from_lost_disks(self, surviving_ids: list[int], lost_ids: list[int]) -> None:
-        """Lose the disks of `lost_ids`, and follow the runbook's "Three or more lost disks"."""
-        self.power_off_hosts(surviving_ids + lost_ids)
-        for node_id in lost_ids:
-            shutil.rmtree(self.get_node_path(node_id, "data"))
-        self.start_nodes(surviving_ids + lost_ids)
-        for node_id in surviving_ids:
-            self.vouch_for_node(node_id)
-        self.run_command("cluster", "up")
+        self.power_off_hosts(surviving_ids)
+        self.lose_disks(lost_ids)
+        self.recover_cell(self.get_node(lost_ids[0])["cell"])
+
+    def assert_start_refused(
+        self, node_ids: Iterable[int], expected: str, **environment: str
+    ) -> None:
+        for node_id in node_ids:
+            command = [PROGRAM, "node", "--config", str(self.get_node_path(node_id, "node.toml"))]
+            env = os.environ | environment
+            result = subprocess.run(command, env=env, capture_output=True, timeout=60, check=False)
+            assert result.returncode != 0, result
+            assert expected in result.stderr.decode(), result
 
     def make_backup(self, exit_codes: Iterable[int] = (0,)) -> Any:
         arguments = ("cluster", "backup", "--to", self.backup_directory)

@@ -61,8 +61,8 @@ class Cluster:
         self.config = tomllib.loads(self.config_path.read_text())
         self.root_key = bytes.fromhex(self.config["root_key"])
 
-    def run_client(self, *arguments, exit_codes=(0,)):
-        options = ("--config", self.config_path, "--json", "--timeout", "60s")
+    def run_client(self, *arguments, exit_codes=(0,), timeout: str = "60s"):
+        options = ("--config", self.config_path, "--json", "--timeout", timeout)
         return json.loads(run_program(*arguments, *options, exit_codes=exit_codes).stdout)
 
     def list_nodes(self):

@@ -11,7 +11,6 @@ def test_agent_fences_each_rollback_but_not_the_current_disks():
     with start_operator(shard_count=1) as operator:
         operator.cluster.run_client("grant", "plan", "user:bob", "editor")
         operator.save_disks("old")
-        operator.save_disks("old-again")
         with start_agent(operator.create_client().config_path, timeout="60s") as agent:
 
             def install_disks(name):
@@ -30,12 +29,18 @@ def test_agent_fences_each_rollback_but_not_the_current_disks():
             require_fork()
             wait_until(operator.list_fenced_shards)
 
-            install_disks("current")
+            operator.install_disks("current")
+            operator.recover_cell(0)
             for _ in range(5):
                 require_fork()
                 assert operator.get_decision("plan", "user:bob") == "denied"
             assert operator.list_fenced_shards() == []
 
-            install_disks("old-again")
+        members = operator.list_members(0)
+        operator.save_disks("recovered", members)
+        with start_agent(operator.create_client().config_path, timeout="60s") as agent:
+            agent.post("/v1/revoke", **ACCESS)
+            operator.install_disks("recovered", members)
+            operator.run_command("cluster", "up")
             require_fork()
             wait_until(operator.list_fenced_shards)

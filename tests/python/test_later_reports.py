@@ -2,14 +2,14 @@
 
 import contextlib
 
-from cluster_operator import start_operator
+from cluster_operator import FIRST_CELL, start_operator
 from independent_verifier import messages
 from independent_verifier.borsh import U8, U64, encode_value
 from independent_verifier.connection import Connection
 from independent_verifier.records import Hash
 from local_cluster import wait_until
 from test_known_limits import open_wire_client
-from test_recoveries import reboot_on_disks
+from test_recoveries import FINAL_FENCE, install_copies, reboot_on_disks
 from test_wire_protocol import TRANSIENT_REFUSALS
 
 # The verifier has no `ReportHead`: see docs/reference/wire-protocol.md.
@@ -67,8 +67,8 @@ def test_snapshot_that_lacks_the_head_of_a_later_report_does_not_pass_as_current
         wait_until(lambda: all(map(accepts_evidence, operator.cluster.list_nodes())))
         for reporter in (first_reporter, second_reporter):
             report_head(operator, reporter)
-        reboot_on_disks(operator, "intermediate")
-        assert operator.get_decision("notes", "user:bob") == "unavailable"
+        install_copies(operator, "intermediate")
+        operator.assert_start_refused(FIRST_CELL, FINAL_FENCE)
 
 
 def test_longer_lost_history_does_not_displace_the_first_reported_head():
@@ -86,5 +86,5 @@ def test_longer_lost_history_does_not_displace_the_first_reported_head():
         wait_until(lambda: all(map(accepts_evidence, operator.cluster.list_nodes())))
         for reporter in (first_reporter, second_reporter):
             report_head(operator, reporter)
-        reboot_on_disks(operator, "longer")
-        assert operator.get_decision("plan", "anyone") == "unavailable"
+        install_copies(operator, "longer")
+        operator.assert_start_refused(FIRST_CELL, FINAL_FENCE)

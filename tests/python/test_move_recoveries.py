@@ -3,10 +3,11 @@
 import contextlib
 import shutil
 
-from cluster_operator import FIRST_CELL, start_operator
-from local_agent import start_agent
+import pytest
+
+from cluster_operator import Operator, start_operator
 from local_cluster import PROGRAM, run_program, start_process, wait_until
-from test_recoveries import SECOND_CELL, reboot_on_disks, stop_current_nodes
+from test_recoveries import SECOND_CELL, install_copies, reboot_on_disks, stop_current_nodes
 
 
 def begin_copy(operator):
@@ -21,13 +22,6 @@ def begin_copy(operator):
         path.rmdir()
 
 
-def restart_on_empty_disks(operator, node_ids):
-    operator.power_off_hosts(node_ids)
-    for node_id in node_ids:
-        shutil.rmtree(operator.get_node_path(node_id, "data"))
-    operator.start_nodes(node_ids)
-
-
 def wait_for_state(operator, node_ids, state):
     wait_until(lambda: all(operator.get_node(it)["state"] == state for it in node_ids))
 
@@ -39,32 +33,6 @@ def hand_over_shards(operator):
     with start_process(PROGRAM, "cluster", "add-cell", "--dir", operator.directory):
         wait_until(lambda: manifest_path.read_bytes() != copying_manifest)
     wait_for_state(operator, SECOND_CELL, "active")
-
-
-def accept_data_loss(operator, node_ids):
-    """Vouch once for each node that waits, until all have recovered their logs."""
-    vouched_ids = set()
-
-    def vouch_unless_recovered(node_id):
-        node = operator.get_node(node_id)
-        if node["state"] == "waiting" and node_id not in vouched_ids:
-            statement = f"node-{node_id}-pid-{node['pid']}-accept-data-loss"
-            options = ("--config", operator.get_node_path(node_id, "node.toml"))
-            run_program("vouch", *options, "--accept-data-loss", "--confirm", statement)
-            vouched_ids.add(node_id)
-        return node["state"] in ("catching_up", "active")
-
-    wait_until(lambda: sum(map(vouch_unless_recovered, node_ids)) == len(node_ids))
-
-
-def recover_source(operator):
-    """Lose the disks of nodes 3 to 5, and vouch for nodes 1 and 2, which are stopped."""
-    operator.power_off_hosts([1, 2])
-    restart_on_empty_disks(operator, [3, 4, 5])
-    operator.start_nodes([1, 2])
-    for node_id in (1, 2):
-        operator.vouch_for_node(node_id)
-    wait_for_state(operator, FIRST_CELL, "active")
 
 
 def assert_unavailable(client, document, principal):
@@ -81,45 +49,24 @@ def has_stored_text(operator, node_id, text):
     return False
 
 
-def has_handover(operator):
-    return any((node["manifest_version"] or 0) > 2 for node in operator.cluster.list_nodes())
-
-
-def test_shard_is_not_handed_over_to_a_new_cell_that_is_far_ahead_of_its_recovered_source():
+def test_recovery_of_the_source_cancels_a_copy_that_holds_lost_writes() -> None:
     with start_operator() as operator:
         document = operator.find_document(1)
         begin_copy(operator)
         stop_current_nodes(operator, [1, 2], document)
         operator.start_nodes(SECOND_CELL)
-        with start_agent(operator.create_client().config_path) as agent:
-            # A new member keeps only the roots of its last 512 entries.
-            for index in range(700):
-                agent.post("/v1/revoke", document=document, principal=f"user:{index}")
-            agent.post("/v1/grant", document=document, principal="user:lost-grantee", role="editor")
+        operator.create_client().run_client("grant", document, "user:lost-grantee", "editor")
         wait_until(lambda: all(has_stored_text(operator, it, "lost-grantee") for it in SECOND_CELL))
-        recover_source(operator)
+        refusal = operator.run_command("cluster", "recover", "--cell", 1, exit_codes=(2,))
+        assert "add-cell --cancel" in refusal["message"]
+        operator.recover_from_lost_disks([1, 2], [3, 4, 5])
         assert operator.get_decision(document, "user:lost-grantee") == "denied"
 
-        arguments = [
-            PROGRAM,
-            "cluster",
-            "add-cell",
-            "--dir",
-            operator.directory,
-            "--timeout",
-            "20s",
-        ]
-        with start_process(*arguments) as process:
-            wait_until(lambda: process.poll() is not None or has_handover(operator), 180)
-        # Only a restore ends a move whose new cell never gets the seal.
-        assert not has_handover(operator)
-
-        restart_on_empty_disks(operator, SECOND_CELL)
         operator.run_command("cluster", "add-cell")
         assert operator.get_decision(document, "user:lost-grantee") == "denied"
 
 
-def test_new_cell_whose_survivors_missed_the_handover_activates_after_vouchers():
+def test_new_cell_whose_survivors_missed_the_handover_activates_after_a_recovery():
     with start_operator() as operator:
         document = operator.find_document(1)
         operator.cluster.run_client("grant", document, "user:kept-grantee", "editor")
@@ -147,46 +94,62 @@ def test_new_cell_whose_survivors_missed_the_handover_activates_after_vouchers()
         assert operator.get_decision(document, "user:kept-grantee") == "denied"
 
 
-def test_handover_ends_on_emptied_disks_if_the_source_loses_writes_that_were_copied():
+def copy_later_grant(operator: Operator, document: str) -> None:
+    """Save disks of the new cell from before the seal, with a grant that nodes 1 and 2 lack."""
+    operator.cluster.run_client("grant", document, "user:bob", "editor")
+    stop_current_nodes(operator, [1, 2], document)
+    begin_copy(operator)
+    operator.start_nodes(SECOND_CELL)
+    operator.create_client().run_client("grant", document, "user:later-grantee", "editor")
+    wait_for_state(operator, SECOND_CELL, "catching_up")
+    wait_until(lambda: all(has_stored_text(operator, it, "later-grantee") for it in SECOND_CELL))
+    operator.stop_nodes(SECOND_CELL)
+    operator.copy_disks("copied", SECOND_CELL)
+
+
+def test_handover_keeps_the_copied_writes_that_the_source_has_lost() -> None:
     with start_operator() as operator:
         document = operator.find_document(1)
-        operator.cluster.run_client("grant", document, "user:kept-grantee", "editor")
-        stop_current_nodes(operator, [1, 2], document)
-        begin_copy(operator)
-        operator.start_nodes(SECOND_CELL)
-        operator.create_client().run_client("grant", document, "user:lost-grantee", "editor")
-        wait_for_state(operator, SECOND_CELL, "catching_up")
-        wait_until(lambda: all(has_stored_text(operator, it, "lost-grantee") for it in SECOND_CELL))
-        operator.stop_nodes(SECOND_CELL)
-        operator.copy_disks("copied", SECOND_CELL)
+        copy_later_grant(operator, document)
         hand_over_shards(operator)
         # All surviving disks are now from before the seal, and all nodes hold the handover.
-        operator.stop_nodes([3, 4, 5])
-        reboot_on_disks(operator, "copied", SECOND_CELL)
-        recover_source(operator)
-        assert_unavailable(operator.create_client(), document, "user:lost-grantee")
-
-        restart_on_empty_disks(operator, SECOND_CELL)
-        wait_until(lambda: all(has_stored_text(operator, it, "kept-grantee") for it in SECOND_CELL))
-        accept_data_loss(operator, SECOND_CELL)
+        operator.lose_disks([3, 4, 5])
+        install_copies(operator, "copied", SECOND_CELL)
+        operator.recover_cell("0,1")
         operator.run_command("cluster", "add-cell", "--cells", 2)
-        assert operator.get_decision(document, "user:lost-grantee") == "denied"
-        assert operator.get_decision(document, "user:kept-grantee") == "allowed"
+        assert operator.get_decision(document, "user:later-grantee") == "allowed"
         operator.create_client().run_client("audit")
 
 
-def test_source_that_is_reinstalled_from_the_cluster_directory_does_not_serve_a_moved_shard():
+@pytest.mark.parametrize("emptied_ids", [[], [8]])
+def test_handover_keeps_the_writes_of_the_activated_cell(emptied_ids: list[int]) -> None:
+    """The source loses its seal, and nodes 9 and 10 lack it too."""
+    with start_operator(shard_count=4) as operator:
+        document = operator.find_document(3)
+        copy_later_grant(operator, document)
+        hand_over_shards(operator)
+        install_copies(operator, "copied", [9, 10])
+        revoker = operator.create_client()
+        revoker.run_client("revoke", document, "user:bob")
+        operator.lose_disks([3, 4, 5, *emptied_ids])
+        operator.recover_cell("0,1")
+        for node_id in operator.list_members(1):
+            revoker.run_client("check", document, "user:bob", "--node", node_id, exit_codes=(1,))
+        assert operator.get_decision(document, "user:later-grantee") == "allowed"
+        operator.create_client().run_client("audit")
+
+
+def test_handover_continues_from_a_copy_of_a_sources_disk_if_the_new_cell_is_lost() -> None:
     with start_operator() as operator:
-        document, old_client = operator.find_document(1), operator.create_client()
-        first_manifest = operator.get_node_path(3, "manifest").read_bytes()
-        operator.cluster.run_client("grant", document, "user:bob", "editor")
-        stop_current_nodes(operator, [1, 2], document)
-        operator.run_command("cluster", "add-cell")
-        operator.cluster.run_client("revoke", document, "user:bob")
-        operator.stop_nodes(SECOND_CELL)
-        operator.power_off_hosts(FIRST_CELL)
-        # Like the copies for other hosts, the directories of nodes 1 and 2 had no running node.
-        for node_id in (3, 4, 5):
-            operator.get_node_path(node_id, "manifest").write_bytes(first_manifest)
-        recover_source(operator)
-        assert_unavailable(old_client, document, "user:bob")
+        document = operator.find_document(1)
+        copy_later_grant(operator, document)
+        hand_over_shards(operator)
+        operator.run_command("cluster", "down")
+        operator.lose_disks(list(SECOND_CELL))
+        refusal = operator.run_command("cluster", "recover", "--cell", "0,1", exit_codes=(2,))
+        assert "no surviving disk of cell 1 holds shard 1" in refusal["message"]
+        destination = operator.get_node_path(6, "data")
+        shutil.rmtree(destination)
+        shutil.copytree(operator.get_node_path(3, "data"), destination)
+        operator.recover_cell("0,1")
+        assert operator.get_decision(document, "user:later-grantee") == "allowed"

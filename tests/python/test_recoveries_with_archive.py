@@ -16,7 +16,7 @@ from test_agent_long_reads import apply_writes
 from test_recoveries import (
     SECOND_CELL,
     assert_deleted_and_denied,
-    reboot_on_disks,
+    install_copies,
     roll_back_revocations,
     stop_current_nodes,
     wait_until_fenced,
@@ -87,14 +87,14 @@ def assert_recovered(operator, document, account):
     assert operator.list_fenced_shards() == []
 
 
-def test_vouchers_recover_from_three_lost_disks(operator, tmp_path):
+def test_cell_recovers_from_three_lost_disks(operator, tmp_path):
     document, account = operator.find_document(1), operator.find_account(0)
     operator.cluster.run_client("grant", document, account, "editor")
     stop_current_nodes(operator, [6, 7], document)
     write_lost_history(operator, tmp_path, account)
+    operator.lose_disks([8, 9, 10])
     # The learner has applied lost writes.
-    empty_learner(operator)
-    operator.recover_from_lost_disks([6, 7], [8, 9, 10])
+    operator.recover_cell(1, "--from-nodes", "6,7")
     assert_recovered(operator, document, account)
 
 
@@ -105,8 +105,7 @@ def test_current_disks_return_to_a_fenced_cell(operator, tmp_path):
     write_lost_history(operator, tmp_path, account)
     operator.cluster.run_client("check", document, "anyone", exit_codes=(4,))
     wait_until_fenced(operator, [1], SECOND_CELL)
-    empty_learner(operator)
-    reboot_on_disks(operator, "current", SECOND_CELL)
-    operator.run_command("cluster", "up")
+    install_copies(operator, "current", SECOND_CELL)
+    operator.recover_cell(1, "--from-nodes", "6,7,8,9,10")
     assert operator.get_decision(document, "anyone") == "denied"
     assert_recovered(operator, document, account)

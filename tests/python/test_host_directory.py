@@ -1,4 +1,4 @@
-"""The copy of a fence record that outlasts the node's whole volume."""
+"""The record of a fence that outlasts the node's whole volume."""
 
 import configparser
 
@@ -7,6 +7,7 @@ import pytest
 from cluster_operator import start_operator
 from local_cluster import REPOSITORY, run_program, wait_until
 from test_recoveries import (
+    FINAL_FENCE,
     SECOND_CELL,
     assert_deleted_and_denied,
     roll_back_revocations,
@@ -17,7 +18,7 @@ VARIABLE = "FRESHLEDGER_HOST_DIRECTORY"
 
 
 @pytest.mark.parametrize("is_set_before_fence", [True, False])
-def test_current_volumes_that_lack_the_fence_records_are_reset(tmp_path, is_set_before_fence):
+def test_fence_is_final_for_current_volumes_that_lack_its_record(tmp_path, is_set_before_fence):
     environment = {VARIABLE: str(tmp_path)}
     with start_operator(node_count=10) as operator:
         document, account = operator.find_document(1), operator.find_account(0)
@@ -30,16 +31,16 @@ def test_current_volumes_that_lack_the_fence_records_are_reset(tmp_path, is_set_
         discarded_client.run_client("grant", document, "user:discarded", "viewer")
         operator.cluster.run_client("check", document, "anyone", exit_codes=(4,))
         wait_until_fenced(operator, [1], SECOND_CELL)
-        wait_until(lambda: len(list(operator.directory.glob("nodes/*/*.fences"))) == 5)
         if not is_set_before_fence:
             operator.stop_nodes(SECOND_CELL)
             operator.start_nodes(SECOND_CELL, **environment)
+        wait_until(lambda: len(list(tmp_path.glob("*.fenced"))) == 5)
 
         operator.install_disks("current", SECOND_CELL)
-        for path in operator.directory.glob("nodes/*/*.fences"):
+        for path in operator.directory.glob("nodes/*/*.fenced"):
             path.unlink()
-        operator.start_nodes(SECOND_CELL, **environment)
-        operator.run_command("cluster", "up")
+        operator.assert_start_refused(SECOND_CELL, FINAL_FENCE, **environment)
+        operator.recover_cell(1)
         assert_deleted_and_denied(operator, document, account)
         discarded_client.run_client("check", document, "anyone", exit_codes=(4,))
         assert operator.list_fenced_shards() == []
