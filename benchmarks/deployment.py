@@ -289,7 +289,9 @@ class Server:
             if peer.cell == self.node.cell and peer != self.node and peer.role == "voter"
         ]
         listen = f"--listen={self.deployment.listen_ip}:{self.node.port + 3}"
-        self.probe.start(programs / "freshledger-bench", "probe", listen, *peers)
+        hosts = [node.host for node in self.deployment.list_nodes()]
+        options = ["--no-threads"] if hosts.count(self.node.host) > 1 else []
+        self.probe.start(programs / "freshledger-bench", "probe", listen, *peers, *options)
 
     def stop_processes(self, signal_number: int = signal.SIGKILL) -> None:
         self.probe.stop()

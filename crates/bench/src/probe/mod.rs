@@ -46,6 +46,10 @@ pub(crate) struct ProbeOptions {
     /// The probe of another live node of the same cell; repeatable
     #[arg(long = "peer", value_name = "HOST:PORT")]
     peers: Vec<String>,
+    /// Omit the threads' times. Each probe reads all threads of its host, which is costly on a host
+    /// with several nodes
+    #[arg(long)]
+    no_threads: bool,
     /// For a temporary cluster: sample only the threads of this process, read the peers from
     /// standard input, and exit when that closes
     #[arg(long, hide = true)]
@@ -81,7 +85,7 @@ struct Probe {
 /// The body of the `probe` subcommand. It prints its address once it listens.
 #[tokio::main]
 pub(crate) async fn run_probe(options: ProbeOptions) -> Result<()> {
-    let ProbeOptions { listen, mut peers, local_node_pid } = options;
+    let ProbeOptions { listen, mut peers, no_threads, local_node_pid } = options;
     freshledger_transport::raise_file_limit()?;
     let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
@@ -95,7 +99,11 @@ pub(crate) async fn run_probe(options: ProbeOptions) -> Result<()> {
     let probe = Arc::new(Probe {
         round_links: peers.iter().map(|peer| Link::spawn(peer.clone(), ROUND_SPACING)).collect(),
         peer_addresses: peers,
-        thread_scope: local_node_pid.map_or(ThreadScope::Host, ThreadScope::Process),
+        thread_scope: match local_node_pid {
+            _ if no_threads => ThreadScope::None,
+            Some(pid) => ThreadScope::Process(pid),
+            None => ThreadScope::Host,
+        },
     });
     loop {
         let (stream, _) = listener.accept().await.context("cannot accept a connection")?;
