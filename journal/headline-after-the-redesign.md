@@ -38,3 +38,19 @@ and the fourth reached its tunnel's limit at 96,000 packets/s.
 **The p99 of these runs is a load machine's.** In the three reports that I read, 94 to 100% of the slowest 1% were on one load machine, which had 4% of the clients and lost two of its four cores. Later runs use 8 cores for each.
 
 A healthy server's samples under this load: 45% idle, 25% client threads, 9% the tunnel, 7% apply threads, 6% the core thread, 2% the WAL. No function of the node has more than 1.1%.
+
+## With paced peers, on 3, 16 and 64 cells
+`e8731b20` adds the pacing of peers' frames, the pool of the state tree and the listing index. It ran on other VMs, with load machines of 7 cores. Each row is one run, and node 10 lost 3.4 to 5.3 cores in all of them.
+
+| Cells, route | Scenario | Restores: p50/p99 ms; none failed | Failed check calls; writes | Servers' CPU, s |
+| --- | --- | --- | --- | --- |
+| 3, direct | headline | 87/260 | 0; 0 | 678 |
+| 3, direct | two survivors on half of their cores | 103/358 | 0; 0 | 686 |
+| 3, direct | instant herd; the last after 6.4 s, the floor's after 3.0 | 2,638/5,276 | 0; 0 | |
+| 3, gateways | headline | 320/1,016 | 10,588; 0 | 1,014 |
+| 16, gateways | half of the headline | 281/688 | 0; 0 | 841 |
+| 16, gateways | headline | 672/1,753 | **596,460**; 23,455 | 1,158 |
+| 64, gateways | a quarter of the headline | 1,655/5,472 | 46,687; 4,220 | 850 |
+
+Sixteen cells no longer lose restores, and their packets equal those of three cells, 46,000 a second on a server. They now lack CPU.
+**A part of that was the measurement's.** Each node's probe read all threads of its host four times a second. With five nodes on a host, that took one of its eight cores, and with 21 nodes presumably far more. Probes that share a host now skip the threads.
