@@ -125,14 +125,19 @@ async fn run_loader(client: Client, dataset: Dataset, part: Part) -> Result<u64,
 }
 
 /// Returns the indexes of the objects of `part`, without document 0. The documents are in key order,
-/// because in a random order every checkpoint rewrites pages of the whole state.
+/// because in a random order every checkpoint rewrites pages of the whole state. Folders with a block
+/// come first, because a block waits for all shards once its folder has children.
 fn order_objects(dataset: Dataset, part: Part) -> Vec<u64> {
     let first_document_index = dataset.count_principal_objects();
     let indexes = part.list_indexes(dataset.count_objects());
     let mut indexes: Vec<u64> = indexes.filter(|index| *index != first_document_index).collect();
     let principal_count = indexes.partition_point(|index| *index < first_document_index);
     indexes[principal_count..].sort_by_cached_key(|index| {
-        let document = dataset.format_document(index - first_document_index);
+        let index = index - first_document_index;
+        if index >= dataset.document_count && dataset.get_document(index).blocked_user.is_some() {
+            return 0;
+        }
+        let document = dataset.format_document(index);
         let [first, second, third, fourth, ..] = ObjectKey::for_document(&document).to_header_key();
         u32::from_be_bytes([first, second, third, fourth])
     });
