@@ -47,7 +47,7 @@ Never pruning the records of accounts would do the same for every attempt, but w
 
 ## Checks
 
-`hierarchy-model` visits 49,022 states of two adders, a remover, a pruner and a backfill, which all repeat without a bound. Its moves of four documents, with a pruner and a deletion, have 381,540 states for two movers. The search for three had not ended after 420 s on three busy cores.
+`hierarchy-model` visits 49,022 states of two adders, a remover, a pruner and a backfill, which all repeat without a bound. Its moves of four documents, with a pruner and a deletion, have 381,540 states for two movers. Three need [a reduced model](move-trips.md#three-movers).
 Each of its twelve broken variants fails.
 
 Of 2,000 simulator seeds with bit 29, four of the first 300 with gateways failed. Three were timeouts of a healed cell, which a later commit's run of those seeds no longer showed. In the fourth, the observer required the record

@@ -189,3 +189,21 @@ Commit `66544a6`, without a fleet. A node holds 17 million records. [Compact sta
 | Rebuild of an empty node, at 30,000 writes/s | 500,000 records/s | 29 (37) s; 570,000 (450,000) records/s, counting only the 17 million loaded |
 | `import` of 8 million rows from one machine, validation included | 1 million rows/s | 650,000 (570,000) rows/s |
 | Four such imports at once, one run | 1 million rows/s | 1.27 million rows/s |
+
+## Cost of the fixes since 0.2.0
+
+`0b3306c` and `9682ecf` ran in turn on one 32-core AMD EPYC VM, three times each, with `--records 200000`. The first three rows use the
+commands above with `--duration 5s`. The herd is `herd --clients 3000 --arrival-window 10s --write-rate 5000
+--check-rate 20000 --fleet-clients 1000 --warmup 6s`, with a zone down. No call failed, and no answer was wrong. The
+median throughputs are 2 to 8% lower, and the two commits' ranges overlap in each row.
+
+| | `0b3306c` | `9682ecf` |
+|---|---|---|
+| Single writes, thousands/s | 31.5 (28.4) | 29.1 (26.5) |
+| Single checks, thousands/s | 112 (108) | 107 (107) |
+| Batches of 64, thousands/s | 636 (631) | 622 (610) |
+| The herd's p99, ms | 22 (36) | 23 (24) |
+
+Through the agent, a batch of 10,000 checks takes [about twice as long](check-memory-and-time.md), in two
+runs of a debug build. Batches of 256 are unchanged. Single checks with 400 or more groups lose 4 to 32% of their throughput, on a busy host. With 64 shards and 50,000 deleted accounts, `audit --state` without a
+new leaf takes about 1 s instead of 0.03 s. One import that [reorganized many folders](import-write-order.md) took 15 s instead of 9 s.

@@ -31,6 +31,21 @@ shards. `cursor_is_linked_on_every_shard` does.
 Both also rely on the 2,300 lines of `protocol`. All three crates now forbid `unsafe`. `proof` still holds the log's
 provers, as Go's `tlog` does. The completeness of `reconcile` is still decided in `audit`.
 
+## Back below the size of 0.3.0
+
+The three crates had grown from 13,637 lines to 15,261. These moves took them to 13,376, after listings had added their records.
+
+| What | Now in |
+| --- | --- |
+| Frames, status, roster, learners, load control, the filter's writes, resets, required roles, the plan of a shard move | `wire` |
+| The log's provers, trees in memory, the writer of state proofs | `merkle` |
+| Frontier extensions | `compact` |
+| The sequencer of answers, the explanation of a result | `planner` |
+| Durations and expiries as users type them | `client` |
+| 200 lines of unit tests | each crate's `tests/` |
+
+That is less to review, not less code. The completeness of a listing also rests on the crate `listing`, which these figures omit.
+
 ## Verification without AVX-512
 
 `experiments/read-path` verifies one cell's part of a restore at 50 million records. These are the medians of

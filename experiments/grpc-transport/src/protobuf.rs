@@ -18,7 +18,9 @@ fn parse_hashes(bytes: Vec<u8>) -> Result<Vec<Hash>> {
 pub fn convert_request(
     freshledger_wire::RequestFrame { id, request, .. }: freshledger_wire::RequestFrame,
 ) -> CertifiedRequest {
-    let freshledger_wire::Request::Certified(request) = request else { unreachable!("no workload sends it") };
+    let freshledger_wire::Request::Certified(request) = request else {
+        unreachable!("no workload sends it")
+    };
     let convert_read = |read: &protocol::Read| Read {
         object: encode(read.object()),
         position: match read {

@@ -263,8 +263,11 @@ impl<'a> Client<'a> {
         totals.add_value("borsh: state proofs", answer.state_proof.len());
         totals.add_value("borsh: leaves", answer.leaves.iter().map(|(_, leaf)| leaf.len()).sum());
         totals.add_value("borsh: leaves proofs", 32 * answer.leaves_proof.len());
-        let extension =
-            freshledger_compact::split_prefix_proof(known_size, proof, version.frontier.as_ref().unwrap());
+        let extension = freshledger_compact::split_prefix_proof(
+            known_size,
+            proof,
+            version.frontier.as_ref().unwrap(),
+        );
         let extension = extension.filter(|_| self.linked_shards.contains(shard));
         self.linked_shards.insert(shard);
         totals.add_value(
