@@ -62,7 +62,7 @@ while the set is as small as this benchmark's. Neither is built.
 
 ## Trips under load: missed
 Five nodes on a saturated host ran `herd --dataset hierarchy --records 1000000 --clients 100 --check-rate 1000 --write-rate 300 --hot-object-share 0.3 --route gateway`, with restores of up to 5,000 checks.
-In five runs, 0 to 2% of the restores and 1 to 16% of the fleet's batches took more than two trips, and up to 23. No call failed. A further run at a load average of 600 lost a third of its restores.
+In five runs, 1 to 2% of the restores and 1 to 13% of the fleet's batches took more than two trips, and up to 23. No call failed. A further run at a load average of 600 lost a third of its restores.
 
 I guessed that early reads caused it, and built a step that keeps a gateway's results. A trace then showed no early read among 400 open checks, so I dropped that. They lacked the results of single shards,
 mostly the subject's, and read their chains level by level. The likely cause is a head that another connection has superseded, whose proofs the client drops. Sending such a check to the gateway again would take one trip.

@@ -12,7 +12,7 @@ document was exposed to rejection for that long. The benchmark's load paid those
 | A single move's validation reads both chains, and the guard takes them for the first attempt. A batch shares only the new parents, because a document on a stopped cell would delay the others. | The second walk. |
 | `Client::with_prepared_moves`: the caller supplies the hints. With `RefuseRevival`, a document without a parent needs no new chain. | The load reads one header for each document, and needs no order. It is off by default, because nothing then refuses a cycle. |
 
-On `--dataset hierarchy` through a gateway, a move now takes **4 trips**: the read, the records, the move and the prune. Beside hot objects on a saturated host, under 1.5% of the writes took more.
+On `--dataset hierarchy` through a gateway, a move now takes **4 trips**: the read, the records, the move and the prune. Beside hot objects on a saturated host, under 1.5% of the writes of two runs took more.
 Old reads are safe, because an ancestor rejects a record if its parent has changed. Only a refusal needs reads that follow the deletion, and it repeats them.
 
 Contended moves are lock-free, not wait-free: some mover of a document always wins, and each attempt is now exposed for two trips. No test shows that a given mover ends.
