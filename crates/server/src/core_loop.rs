@@ -36,6 +36,8 @@ const EVENT_BATCH_MAX: usize = 1_024;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Far above a peer's silence timeout, so that a brief stall does not make a node unready.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// An idle virtual CPU starts a thread within this time.
+const WAKEUP_TIME_MAX: Duration = Duration::from_micros(100);
 
 /// The source of the [`Time`] that the node sees.
 #[derive(Clone, Copy)]
@@ -52,10 +54,11 @@ impl Clock {
     }
 }
 
-/// Returns how long the calling thread has waited for a CPU, if the kernel has scheduler statistics.
-fn read_run_queue_time() -> Option<Duration> {
+/// Returns how long and how often the calling thread has waited for a CPU, if the kernel has scheduler
+/// statistics.
+fn read_run_queue_time() -> Option<(Duration, u64)> {
     let statistics = Schedstat::from_file("/proc/thread-self/schedstat").ok()?;
-    Some(Duration::from_nanos(statistics.run_delay))
+    Some((Duration::from_nanos(statistics.run_delay), statistics.pcount))
 }
 
 /// Blocks the runtime until `end`, so that neither a socket nor another thread has to wake it.
@@ -84,7 +87,7 @@ pub(crate) struct CoreLoop {
     /// Since when `silent_peers` has been a majority of the cell.
     isolated_at: Option<Instant>,
     /// As of the last heartbeat.
-    run_queue_time: Option<Duration>,
+    run_queue_time: Option<(Duration, u64)>,
     stop_deadline: Option<Instant>,
 }
 
@@ -195,7 +198,10 @@ impl CoreLoop {
             // Unlike the clients' wait, this one remains when they have left a starved node.
             let previous = std::mem::replace(&mut self.run_queue_time, read_run_queue_time());
             if let Some((total, previous)) = self.run_queue_time.zip(previous) {
-                delays.thread_wait = delays.thread_wait.max(total.saturating_sub(previous));
+                let wait = total.0.saturating_sub(previous.0);
+                let wakeup_time = WAKEUP_TIME_MAX * total.1.saturating_sub(previous.1) as u32;
+                delays.wakeup_time = wakeup_time.min(wait.saturating_sub(delays.thread_wait));
+                delays.thread_wait = delays.thread_wait.max(wait);
             }
             self.node.handle_service_delays(delays);
             self.context

@@ -31,6 +31,8 @@ pub struct ServiceDelays {
     /// The mean wait of a certified request for a client thread, or the total wait of the core's
     /// thread for a CPU if that is longer.
     pub thread_wait: Duration,
+    /// The part of `thread_wait` that an idle host would need too, to wake the core's thread so often.
+    pub wakeup_time: Duration,
     /// The requests in that mean: those that were the only one of their connection.
     pub request_count: u32,
     /// The age of the oldest unfinished read of state pages.
@@ -143,6 +145,15 @@ impl DelayMeter {
         round_trip
             .max(recent)
             .saturating_sub(Duration::from_micros(2 * u64::from(CONGESTED_MICROS)))
+    }
+
+    /// Returns the same excess for the recent pongs of the fastest peer that has lately sent any.
+    pub(super) fn find_answered_congestion(&self) -> Duration {
+        let newest_tick = self.peers.values().map(|samples| samples.pong_tick).max().unwrap_or(0);
+        let peers =
+            self.peers.values().filter(|it| it.pong_tick + TIMED_PING_COUNT as u64 > newest_tick);
+        let micros = peers.map(|samples| samples.round_trips.find_upper_quartile()).min();
+        Duration::from_micros(micros.unwrap_or(0).saturating_sub(2 * CONGESTED_MICROS).into())
     }
 
     /// Returns the part of the usual round trip to the fastest peer that its distance does not explain.

@@ -23,18 +23,21 @@ const BURST_COUNT: u32 = 3;
 pub(super) struct FramePacer {
     interval: Duration,
     send_time: Duration,
+    average_cpu_wait: Duration,
 }
 
 impl FramePacer {
-    /// Takes the part of the recent round trips that no distance explains, and the recent wait for a CPU.
-    pub(super) fn record_delays(
-        &mut self,
-        queueing_delay: Duration,
-        cpu_wait: Duration,
-        host_node_count: u32,
-    ) {
+    /// Takes the wait for a busy CPU since the previous heartbeat.
+    pub(super) fn record_cpu_wait(&mut self, cpu_wait: Duration) {
+        // The limit keeps one pause of the process from counting for long.
+        self.average_cpu_wait = (self.average_cpu_wait * 3 + cpu_wait.min(2 * DELAY_MAX)) / 4;
+    }
+
+    /// Takes the part of the recent round trips that no distance explains.
+    pub(super) fn update_interval(&mut self, queueing_delay: Duration, host_node_count: u32) {
         // A ping and its pong each wait half of a batch interval, which must not lengthen the next.
-        let delay = queueing_delay.saturating_sub(self.get_batch_interval()).max(cpu_wait);
+        let delay =
+            queueing_delay.saturating_sub(self.get_batch_interval()).max(self.average_cpu_wait);
         let interval =
             delay.min(DELAY_MAX).mul_f64(DELAY_FRACTION * f64::from(host_node_count).sqrt());
         self.interval =
@@ -75,8 +78,8 @@ mod tests {
 
     fn build_pacer(queueing_ms: u64, cpu_wait_ms: u64, host_node_count: u32) -> FramePacer {
         let [delay, cpu_wait] = [queueing_ms, cpu_wait_ms].map(Duration::from_millis);
-        let mut pacer = FramePacer::default();
-        pacer.record_delays(delay, cpu_wait, host_node_count);
+        let mut pacer = FramePacer { average_cpu_wait: cpu_wait, ..FramePacer::default() };
+        pacer.update_interval(delay, host_node_count);
         pacer
     }
 
@@ -90,7 +93,7 @@ mod tests {
     #[test]
     fn delay_that_the_batches_cause_does_not_sustain_the_interval() {
         let mut pacer = build_pacer(500, 0, 64);
-        pacer.record_delays(pacer.get_batch_interval(), Duration::ZERO, 64);
+        pacer.update_interval(pacer.get_batch_interval(), 64);
         assert_eq!(pacer.interval, Duration::ZERO);
     }
 

@@ -55,7 +55,8 @@ impl PeerQueue {
     /// need one only if the peer has had none for `spacing`.
     fn find_due_time(&self, spacing: Duration) -> Option<Duration> {
         let due_time = if self.has_paced_message { Duration::ZERO } else { self.sent_at + spacing };
-        (!self.sendable.is_empty() && !self.is_frame_due).then_some(due_time)
+        (self.has_paced_message || !(self.sendable.is_empty() || self.is_frame_due))
+            .then_some(due_time)
     }
 }
 
@@ -125,6 +126,7 @@ impl Outbox {
         for queue in self.queues.values_mut() {
             match queue.find_due_time(spacing).map(|time| time.max(send_time)) {
                 Some(time) if time <= now => (queue.is_frame_due, has_paced_frame) = (true, true),
+                _ if queue.is_frame_due => {}
                 time => self.deadline = self.deadline.into_iter().chain(time).min(),
             }
             if queue.is_frame_due {

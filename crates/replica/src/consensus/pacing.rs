@@ -61,10 +61,6 @@ impl Pacer {
         self.average_thread_wait = (self.average_thread_wait * 3 + thread_wait) / 4;
     }
 
-    pub(super) fn get_thread_wait(&self) -> Duration {
-        self.average_thread_wait
-    }
-
     /// Returns whether the node is in a burst and lacks CPU time.
     pub(super) fn is_saturated(&self) -> bool {
         self.average_appended_count > BURST_COMMAND_COUNT

@@ -199,11 +199,7 @@ impl Consensus {
         context.delays.record_fastest_round_trip(context.detector.get_round_trip(now));
         context.delays.record_heartbeat(tick, now, sync_age);
         let delay = context.delays.find_queueing_delay();
-        context.outbox.pacer.record_delays(
-            delay,
-            context.pacer.get_thread_wait(),
-            context.tuning.host_node_count,
-        );
+        context.outbox.pacer.update_interval(delay, context.tuning.host_node_count);
         let was_slow = context.slow_members.is_slow(node);
         // A node that lacks CPU looks healthy without clients, so only their return shows that it is not.
         if was_slow {
@@ -253,6 +249,8 @@ impl Consensus {
     /// Takes the runtime's measurements for the next heartbeat.
     pub fn handle_service_delays(&mut self, delays: ServiceDelays) {
         self.context.pacer.record_thread_wait(delays.thread_wait);
+        let cpu_wait = delays.thread_wait.saturating_sub(delays.wakeup_time);
+        self.context.outbox.pacer.record_cpu_wait(cpu_wait);
         self.context.delays.record_service_delays(delays);
     }
 

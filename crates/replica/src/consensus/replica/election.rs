@@ -240,7 +240,7 @@ impl Replica {
             self.transfer_leadership(context);
             self.timers.previous_commit_index = self.commit_index();
         }
-        if context.tick >= self.timers.check_quorum_tick {
+        if context.tick >= self.timers.check_quorum_tick + count_quorum_congestion_ticks(context) {
             self.timers.check_quorum_tick = context.tick + CHECK_QUORUM_TICKS;
             self.step_local(MessageType::MsgCheckQuorum, context.node);
         }
@@ -302,4 +302,11 @@ impl Replica {
     fn step_local(&mut self, msg_type: MessageType, subject: NodeId) {
         self.step_raft(Message { msg_type, from: subject.0.into(), ..Message::default() });
     }
+}
+
+/// Returns how much longer a leader waits for a majority while even its fastest peer has answered late.
+/// Unanswered pings do not count, so a leader that a partition has cut off waits no longer.
+fn count_quorum_congestion_ticks(context: &Context) -> u64 {
+    let delay = 2 * CONGESTION_FACTOR * context.delays.find_answered_congestion();
+    (delay.div_duration_f32(context.tuning.tick_interval()) as u64).min(BACKOFF_TICKS_MAX)
 }

@@ -173,3 +173,20 @@ fn no_transfer_goes_to_a_node_that_cannot_reach_a_majority() {
     cluster.heal_network();
     cluster.wait_until(|cluster| cluster.is_leader(1));
 }
+
+/// In a congested network, TCP's retransmissions stall a connection for seconds.
+#[test]
+fn leader_outlasts_a_stalled_majority_only_after_late_answers() {
+    for (delay_ms, expected_to_lead) in [(0, false), (100, true)] {
+        let mut cluster = Cluster::start();
+        cluster.kill_nodes(&[4, 5]);
+        cluster.delay_ms = Some(delay_ms);
+        cluster.set_router(|_, _, _| Route::Delay);
+        cluster.run_for_ms(4_000);
+        assert!(cluster.is_leader(1));
+        cluster.host_mut(2).is_paused = true;
+        cluster.run_for_ms(2_500);
+        assert_eq!(cluster.is_leader(1), expected_to_lead, "with a delay of {delay_ms} ms");
+        cluster.wait_until(|cluster| !cluster.is_leader(1));
+    }
+}

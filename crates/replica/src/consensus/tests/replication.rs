@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::{ShardId, decode};
 
-use super::cluster::{Cluster, NODES, SHARD};
+use super::cluster::{Cluster, NODES, Route, SHARD};
 use crate::consensus::Tuning;
 use crate::consensus::frame::{Frame, PeerMessage};
 use crate::consensus::raft_message::RaftBody;
@@ -199,4 +199,24 @@ fn only_a_loaded_node_spaces_its_appends_and_it_wakes_for_them() {
     cluster.run_for_ms(100);
     cluster.propose_command(2, "idle");
     assert_eq!(cluster.wait_until(|cluster| cluster.has_applied(2, "idle")), 25);
+}
+
+#[test]
+fn queue_in_the_network_limits_frames_and_delays_no_command_for_long() {
+    let [(idle_count, _), (paced_count, latency_ms)] = [0, 20].map(|delay_ms| {
+        let mut cluster =
+            Cluster::start_with(1, Tuning { host_node_count: 64, ..Tuning::default() });
+        cluster.delay_ms = Some(delay_ms);
+        cluster.set_router(|_, _, _| Route::Delay);
+        cluster.run_for_ms(1_000);
+        let earlier_count = cluster.driver(1).counters().proposed_entry_count;
+        for index in 0..100 {
+            cluster.propose_command(1, &index.to_string());
+            cluster.run_for_ms(5);
+        }
+        let latency_ms = cluster.wait_until(|cluster| cluster.has_applied(2, "99"));
+        (cluster.driver(1).counters().proposed_entry_count - earlier_count, latency_ms)
+    });
+    assert!(paced_count < 30 && idle_count > 60, "{paced_count} and {idle_count} entries");
+    assert!(latency_ms < 200, "{latency_ms} ms");
 }
