@@ -31,14 +31,16 @@ So an attempt takes longer than the interval between its key's changes, and R7 r
 ## Dedicated gateways
 
 The scenario `gateways` kills and pauses one gateway and both, and cuts them off from the clients and from the cell, each across a revocation. In a cell of five, they carry two sevenths of the unpinned clients.
-Three runs broke no promise. One of them also required that no call fails, and passed; the test omits that, because it depends on the host's load.
+Four runs broke no promise. One of them also required that no call fails, and passed; the test omits that, because it depends on the host's load.
 
 ## An independent history check
 
 Its model of release 0.3.0 needed four changes: no account filter, 100 ancestors, `has_departures` as a rejection that is reissued, and departure records in a document's history. Seeds 202 and 7301 then passed. Seed 9157 found two calls:
 
 - A retired member relayed a consistency proof as a gateway, and passed the cell's refusal of itself on to the client as `unauthorized`. It now answers that it is not active.
-- A batch with a short link token applied one revocation, while the read that validates the token was unavailable. [The reference](../docs/reference/agent.md) allows that, so that an outage blocks no revocation; the model lacks that rule.
+- A batch with a short link token applied one revocation, while the read that validates the token was unavailable. [The reference](../docs/reference/agent.md) allows that, so that an outage blocks no revocation; the model lacked that rule.
+
+With both changes, that seed passed at `ef3fd83e`. No second model has reviewed the changes to the check.
 
 ## The list of learners stays
 

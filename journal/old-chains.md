@@ -31,6 +31,8 @@ Only the model that wrote this has reviewed it.
 
 ## Measurements
 
+In a release build, the 400 single checks take 16.2 ms, and `append_links` with its batch 4.4 ms. Each is the least of 40 tries, in three alternating rounds that agree within 1%. Three members signed all links, which saves the batch a fifth of its points.
+
 `experiments/healing_benchmark.py replay BINARIES --records 1000000 --herd-clients 1200 --seconds 3 --check-rate 100000`, at `7fe3b075` before its rebase, with three cells on 32 cores. The herds alternate. Times are p50/p99 in ms.
 **The host withheld 785 CPU seconds in these 290 s**, so the pairs differ more than their halves.
 
