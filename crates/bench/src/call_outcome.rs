@@ -13,9 +13,10 @@ pub(crate) enum CallType {
     Check,
     CheckBatch,
     Write,
+    Listing,
 }
 
-/// The outcome of one call: a restore, a batch of checks or a write.
+/// The outcome of one call: a restore, a batch of checks, a write or a page of a listing.
 #[derive(Debug, Default)]
 pub(crate) struct CallOutcome {
     /// Checks or writes with the expected answer.

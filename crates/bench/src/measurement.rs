@@ -178,6 +178,8 @@ pub(crate) struct Measurement {
     pub(crate) revocations: StreamMeasurement,
     #[serde(default)]
     pub(crate) background_checks: StreamMeasurement,
+    #[serde(default)]
+    pub(crate) background_listings: StreamMeasurement,
     /// Traffic of the benchmark's own clients, without the fleet.
     pub(crate) traffic: Traffic,
     #[serde(default)]
@@ -211,6 +213,7 @@ impl Measurement {
         self.writes.merge(other.writes);
         self.revocations.merge(other.revocations);
         self.background_checks.merge(other.background_checks);
+        self.background_listings.merge(other.background_listings);
         self.fleet_traffic =
             self.fleet_traffic.combine_with(other.fleet_traffic, u64::saturating_add);
         self.traffic = self.traffic.combine_with(other.traffic, u64::saturating_add);

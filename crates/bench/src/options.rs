@@ -197,7 +197,10 @@ pub(crate) struct RunOptions {
     /// Background checks per second, open loop. Half of the calls hold one, and the rest 2 to 64
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=1_000_000_000))]
     check_rate: u64,
-    /// Long-lived clients that send the background writes and checks; at least one in each process
+    /// Background listings per second, open loop. Each reads the first 50 documents of a checked user
+    #[arg(long, default_value_t = 0, conflicts_with = "peer", value_parser = value_parser!(u64).range(..=1_000_000))]
+    listing_rate: u64,
+    /// Long-lived clients that send the background calls; at least one in each process
     #[arg(long, alias = "write-clients", default_value_t = 10, value_parser = value_parser!(u64).range(1..=1_000_000))]
     fleet_clients: u64,
     /// Give every client `with_first_attempt_expiry`, which saves the reissues of grants to busy objects
@@ -252,6 +255,7 @@ impl RunOptions {
             benchmark,
             background_writes: build_stream(self.write_rate, BatchSize::Fixed(1)),
             background_checks: build_stream(self.check_rate, BatchSize::Mixed),
+            background_listings: build_stream(self.listing_rate, BatchSize::Fixed(1)),
             has_first_attempt_expiry: self.first_attempt_expiry,
             route: self.route,
             warmup,

@@ -201,6 +201,8 @@ pub(crate) struct Plan {
     /// Sent by the same clients as `background_writes`: the fleet.
     pub(crate) background_checks: Option<Stream>,
     #[serde(default)]
+    pub(crate) background_listings: Option<Stream>,
+    #[serde(default)]
     pub(crate) has_first_attempt_expiry: bool,
     #[serde(default)]
     pub(crate) route: ClientRoute,
@@ -213,7 +215,8 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub(crate) fn count_fleet_clients(&self) -> u64 {
-        self.background_writes.or(self.background_checks).map_or(0, |stream| stream.client_count)
+        let stream = self.background_writes.or(self.background_checks).or(self.background_listings);
+        stream.map_or(0, |stream| stream.client_count)
     }
 }
 

@@ -16,7 +16,7 @@
 //! - `timeline`: counts and latencies for every 500 ms of scheduled time.
 //! - `median_second_p99_ms`, `worst_second_p99_ms`: the p99 of the median and of the worst second
 //!   of scheduled time.
-//! - `background_writes`, `background_checks`: the same figures for the fleet.
+//! - `background_writes`, `background_checks`, `background_listings`: the same figures for the fleet.
 //! - `revocations`: counts and latencies of the write calls that only revoke.
 //! - `fleet_traffic`: the fleet's requests, retries, hedges, connections and bytes.
 //! - `client_cpu_seconds`: the load generator, with its background writes and its agents.
@@ -130,6 +130,7 @@ pub(crate) struct RunFigures {
     pub(crate) server: Option<ServerUsage>,
     pub(crate) background_writes: Option<StreamFigures>,
     pub(crate) background_checks: Option<StreamFigures>,
+    pub(crate) background_listings: Option<StreamFigures>,
     pub(crate) revocations: LatencyFigures,
     pub(crate) fleet_traffic: Option<Traffic>,
     pub(crate) overhead: Overhead,
@@ -205,11 +206,13 @@ impl RunFigures {
             measurement;
         let writes = StreamFigures::new(plan, writes, *shard_count);
         let checks = StreamFigures::new(plan, &measurement.background_checks, *shard_count);
+        let listings = StreamFigures::new(plan, &measurement.background_listings, *shard_count);
         let mut calls = match plan.benchmark {
             Benchmark::Writes(_) => writes.clone(),
             _ => StreamFigures::new(plan, reads, *shard_count),
         };
-        calls.wrong_count = reads.wrong_count + writes.wrong_count + checks.wrong_count;
+        calls.wrong_count =
+            reads.wrong_count + writes.wrong_count + checks.wrong_count + listings.wrong_count;
         let mut last_ready_ms = None;
         if let Benchmark::Herd(herd) = plan.benchmark {
             let elapsed_ms = reads.get_last_completion_ms().max(1) as f64;
@@ -241,6 +244,7 @@ impl RunFigures {
             server: *server,
             background_writes: plan.background_writes.map(|_| writes),
             background_checks: plan.background_checks.map(|_| checks),
+            background_listings: plan.background_listings.map(|_| listings),
             revocations: (&measurement.revocations.sum_latencies()).into(),
             fleet_traffic: (plan.count_fleet_clients() > 0).then_some(measurement.fleet_traffic),
             overhead: traffic.combine_with(measurement.fleet_traffic, u64::saturating_add).into(),

@@ -101,6 +101,9 @@ fn write_system(
             format_args!("p99 of the median second {median}, of the worst {worst}"),
         )?;
     }
+    if let Some(listings) = &median.background_listings {
+        write_stream(formatter, "background listings", "items", listings)?;
+    }
     write_call_types(formatter, median)?;
     write_usage(formatter, median)?;
     if let Some(RunFigures { calls, .. }) = worst {
@@ -116,7 +119,8 @@ fn write_system(
 
 fn write_samples(formatter: &mut Formatter<'_>, runs: &[RunFigures]) -> fmt::Result {
     let streams = runs.iter().flat_map(|run| {
-        run.background_writes.iter().chain(&run.background_checks).chain([&run.calls])
+        let fleet = [&run.background_writes, &run.background_checks, &run.background_listings];
+        fleet.into_iter().flatten().chain([&run.calls])
     });
     for stream in streams {
         for (label, samples) in
@@ -161,6 +165,7 @@ fn write_call_types(formatter: &mut Formatter<'_>, run: &RunFigures) -> fmt::Res
             CallType::Restore => "each restore",
             CallType::Check => "each single check",
             CallType::CheckBatch => "each check batch",
+            CallType::Listing => "each listing",
             CallType::Write => "each write call",
         };
         let counts = format!(

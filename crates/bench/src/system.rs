@@ -87,6 +87,14 @@ pub(crate) struct Answers {
     pub(crate) shards: ShardMask,
 }
 
+/// What the first page of a user's documents says about one document.
+#[derive(Debug)]
+pub(crate) struct ListingAnswer {
+    pub(crate) item_count: u64,
+    /// An allow if the page has the document, and a denial if a complete listing lacks it.
+    pub(crate) decision: Option<Decision>,
+}
+
 /// Creates sessions.
 pub(crate) trait System: Send + Sync + 'static {
     type Session: Session;
@@ -127,6 +135,15 @@ pub(crate) trait Session: Send + Sync + 'static {
         checks: &[Check],
         trace: &CallTrace,
     ) -> impl Future<Output = Result<Answers, CallError>> + Send;
+
+    /// Reads the first page of the documents of the user of `check`.
+    fn list_documents(
+        &self,
+        _check: &Check,
+        _trace: &CallTrace,
+    ) -> impl Future<Output = Result<ListingAnswer, CallError>> + Send {
+        async { Err(CallError::Failed("the system has no listings".to_owned())) }
+    }
 
     /// Returns the shard that acknowledged `change`.
     fn write_change(

@@ -23,7 +23,7 @@ use crate::dataset::mix_bits;
 use crate::measurement::{Measurement, StreamMeasurement};
 use crate::plan::{BatchSize, Benchmark, Herd, Pacing, Part, Plan, Stream};
 use crate::restore_profile::RestoreSample;
-use crate::system::{Answers, CallError, Session, System, Traffic};
+use crate::system::{Answers, CallError, ListingAnswer, Session, System, Traffic};
 use crate::workload::{Change, Check, Workload};
 
 /// Bounds the memory of an open-loop stream in one process. A call beyond it counts as failed.
@@ -38,6 +38,7 @@ enum CallKind {
     Check,
     Write,
     BackgroundCheck,
+    Listing,
 }
 
 /// Creates `part` of the fleet, and connects it.
@@ -76,6 +77,7 @@ pub(crate) struct Generator<S: System> {
     writes: Mutex<StreamMeasurement>,
     revocations: Mutex<StreamMeasurement>,
     background_checks: Mutex<StreamMeasurement>,
+    background_listings: Mutex<StreamMeasurement>,
     breakdown: Mutex<Breakdown>,
     restores: Mutex<Vec<RestoreSample>>,
 }
@@ -107,14 +109,16 @@ impl<S: System> Generator<S> {
             writes: Mutex::default(),
             revocations: Mutex::default(),
             background_checks: Mutex::default(),
+            background_listings: Mutex::default(),
             breakdown: Mutex::default(),
             restores: Mutex::default(),
             fleet,
         });
         let benchmark = tokio::spawn(Arc::clone(&generator).run_benchmark());
-        let [writes, checks] = [
+        let [writes, checks, listings] = [
             (CallKind::Write, plan.background_writes),
             (CallKind::BackgroundCheck, plan.background_checks),
+            (CallKind::Listing, plan.background_listings),
         ]
         .map(|(kind, stream)| tokio::spawn(Arc::clone(&generator).run_fleet(kind, stream)));
         // Tokio's timer may fire 2 ms late, by when an instant herd has already used CPU time.
@@ -122,7 +126,7 @@ impl<S: System> Generator<S> {
         let warmup_cpu_seconds = read_cpu_seconds();
         let warmup_traffic = sum_traffic(&generator.sessions.lock());
         let warmup_fleet_traffic = sum_traffic(&generator.fleet);
-        for task in [benchmark, writes, checks] {
+        for task in [benchmark, writes, checks, listings] {
             task.await??;
         }
         let process_traffic = generator.system.stop_clients().await;
@@ -133,6 +137,7 @@ impl<S: System> Generator<S> {
             writes: std::mem::take(&mut generator.writes.lock()),
             revocations: std::mem::take(&mut generator.revocations.lock()),
             background_checks: std::mem::take(&mut generator.background_checks.lock()),
+            background_listings: std::mem::take(&mut generator.background_listings.lock()),
             traffic: sum_traffic(&generator.sessions.lock())
                 .combine_with(warmup_traffic, u64::saturating_sub)
                 .combine_with(process_traffic, u64::saturating_add),
@@ -316,6 +321,12 @@ impl<S: System> Generator<S> {
         rng: &mut SmallRng,
     ) -> CallOutcome {
         let trace = &CallTrace::default();
+        if matches!(kind, CallKind::Listing) {
+            let check = self.workload.sample_check(rng);
+            let call =
+                async { classify_listing(&check, session.list_documents(&check, trace).await) };
+            return self.run_bounded(scheduled, call).await.with_trace(CallType::Listing, trace);
+        }
         if !matches!(kind, CallKind::Write) {
             let call = async {
                 let checks = self.sample_checks(batch_size, rng);
@@ -368,6 +379,7 @@ impl<S: System> Generator<S> {
             CallKind::Restore | CallKind::Check => &self.reads,
             CallKind::Write => &self.writes,
             CallKind::BackgroundCheck => &self.background_checks,
+            CallKind::Listing => &self.background_listings,
         };
         stream.lock().record_call(&self.run, scheduled..now, outcome);
         now
@@ -396,6 +408,19 @@ fn classify_answers(checks: &[Check], answers: Result<Answers, CallError>) -> Ca
         }
     }
     outcome
+}
+
+/// A listing shows a trashed or deleted document as it shows a denied one.
+fn classify_listing(check: &Check, answer: Result<ListingAnswer, CallError>) -> CallOutcome {
+    match answer {
+        Err(error) => error.into(),
+        Ok(ListingAnswer { decision: Some(actual), .. })
+            if actual.role() != check.expected.role() && !check.is_correct(actual) =>
+        {
+            CallError::Wrong(format!("a listing has {actual:?} for {check:?}")).into()
+        }
+        Ok(answer) => CallOutcome { operation_count: answer.item_count, ..CallOutcome::default() },
+    }
 }
 
 #[cfg(test)]

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::Result;
 use freshledger_client::{
-    CallTrace, CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Error, Route,
-    RouteHints, SavedHeads,
+    CallTrace, CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Decision,
+    DocumentQuery, Error, Page, Route, RouteHints, SavedHeads,
 };
 use freshledger_protocol::{Identifier, Principal, ShardId, ShardMask};
 use freshledger_wire::NodeLocation;
@@ -15,7 +15,9 @@ use super::load_client_parts;
 use super::old_heads::{Backup, fetch_old_heads};
 use crate::dataset::Dataset;
 use crate::plan::{Benchmark, ClientRoute, Part, Plan};
-use crate::system::{Answers, CallError, PREPARATION_TIMEOUT, Session, System, Traffic};
+use crate::system::{
+    Answers, CallError, ListingAnswer, PREPARATION_TIMEOUT, Session, System, Traffic,
+};
 use crate::workload::{AccessRecord, Change, Check, CheckScope};
 
 /// The checks from which a client learns its route.
@@ -120,6 +122,9 @@ impl System for LedgerSystem {
     }
 }
 
+/// The limit of the page that each listing reads.
+const LISTING_ITEM_COUNT: u32 = 50;
+
 pub(crate) struct LedgerSession {
     client: Client,
     dataset: Dataset,
@@ -141,6 +146,20 @@ impl Session for LedgerSession {
     async fn check_batch(&self, checks: &[Check], trace: &CallTrace) -> Result<Answers, CallError> {
         let checks = format_checks(&self.dataset, checks);
         collect_answers(self.client.with_trace(trace).check_many(&checks).await)
+    }
+
+    async fn list_documents(
+        &self,
+        check: &Check,
+        trace: &CallTrace,
+    ) -> Result<ListingAnswer, CallError> {
+        let (document, user) = format_key(&self.dataset, check.document, check.user);
+        let mut pager = self.client.with_trace(trace).list_documents(DocumentQuery::new(user));
+        let Page { items, next_page_token } = pager.read_page(LISTING_ITEM_COUNT).await?;
+        let item = items.iter().find(|item| item.document == document);
+        let absence = next_page_token.is_none().then_some(Decision::Denied);
+        let decision = item.map(|item| Decision::Allowed(item.role)).or(absence);
+        Ok(ListingAnswer { item_count: items.len() as u64, decision })
     }
 
     async fn write_change(&self, change: &Change, trace: &CallTrace) -> Result<ShardId, CallError> {
