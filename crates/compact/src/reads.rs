@@ -1,6 +1,8 @@
 //! The reads that a gateway has chosen. Each digest in them is nearly always that of a check of the call,
 //! or of an id in the frame's records, so it is sent as a reference.
 
+use std::mem::take;
+
 use freshledger_proof::Hash;
 use freshledger_protocol::call::{CheckDigests, CheckItem};
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
@@ -13,6 +15,10 @@ const HASH_BYTES: usize = size_of::<Hash>();
 /// Each read's encoding has its variant and a kind, and then its object's digest. In a longer one, a
 /// section and a second digest follow. The bytes that remain are its *shape*.
 const DIGEST_OFFSETS: [usize; 2] = [2, 3 + HASH_BYTES];
+/// A listing reads one principal's grant index on many shards, whose digests differ only in this byte.
+const SHARD_OFFSET: usize = DIGEST_OFFSETS[0] + HASH_BYTES - size_of::<u64>();
+/// Ends a shape that holds that byte. Any other ends with whether it has a second digest.
+const SHARD_SUFFIX: u8 = 2;
 /// As many reads as a frame could hold without references.
 const FRAME_READ_COUNT_MAX: usize = RESPONSE_BYTES_MAX / (DIGEST_OFFSETS[0] + HASH_BYTES);
 
@@ -76,12 +82,14 @@ impl ReadWriter {
             self.buffer.0.clear();
             self.buffer.write_value(read);
             let shape = &mut self.buffer.0;
+            let shard = matches!(read, Read::Grants { .. }).then(|| take(&mut shape[SHARD_OFFSET]));
             let [position, object] = [DIGEST_OFFSETS[1], DIGEST_OFFSETS[0]].map(|offset| {
                 let digest: Hash = *shape.get(offset..)?.first_chunk()?;
                 shape.drain(offset..offset + HASH_BYTES);
                 Some(digest)
             });
-            shape.push(position.is_some().into());
+            shape.extend(shard);
+            shape.push(if shard.is_some() { SHARD_SUFFIX } else { position.is_some().into() });
             let next_index = self.shapes.len() as u32;
             let index = *self.shapes.entry_ref(&shape[..]).or_insert(next_index);
             writer.write_varint(index);
@@ -135,7 +143,10 @@ impl<'a> ReadReader<'a> {
             }
             let build_error = || DecodeError::new(format!("shape {index} is invalid"));
             let shape = self.shapes.get(index).and_then(|shape| shape.split_last());
-            let (&has_position, shape) = shape.ok_or_else(build_error)?;
+            let (has_position, shard, shape) = match shape.ok_or_else(build_error)? {
+                (&SHARD_SUFFIX, [shape @ .., shard]) => (1, Some(*shard), shape),
+                (&has_position, shape) => (has_position, None, shape),
+            };
             bytes.clear();
             bytes.extend_from_slice(shape);
             for &offset in
@@ -144,6 +155,7 @@ impl<'a> ReadReader<'a> {
                 bytes.get(..offset).ok_or_else(build_error)?;
                 bytes.splice(offset..offset, self.read_digest(reader)?);
             }
+            shard.inspect(|shard| bytes[SHARD_OFFSET] = *shard);
             decode(&bytes)
         };
         (0..count).map(read_one).collect()
@@ -177,7 +189,7 @@ impl<'a> ReadReader<'a> {
 
 #[cfg(test)]
 mod tests {
-    use freshledger_protocol::EntryPosition;
+    use freshledger_protocol::{EntryPosition, ShardId};
 
     use super::*;
 
@@ -228,6 +240,16 @@ mod tests {
         assert_eq!(read_reader.read_reads(&mut Reader(&bytes)), Ok(reads));
         assert!(!read_reader.lacks_checks);
         assert!(bytes.len() < 4 * HASH_BYTES, "{} bytes", bytes.len());
+    }
+
+    #[test]
+    fn reads_of_one_grant_index_on_all_shards_share_a_digest() {
+        let build_read =
+            |shard| Read::for_grants(&Principal::Anyone, ShardId(shard), EntryPosition::FIRST, 8);
+        let (reads, mut writer) = (Vec::from_iter((0..64).map(build_read)), Writer(Vec::new()));
+        ReadWriter::new(&[], &[]).write_reads(&mut writer, &reads);
+        assert_eq!(ReadReader::new(None, Vec::new()).read_reads(&mut Reader(&writer.0)), Ok(reads));
+        assert!(writer.0.len() < 64 * HASH_BYTES / 2, "{} bytes", writer.0.len());
     }
 
     #[test]

@@ -3,16 +3,16 @@
 use freshledger_proof::Hash;
 use freshledger_protocol::{EntryPosition, Header, Identifier, ObjectKey, Read};
 
-use crate::merge::{FIRST_LIMIT, Merge};
+use crate::merge::{Merge, compute_first_limit};
 use crate::page::{Flow, MeanYield, PageBuilder};
 use crate::position::increment_digest;
 use crate::records::Records;
 use crate::{Candidate, ListedChild};
 
 /// Returns the first read of the children of `parent` from `digest` on.
-pub(crate) fn build_children_read(parent: ObjectKey, digest: Hash) -> Read {
+pub(crate) fn build_children_read(parent: ObjectKey, digest: Hash, page_limit: u32) -> Read {
     let start = EntryPosition { digest, ..EntryPosition::FIRST };
-    Read::Children { object: parent, start, limit: FIRST_LIMIT }
+    Read::Children { object: parent, start, limit: compute_first_limit(page_limit) }
 }
 
 pub(crate) fn list_children<Proof>(
@@ -21,7 +21,7 @@ pub(crate) fn list_children<Proof>(
     page: &mut PageBuilder,
 ) -> Flow {
     let parent = ObjectKey::for_document(parent);
-    let range = build_children_read(parent, page.cursor.next_digest);
+    let range = build_children_read(parent, page.cursor.next_digest, page.limit);
     let Some(mut merge) = Merge::open(records, &[range], page.limit) else {
         return Flow::Break(());
     };

@@ -13,7 +13,9 @@ use crate::GATEWAY_ITEM_COUNT_MAX;
 use crate::records::Records;
 
 /// Most ranges are shorter, or are needed only in part.
-pub(crate) const FIRST_LIMIT: u32 = 8;
+const FIRST_LIMIT: u32 = 8;
+/// The first limit of a single range is at least a page's limit divided by this, which saves a step.
+const FIRST_LIMIT_DIVISOR: u32 = 32;
 const GROWTH_FACTOR: u32 = 16;
 /// A range that outlasts its share of a page is the densest, or has many records without a candidate.
 const LATE_GROWTH_FACTOR: u32 = 4;
@@ -31,8 +33,8 @@ pub(crate) struct Merge<'a, 'b, Proof> {
     queue: BinaryHeap<Reverse<(Hash, usize)>>,
     /// The records that a range is expected to supply to the listing's page.
     range_share: u32,
-    /// The sum of the limits of the pages that were found missing.
-    unread_count: u32,
+    /// The records that the missing pages are expected to hold.
+    unread_count: f64,
 }
 
 impl<'a, 'b, Proof> Merge<'a, 'b, Proof> {
@@ -49,13 +51,16 @@ impl<'a, 'b, Proof> Merge<'a, 'b, Proof> {
             let share = 2 * page_limit / range_count.max(1) as u32 + 3;
             share.min(page_limit + 1).min(limit_max)
         };
-        let limit = if ranges.len() > 1 { compute_share(ranges.len()) } else { FIRST_LIMIT };
-        let reads = ranges.iter().map(|range| select_page(*range, None, limit.min(FIRST_LIMIT)));
+        let limit = match ranges.len() {
+            1 => compute_first_limit(page_limit),
+            range_count => compute_share(range_count).min(compute_first_limit(page_limit)),
+        };
+        let reads = ranges.iter().map(|range| select_page(*range, None, limit));
         let pages = Vec::from_iter(reads.map(|read| records.find_result(read)));
         let heads = pages.into_iter().map(|page| Some((page?, 0))).collect::<Option<Vec<_>>>()?;
         let full_count = heads.iter().filter(|(page, _)| page.find_next_start().is_some()).count();
         let (queue, range_share) = (BinaryHeap::new(), compute_share(full_count));
-        let mut merge = Self { records, heads, queue, range_share, unread_count: 0 };
+        let mut merge = Self { records, heads, queue, range_share, unread_count: 0.0 };
         (0..ranges.len()).for_each(|range_index| merge.queue_head(range_index));
         Some(merge)
     }
@@ -74,9 +79,9 @@ impl<'a, 'b, Proof> Merge<'a, 'b, Proof> {
         Some((digest, found))
     }
 
-    /// Returns how many records the pages may hold that were found missing since the last call.
+    /// Returns the expected records of the pages that were found missing since the last call.
     pub(crate) fn take_unread_count(&mut self) -> f64 {
-        std::mem::take(&mut self.unread_count).into()
+        std::mem::take(&mut self.unread_count)
     }
 
     fn queue_head(&mut self, range_index: usize) {
@@ -97,9 +102,29 @@ impl<'a, 'b, Proof> Merge<'a, 'b, Proof> {
                 self.heads[range_index] = (next_page, 0);
                 self.queue_head(range_index);
             }
-            None => self.unread_count += limit,
+            None => {
+                self.unread_count += estimate_remaining_count(page.read(), &start).min(limit.into())
+            }
         }
     }
+}
+
+/// Returns the limit of the first page of a single range, for a listing's page of `page_limit` items.
+pub(crate) fn compute_first_limit(page_limit: u32) -> u32 {
+    (page_limit / FIRST_LIMIT_DIVISOR).clamp(FIRST_LIMIT, CHECK_PAGE_MAX)
+}
+
+/// Returns the share of all digests that are not below `digest`.
+pub(crate) fn compute_remaining_share(digest: &Hash) -> f64 {
+    let prefix = u64::from_be_bytes(*digest.first_chunk().expect("a hash has 32 bytes"));
+    (!prefix as f64 + 1.0) / u64::MAX as f64
+}
+
+/// Estimates the records from `next_start` on, by the density of the full `page` before it.
+fn estimate_remaining_count(page: &Read, next_start: &EntryPosition) -> f64 {
+    let start = *page.to_start_key().last_chunk().expect("a key ends with a digest");
+    let [before, after] = [start, next_start.digest].map(|it| compute_remaining_share(&it));
+    f64::from(page.get_limit().unwrap_or(0)) * after / (before - after).max(f64::MIN_POSITIVE)
 }
 
 fn select_page(mut range: Read, new_start: Option<EntryPosition>, new_limit: u32) -> Read {

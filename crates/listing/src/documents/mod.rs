@@ -22,7 +22,7 @@ use freshledger_verifier::{BrokenVariant, Chain, ReadResult};
 
 use self::access::Access;
 use crate::children::build_children_read;
-use crate::merge::Merge;
+use crate::merge::{Merge, compute_remaining_share};
 use crate::page::{Flow, MeanYield, PageBuilder};
 use crate::position::increment_digest;
 use crate::principals::list_granting_documents;
@@ -31,6 +31,8 @@ use crate::{Candidate, DocumentQuery, ListingError};
 
 /// With this many nested roots, the cursor records no more, and so proves nothing about a new link.
 const NESTED_ROOT_COUNT_MAX: usize = 64;
+/// A smaller rest of a folder tells too little about its size.
+const RESUMED_SHARE_MIN: f64 = 0.1;
 /// The shards that the first step of a scan reads.
 const FIRST_SHARD_COUNT: f64 = 8.0;
 /// The shards that a page can scan, however many groups the principal has.
@@ -42,6 +44,8 @@ struct Walk<'a, 'b, Proof> {
     under: Option<ObjectKey>,
     access: Access<'a, 'b, Proof>,
     page: &'b mut PageBuilder,
+    /// The mean size of the subtrees at each depth of a descent, from the roots down.
+    subtree_yields: Vec<MeanYield>,
 }
 
 pub(crate) fn list_documents<Proof>(
@@ -74,16 +78,12 @@ pub(crate) fn list_documents<Proof>(
         }
     }
     page.raise_record_limit(SCANNED_SHARD_COUNT_MIN * access.root_grantees.len());
-    Ok(Walk { records, query, under, access, page }.scan_shards())
+    Ok(Walk { records, query, under, access, page, subtree_yields: Vec::new() }.scan_shards())
 }
 
 impl<'a, Proof> Walk<'a, '_, Proof> {
     fn scan_shards(&mut self) -> Flow {
-        let mut root_yield = MeanYield::new(1.0);
-        if !self.page.cursor.stack.is_empty() {
-            self.visit_children(0)?;
-            root_yield.add_sample(self.page.estimate_count());
-        }
+        self.resume_descent(0)?;
         let mut shard_yield = MeanYield::new(f64::from(self.page.limit + 1) / FIRST_SHARD_COUNT);
         while !self.page.cursor.is_single_descent
             && usize::from(self.page.cursor.phase) < self.records.start.sizes.len()
@@ -95,7 +95,7 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
             match Merge::open(self.records, &ranges, self.page.limit) {
                 Some(merge) => {
                     let previous_count = self.page.estimate_count();
-                    self.scan_shard(merge, &mut root_yield)?;
+                    self.scan_shard(merge)?;
                     shard_yield.add_sample(self.page.estimate_count() - previous_count);
                 }
                 None => self.page.add_prediction(shard_yield.get_mean())?,
@@ -106,7 +106,7 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
         Flow::Continue(())
     }
 
-    fn scan_shard(&mut self, mut merge: Merge<'a, '_, Proof>, root_yield: &mut MeanYield) -> Flow {
+    fn scan_shard(&mut self, mut merge: Merge<'a, '_, Proof>) -> Flow {
         while let Some((digest, found)) = merge.take_records() {
             let mut grants = found.iter().map(|(_, (page, index))| &page.indexed_grants()[*index]);
             let grant = grants.find(|grant| grant.role >= self.query.role);
@@ -114,16 +114,16 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
             // A page that ends in the descent repeats this record, and finds it in an expanded subtree.
             self.page.cursor.next_digest = digest;
             match grant.map(|grant| (grant, self.find_chain(&grant.document))) {
-                Some((_, None)) => self.page.add_prediction(root_yield.get_mean())?,
+                Some((_, None)) => self.predict_subtrees(0, 1.0)?,
                 Some((grant, Some(chain))) => {
                     self.visit_root(&grant.document, &chain)?;
                     record_count += chain.list_documents().count();
-                    root_yield.add_sample(self.page.estimate_count() - previous_count);
+                    self.record_subtree(0, self.page.estimate_count() - previous_count);
                 }
-                None => root_yield.add_sample(0.0),
+                None => self.record_subtree(0, 0.0),
             }
             self.page.cursor.next_digest = increment_digest(digest);
-            self.page.add_prediction(merge.take_unread_count() * root_yield.get_mean())?;
+            self.predict_subtrees(0, merge.take_unread_count())?;
             self.page.count_records(record_count)?;
         }
         Flow::Continue(())
@@ -140,7 +140,11 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
     }
 
     fn may_have_children(&self, document: ObjectKey) -> bool {
-        let children = self.records.find_result(build_children_read(document, Hash::default()));
+        let children = self.records.find_result(build_children_read(
+            document,
+            Hash::default(),
+            self.page.limit,
+        ));
         children.is_some_and(|page| !page.reverse_records().is_empty())
     }
 
@@ -194,15 +198,33 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
         Some(highest.0)
     }
 
+    /// Finishes the subtree in which the previous page has ended, if the stack has a folder at `level`.
+    fn resume_descent(&mut self, level: usize) -> Flow {
+        let Some((_, digest)) = self.page.cursor.stack.get(level) else {
+            return Flow::Continue(());
+        };
+        let remaining_share = compute_remaining_share(digest).max(RESUMED_SHARE_MIN);
+        self.visit_children(level)?;
+        self.record_subtree(level, self.page.estimate_count() / remaining_share);
+        Flow::Continue(())
+    }
+
+    fn record_subtree(&mut self, level: usize, candidate_count: f64) {
+        let level_count = self.subtree_yields.len().max(level + 1);
+        self.subtree_yields.resize_with(level_count, || MeanYield::new(1.0));
+        self.subtree_yields[level].add_sample(candidate_count);
+    }
+
+    fn predict_subtrees(&mut self, level: usize, subtree_count: f64) -> Flow {
+        let mean = self.subtree_yields.get(level).map_or(1.0, MeanYield::get_mean);
+        self.page.add_prediction(subtree_count * mean)
+    }
+
     /// Lists the rest of the subtree of the folder at `level` of the stack, and then removes that folder.
     fn visit_children(&mut self, level: usize) -> Flow {
-        let mut child_yield = MeanYield::new(1.0);
-        if level + 1 < self.page.cursor.stack.len() {
-            self.visit_children(level + 1)?;
-            child_yield.add_sample(self.page.estimate_count());
-        }
+        self.resume_descent(level + 1)?;
         let (folder, digest) = self.page.cursor.stack[level];
-        let range = build_children_read(folder, digest);
+        let range = build_children_read(folder, digest, self.page.limit);
         let mut merge = Merge::open(self.records, &[range], self.page.limit);
         while let Some(merge) = &mut merge
             && let Some((digest, found)) = merge.take_records()
@@ -217,16 +239,16 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
             }
             self.page.cursor.stack[level].1 = increment_digest(digest);
             match chain.map(|chain| *chain.get_subject().read().object()) {
-                None => self.page.add_prediction(child_yield.get_mean())?,
+                None => self.predict_subtrees(level + 1, 1.0)?,
                 Some(child) => {
                     if is_descendant && self.may_have_children(child) {
                         self.page.cursor.stack.push((child, Hash::default()));
                         self.visit_children(level + 1)?;
                     }
-                    child_yield.add_sample(self.page.estimate_count() - previous_count);
+                    self.record_subtree(level + 1, self.page.estimate_count() - previous_count);
                 }
             }
-            self.page.add_prediction(merge.take_unread_count() * child_yield.get_mean())?;
+            self.predict_subtrees(level + 1, merge.take_unread_count())?;
             self.page.count_records(1)?;
         }
         self.page.cursor.stack.pop();

@@ -34,6 +34,7 @@ struct Run {
     /// Each state since the present listing began.
     states: Vec<Model>,
     step_count: usize,
+    read_count: usize,
 }
 
 impl Run {
@@ -42,7 +43,7 @@ impl Run {
         (ledger.is_always_timed, ledger.signer_clocks) = (true, [NOW_MS; 3]);
         let (tracker, rng) = (ledger.create_tracker(), SmallRng::seed_from_u64(0));
         let states = vec![Model::default()];
-        Self { ledger, tracker, rng, writes: Writes::Never, states, step_count: 0 }
+        Self { ledger, tracker, rng, writes: Writes::Never, states, step_count: 0, read_count: 0 }
     }
 
     fn generate(seed: u64, writes: Writes) -> Self {
@@ -77,8 +78,8 @@ impl Run {
                 results.extend(answer.into_results().reads);
             }
         }
-        results.sort_by_cached_key(|result| reads.iter().position(|read| read == result.read()));
-        results
+        let mut results = BTreeMap::from_iter(results.into_iter().map(|it| (*it.read(), it)));
+        reads.iter().map(|read| results.remove(read).unwrap()).collect()
     }
 
     fn begin_listing(&mut self) -> Result<Position, ListingError> {
@@ -95,6 +96,7 @@ impl Run {
                 PageStep::Finished(candidates, next) => return (candidates, next),
                 PageStep::Missing(reads) => {
                     self.step_count += 1;
+                    self.read_count += reads.len();
                     self.run_reads(&reads).into_iter().for_each(|it| _ = results.insert_result(it))
                 }
             }
@@ -295,6 +297,25 @@ fn count_wide_listing() -> usize {
 #[test]
 fn long_ranges_are_read_whole_in_few_steps() {
     assert_eq!(count_wide_listing(), 600);
+}
+
+#[test]
+fn descent_reads_few_records_that_its_page_does_not_use() {
+    const ITEM_COUNT: usize = 20_000;
+    for (fanout, limit) in [(3, 4_000), (30, 4_000), (30, 300), (1_000, 4_000)] {
+        let link_child = |index: usize| {
+            let (child, parent) = (index + 1, index / fanout);
+            format!("add-child d{child} d{parent}; set-parent d{child} d{parent}")
+        };
+        let mut run = Run::new(&repeat_script(ITEM_COUNT - 1, link_child));
+        run.ledger.apply_script("grant d0 user:u viewer");
+        let mut page_count = 1;
+        let items = run.list_items((&build_query("user:u"), limit), |_| page_count += 1).unwrap();
+        assert_eq!(items.len(), ITEM_COUNT);
+        let Run { read_count, step_count, .. } = run;
+        assert!(read_count < 3 * ITEM_COUNT, "{read_count} reads with {fanout} children");
+        assert!(step_count < 20 * page_count, "{step_count} steps with {fanout} children");
+    }
 }
 
 #[test]
