@@ -102,16 +102,15 @@ def measure_pages(cluster: Cluster, record_count: int) -> None:
 def measure_stream(cluster: Cluster, name: str, item_count: int) -> None:
     command = [PROGRAM, "list-documents", f"user:{name}", "--config", str(cluster.config_path)]
     path = cluster.directory / "documents.json"
-    for _ in range(3):
-        with path.open("w") as output:
-            started_at = time.monotonic()
-            # A child's peak memory would include this process's, up to the `exec`.
-            timed = ["/usr/bin/time", "-f", "%U %S %M", *command, "--json", "--timeout", "60s"]
-            result = subprocess.run(timed, stdout=output, stderr=subprocess.PIPE, check=True)
-            rate = item_count / (time.monotonic() - started_at)
-        user_seconds, system_seconds, peak_kib = map(float, result.stderr.split())
-        cpu_us = (user_seconds + system_seconds) * 1e6 / item_count
-        print(f"{name}, CLI: {rate:.0f}/s, {cpu_us:.1f} us of CPU, {peak_kib / 1024:.0f} MiB")
+    with path.open("w") as output:
+        started_at = time.monotonic()
+        # A child's peak memory would include this process's, up to the `exec`.
+        timed = ["/usr/bin/time", "-f", "%U %S %M", *command, "--json", "--timeout", "60s"]
+        result = subprocess.run(timed, stdout=output, stderr=subprocess.PIPE, check=True)
+        rate = item_count / (time.monotonic() - started_at)
+    user_seconds, system_seconds, peak_kib = map(float, result.stderr.split())
+    cpu_us = (user_seconds + system_seconds) * 1e6 / item_count
+    print(f"{name}, CLI: {rate:.0f}/s, {cpu_us:.1f} us of CPU, {peak_kib / 1024:.0f} MiB")
     documents = [item["document"] for item in json.loads(path.read_text())["documents"]]
     assert len(documents) == len(set(documents)) == item_count
     with start_agent(cluster.config_path) as agent:

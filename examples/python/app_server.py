@@ -130,18 +130,17 @@ class DocumentStore:
         self._ledger.write("/v1/suspend-account", **removal)
 
     def add_viewer(self, user: str, document: str, viewer: str, **fields: str) -> None:
-        # With `if_version`, the write fails if the document's ACL has changed since the check.
-        # It does not cover a removal of `user` from a group, or the deletion of that account.
-        version = self._require_role(user, document, "owner")
+        # Unlike the check, `require_role` also stops a user who loses the role meanwhile.
+        self._require_role(user, document, "owner")
         grant = {"principal": viewer, "role": "viewer", **fields}
-        self._write_acl("/v1/grant", user, document, **grant, if_version=version)
+        self._write_acl("/v1/grant", user, document, **grant, require_role="owner")
 
     def move_document(self, user: str, document: str, parent: str) -> None:
         version = self._require_role(user, document, "owner")
         self._require_role(user, parent, "editor")
         # A private document stays private. The version covers that read too.
         no_inherit = "no_inherit" in self._ledger.post("/v1/document-status", document=document)
-        move = {"parent": parent, "no_inherit": no_inherit}
+        move = {"parent": parent, "no_inherit": no_inherit, "require_role": "owner"}
         self._write_acl("/v1/set-parent", user, document, **move, if_version=version)
 
     def block_user(self, user: str, document: str, blocked: str) -> None:
@@ -149,8 +148,8 @@ class DocumentStore:
         self._ledger.write("/v1/block", document=document, principal=blocked, actor=user)
 
     def unblock_user(self, user: str, document: str, blocked: str) -> None:
-        condition = {"if_version": self._require_role(user, document, "owner"), "actor": user}
-        self._ledger.write("/v1/unblock", document=document, principal=blocked, **condition)
+        self._require_role(user, document, "owner")
+        self._write_acl("/v1/unblock", user, document, principal=blocked, require_role="owner")
 
     def remove_viewer(self, user: str, document: str, viewer: str) -> None:
         # A narrowing has no `if_version`, so that no other write to the document can make it fail.
@@ -212,7 +211,7 @@ class RequestHandler(BaseHTTPRequestHandler):
         except InvalidInputError as error:
             status, body = HTTPStatus.BAD_REQUEST, str(error).encode()
         except RejectedError:
-            status, body = HTTPStatus.CONFLICT, b"not applied: the document has changed"
+            status, body = HTTPStatus.CONFLICT, b"not applied: the document or the role has changed"
         except LedgerError as error:
             self.log_error("%s", error)
             status, body = HTTPStatus.SERVICE_UNAVAILABLE, b"no verified answer"

@@ -102,7 +102,7 @@ fn write_system(
         )?;
     }
     if let Some(listings) = &median.background_listings {
-        write_stream(formatter, "background listings", "items", listings)?;
+        write_stream(formatter, "listings", "items", listings)?;
     }
     write_call_types(formatter, median)?;
     write_usage(formatter, median)?;

@@ -33,7 +33,7 @@ pub(crate) fn is_in_hierarchy(result: &ProvenRead) -> bool {
 /// The argument of [`Client::set_route`](crate::Client::set_route).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Route {
-    /// Through a gateway, unless the cluster is small, has no dedicated ones, and the checks meet no hierarchy.
+    /// Through a gateway, unless the cluster is small, has no dedicated ones, and the calls meet no hierarchy and list nothing.
     #[default]
     Automatic,
     /// One connection and one spare for each cell.
@@ -61,6 +61,8 @@ pub(crate) struct RouteInputs {
     pub(crate) cell_count: usize,
     pub(crate) has_fixed_coordinator: bool,
     has_hierarchies: bool,
+    /// Direct answers would supersede the heads of a gateway's page, so checks follow a listing there.
+    has_listing: bool,
 }
 
 impl RouteInputs {
@@ -69,6 +71,7 @@ impl RouteInputs {
             _ if self.has_fixed_coordinator => true,
             (Route::Direct, _) | (_, Gateways::Unsupported) => true,
             (Route::Gateway, _) => false,
+            _ if self.has_listing => false,
             // A wrong guess costs one handshake, and a few direct connections cost little more.
             (_, Gateways::Unknown) => self.cell_count <= DIRECT_CELL_COUNT_MAX,
             (_, Gateways::Dedicated(nodes)) => {
@@ -87,8 +90,8 @@ pub(crate) struct RouteChoice {
     is_direct: AtomicBool,
     /// The flat answers that remain until `has_hierarchies` ends.
     hierarchy_credit: AtomicU32,
-    /// Whether a listing has needed a gateway, even though other calls may be direct.
-    is_gateway_requested: AtomicBool,
+    /// The answers that remain until `has_listing` ends.
+    listing_credit: AtomicU32,
 }
 
 impl RouteChoice {
@@ -119,6 +122,19 @@ impl RouteChoice {
                 inputs.has_hierarchies = self.hierarchy_credit.load(Ordering::Relaxed) > 0
             });
         }
+        let (credit, order) = (&self.listing_credit, Ordering::Relaxed);
+        if credit.fetch_update(order, order, |credit| credit.checked_sub(1)) == Ok(1) {
+            self.update_inputs(|inputs| inputs.has_listing = credit.load(order) > 0);
+        }
+    }
+
+    /// Notes a page of a listing, and whether it `needs_gateway` to find its reads.
+    pub(crate) fn record_listing(&self, needs_gateway: bool) {
+        self.update_inputs(|inputs| {
+            let credit = if needs_gateway { FLAT_ANSWER_COUNT_MAX } else { 0 };
+            self.listing_credit.store(credit, Ordering::Relaxed);
+            inputs.has_listing = needs_gateway;
+        });
     }
 
     /// Takes `hints`, but not their gateways if a greeting has listed any.
@@ -138,20 +154,6 @@ impl RouteChoice {
 
     pub(crate) fn is_direct(&self) -> bool {
         self.is_direct.load(Ordering::Relaxed)
-    }
-
-    /// Lets a job go to a gateway, whatever the route of checks is. Returns `false` if none may be used.
-    pub(crate) fn request_gateway(&self) -> bool {
-        let inputs = self.inputs.lock();
-        let is_possible = !inputs.has_fixed_coordinator
-            && inputs.route != Route::Direct
-            && inputs.gateways != Gateways::Unsupported;
-        self.is_gateway_requested.fetch_or(is_possible, Ordering::Relaxed);
-        is_possible
-    }
-
-    pub(crate) fn needs_gateway(&self) -> bool {
-        !self.is_direct() || self.is_gateway_requested.load(Ordering::Relaxed)
     }
 
     pub(crate) fn is_unsupported(&self) -> bool {

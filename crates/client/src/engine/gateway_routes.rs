@@ -38,7 +38,7 @@ impl Engine {
     pub(super) fn adopt_gateways(&mut self) {
         let (context, client) =
             (&mut self.context, self.cells.last_mut().expect("the gateways' client is last"));
-        let is_unused = client.shards.is_empty() && !context.state.routes.needs_gateway();
+        let is_unused = client.shards.is_empty() && context.state.routes.is_direct();
         if is_unused || (!std::mem::take(&mut self.has_new_greeting) && self.gateways.is_some()) {
             return;
         }

@@ -42,9 +42,9 @@ pub(super) struct PageCall<'a> {
 impl<'a> PageCall<'a> {
     pub(super) fn new(context: CallContext<'a>, query: &'a ListingQuery, limit: u32) -> Self {
         let class = if limit <= INTERACTIVE_ITEM_COUNT_MAX { Class::Read } else { Class::Bulk };
-        let has_gateway_step =
-            limit <= GATEWAY_ITEM_COUNT_MAX && context.state.routes.request_gateway();
-        let is_direct = context.is_direct && !has_gateway_step;
+        context.state.routes.record_listing(limit <= GATEWAY_ITEM_COUNT_MAX);
+        let is_direct = context.state.routes.is_direct();
+        let has_gateway_step = !is_direct && limit <= GATEWAY_ITEM_COUNT_MAX;
         let context = CallContext { is_direct, ..context.with_class(class) };
         Self { context, query, limit, has_gateway_step }
     }
