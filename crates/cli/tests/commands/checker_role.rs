@@ -1,11 +1,12 @@
 //! The role that checks and reconciles, without listings and without the log.
 
 use freshledger_client::{ClientConfig, ClientOptions, Error};
+use freshledger_protocol::call::{Call, CallKind};
 use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
-    EntryPosition, Identifier, LeafRead, ObjectKey, Principal, Read, ShardId,
+    EntryPosition, Identifier, LeafRead, Nonce, ObjectKey, Principal, Read, ShardId, UnixTime,
 };
-use freshledger_wire::Response;
+use freshledger_wire::{Request, Response};
 use serde_json::json;
 
 use crate::raw_connection::{NODE, RawConnection, SHARD_COUNT, build_request};
@@ -106,4 +107,19 @@ async fn node_refuses_a_checkers_listings_and_log_reads() {
         let response = connection.run_request(build_request(vec![request])).await;
         assert!(matches!(response, Response::Refused(_, Refusal::Unauthorized(_))), "{response:?}");
     }
+}
+
+#[tokio::test]
+async fn gateway_refuses_a_checkers_page_of_a_listing() {
+    let cluster = start_with_checker();
+    let call = Call {
+        nonce: Nonce([1; 32]),
+        manifest_version: u64::MAX,
+        client_time: UnixTime(0),
+        known_sizes: Vec::new(),
+        kind: CallKind::Listing(Vec::new()),
+    };
+    let mut connection = RawConnection::open(&cluster, NODE, "app").await;
+    let response = connection.run_request(Request::Call(call)).await;
+    assert!(matches!(response, Response::Refused(_, Refusal::Unauthorized(_))), "{response:?}");
 }

@@ -15,7 +15,7 @@ use freshledger_protocol::{
 };
 use freshledger_verifier::{
     Acceptance, CertifiedState, CheckDriver, CheckStep, Decision, Goals, HeadTracker, PendingCall,
-    ProvenResults, Query, ResultSet, SignatureCache,
+    ProvenRead, ProvenResults, Query, ResultSet, SignatureCache,
 };
 use freshledger_wire::schedule::Class;
 use freshledger_wire::{ForwardedRequest, Response, ResponseFrame};
@@ -75,6 +75,8 @@ pub(crate) enum Outcome {
     /// The gateway has ended the check, and its reads do not decide it.
     Undecided,
     Answered(ProvenResults),
+    /// The reads that the gateway has proven for a page.
+    Listed(Vec<ProvenRead>),
     Refused(Refusal),
 }
 
@@ -135,7 +137,7 @@ impl Harness {
         self.start_call(client, class, CallKind::Shards(shards), Vec::new())
     }
 
-    fn start_call(
+    pub(crate) fn start_call(
         &mut self,
         client: u64,
         class: Class,
@@ -272,6 +274,9 @@ impl Harness {
         remaining.for_each(|read| _ = results.insert_result(read));
         let decided = part.decided.iter().map(|&index| match call.queries.get(index as usize) {
             Some(query) => (index, decide_check(query, &results)),
+            None if call.pending.get_shard_requests().is_empty() => {
+                (index, Outcome::Listed(results.list_results().cloned().collect()))
+            }
             None => (
                 index,
                 Outcome::Answered(

@@ -4,4 +4,5 @@ mod cells;
 mod checks;
 mod failures;
 mod harness;
+mod listings;
 mod shards;

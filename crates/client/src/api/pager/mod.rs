@@ -4,6 +4,8 @@
 mod items;
 mod page_call;
 
+use std::ops::RangeInclusive;
+
 use freshledger_listing::{
     DocumentQuery, GATEWAY_ITEM_COUNT_MAX, ListedChild, ListedGroup, ListingQuery,
     PAGE_ITEM_COUNT_MAX, Position, PrincipalQuery,
@@ -15,8 +17,10 @@ pub use self::items::{ListedDocument, ListedPrincipal};
 use self::page_call::PageCall;
 use crate::{Client, Error};
 
-/// The items of each batch of [`Pager::read_batch`] after the first, which a gateway can serve.
-const BATCH_ITEM_COUNT: u32 = 8_192;
+/// The limits of a batch of [`Pager::read_batch`]. The first has the most items that a gateway serves.
+const BATCH_ITEM_COUNTS: RangeInclusive<u32> = 64..=8_192;
+/// A batch is sized to take its timeout divided by this, at the pace of the previous one.
+const BATCH_TIME_DIVISOR: u32 = 8;
 
 /// One page of a listing.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,12 +42,14 @@ pub struct Pager<Item> {
     /// `None` before the first page.
     position: Option<Position>,
     is_complete: bool,
+    batch_limit: u32,
     build_item: BuildItem<Item>,
 }
 
 impl<Item> Pager<Item> {
     fn new(client: &Client, query: ListingQuery, build_item: BuildItem<Item>) -> Self {
-        Self { client: client.clone(), query, position: None, is_complete: false, build_item }
+        let (client, batch_limit) = (client.clone(), GATEWAY_ITEM_COUNT_MAX);
+        Self { client, query, position: None, is_complete: false, batch_limit, build_item }
     }
 
     /// Continues the listing after the page that has returned `page_token`, if there is one.
@@ -68,8 +74,14 @@ impl<Item> Pager<Item> {
     /// bounded memory, apart from 8 bytes for each separately shared folder.
     pub async fn read_batch(&mut self) -> Result<Option<Vec<Item>>, Error> {
         while !self.is_complete {
-            let limit = self.position.as_ref().map_or(GATEWAY_ITEM_COUNT_MAX, |_| BATCH_ITEM_COUNT);
-            let (items, next) = self.fetch_items(limit).await?;
+            let runtime = self.client.begin_call().runtime;
+            let started_at = runtime.get_time();
+            let result = self.fetch_items(self.batch_limit).await;
+            let target_time = self.client.timeout() / BATCH_TIME_DIVISOR;
+            let factor = target_time.div_duration_f64(runtime.get_time() - started_at);
+            self.batch_limit = ((f64::from(self.batch_limit) * factor) as u32)
+                .clamp(*BATCH_ITEM_COUNTS.start(), *BATCH_ITEM_COUNTS.end());
+            let (items, next) = result?;
             (self.is_complete, self.position) = (next.is_none(), next);
             if !items.is_empty() {
                 return Ok(Some(items));
