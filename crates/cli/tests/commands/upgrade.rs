@@ -250,3 +250,25 @@ fn upgraded_voter_gets_identities_and_an_upgraded_learner_is_removed() {
     cluster.run_script("cluster up --dir .");
     assert_eq!(crate::hosts::list_hosts_of_role(&cluster, "spare"), [1]);
 }
+
+#[test]
+fn listings_are_refused_until_the_upgrade_and_then_have_the_older_records() {
+    let cluster = start_old_cluster(5);
+    cluster.run_script(
+        "grant team group:staff editor; group add group:staff user:ann; set-parent plan team",
+    );
+    let listings = [
+        ("list-documents user:ann", "documents", 2),
+        ("list-principals plan", "principals", 1),
+        ("list-children team", "documents", 1),
+        ("list-groups user:ann", "groups", 1),
+    ];
+    for (command, ..) in listings {
+        cluster.run_json(command).expect_error(3, "`cluster upgrade` backfills them");
+    }
+    cluster.run_successfully(UPGRADE);
+    for (command, field, item_count) in listings {
+        let output = cluster.run_successfully(command);
+        assert_eq!(output[field].as_array().unwrap().len(), item_count, "{output}");
+    }
+}
