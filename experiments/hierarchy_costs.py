@@ -172,8 +172,9 @@ def measure_accounts(cluster: Cluster) -> None:
         measure_writes(cluster, "suspensions", suspensions)
 
 
-with start_cluster(node_count=int(sys.argv[1])) as cluster:
-    import_hierarchies(cluster)
-    with write_hot_objects(cluster):
-        measure_groups(cluster)
-        measure_accounts(cluster)
+if __name__ == "__main__":
+    with start_cluster(node_count=int(sys.argv[1])) as cluster:
+        import_hierarchies(cluster)
+        with write_hot_objects(cluster):
+            measure_groups(cluster)
+            measure_accounts(cluster)
