@@ -41,15 +41,28 @@ It now takes 2.0 to 2.4 reads for an item, where 2 are needed, in 5 to 15 steps 
 
 - **A listing can use a gateway while the client's checks stay direct.** Under 1,500 writes and 5,000 checks a second, their answers superseded the page's heads: 3.26 requests on average, and up to 8 trips.
   With all calls on the gateway, every page took 2. So a listing now moves its client there for the next 1,000 answers.
+- **Each document can walk its own chain.** With 10,000 documents at depths of up to 100, that took 880 us for each, because every step repeats the walk. Each evaluation now judges an ancestor once.
+- **A slow batch should shrink.** A page of principals has a fixed cost, so smaller batches only repeated it more often. A batch now has at least 1,024 items.
 - **A gateway's item can begin without a read.** Its round then waited for no shard, forever.
 
 ## Measurements
 
-FIGURES
+`experiments/listing_costs.py 5 page 200000 2000000`: first pages of 50 through an agent, for ten users in 20 groups each. The sizes are medians in KB, with the largest in parentheses. Every page took 2 trips.
+
+| The user's documents | 200,000 records | 2 million | Growth |
+| --- | --- | --- | --- |
+| 4,040 | 33 (40) | 38 (45) | 1.15 |
+| 24 folders of 30 | 61 (80) | 72 (92) | 1.18 |
+| 240 | 95 (110) | 115 (133) | 1.21 |
+| 120 | 144 (167) | 175 (201) | 1.22 |
+| 24, which is the whole listing | 270 (282) | **339 (352)** | 1.26 |
+
+The last row reads all 64 shards for 22 principals, at 230 bytes each. **So a user with fewer than about 60 documents misses the 300 KB at 2 million records.** Only an index on the principal's own shard avoids that.
+Sending each principal's digest once, instead of once for each shard, saved 44 KB of it.
 
 ## Checks
 
-- `pages.rs` compares 600 random listings with a naive model and with checks. Another 1,500 run under writes between their pages or their reads. It detects five broken variants, and each range of another ledger, start or limit fails verification.
+- `pages.rs` compares 700 random listings with a naive model and with checks. Another 1,500 run under writes between their pages or their reads. It detects five broken variants, and each range of another ledger, start or limit fails verification.
 - `test_listings.py` compares listings with checks on two cells, under writes and through two agents.
 - The simulator and the fault test run no listings.
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use freshledger_proof::Hash;
 use freshledger_protocol::limits::{CHECK_PAGE_MAX, GROUP_LEVELS_MAX};
 use freshledger_protocol::{
-    Entry, EntryPosition, Header, ObjectKey, ObjectStatus, Principal, Read, Role,
+    Entry, EntryPosition, Header, Identifier, ObjectKey, ObjectStatus, Principal, Read, Role,
 };
 use freshledger_verifier::{Chain, ChainEnd, ReadResult};
 use hashbrown::HashSet;
@@ -19,21 +19,25 @@ use crate::position::increment_digest;
 use crate::records::Records;
 use crate::{Candidate, GROUP_COUNT_MAX, ListingError, PrincipalQuery};
 
-/// Returns whether every check of the subject of `chain` denies, whatever the grants say.
-pub(crate) fn denies_all_access<Proof>(chain: &Chain<'_, Proof>) -> bool {
-    chain.end != ChainEnd::Root
-        || chain.list_documents().any(|document| document.status() != ObjectStatus::Active)
-}
-
-/// Lists the documents of `chain` from `depth` on, up to and including the first restricted one.
-pub(crate) fn list_granting_documents<'a, Proof>(
-    chain: &Chain<'a, Proof>,
-    depth: usize,
-) -> impl Iterator<Item = &'a ReadResult<Proof>> {
-    let mut is_inherited = true;
-    chain.list_documents().skip(depth).take_while(move |document| {
-        std::mem::replace(&mut is_inherited, !document.header().is_some_and(Header::is_restricted))
-    })
+/// Lists `document` and the ancestors whose grants it inherits, each with its grants to `anyone` and to
+/// groups. There is none if a read is missing, or if every check of `document` denies.
+fn list_granting_documents<'a, Proof>(
+    records: &Records<'a, '_, Proof>,
+    document: &Identifier,
+) -> Vec<&'a ReadResult<Proof>> {
+    let position = EntryPosition::for_principal(&Principal::Anyone);
+    let find_access = |object| records.find_result(Read::Access { object, position });
+    let chain =
+        find_access(ObjectKey::for_document(document)).map(|it| Chain::new(it, find_access));
+    let chain = chain.filter(|chain| {
+        chain.end == ChainEnd::Root
+            && chain.list_documents().all(|document| document.status() == ObjectStatus::Active)
+    });
+    let mut documents = Vec::from_iter(chain.iter().flat_map(Chain::list_documents));
+    let restriction =
+        documents.iter().position(|it| it.header().is_some_and(Header::is_restricted));
+    documents.truncate(restriction.map_or(usize::MAX, |depth| depth + 1));
+    documents
 }
 
 pub(crate) fn list_principals<Proof>(
@@ -41,14 +45,10 @@ pub(crate) fn list_principals<Proof>(
     query: &PrincipalQuery,
     page: &mut PageBuilder,
 ) -> Result<Flow, ListingError> {
-    let document = ObjectKey::for_document(&query.document);
-    let chain = records.find_chain(document, EntryPosition::for_principal(&Principal::Anyone));
-    let Some(chain) = chain.filter(|chain| !denies_all_access(chain)) else {
-        return Ok(Flow::Continue(()));
-    };
+    let documents = list_granting_documents(records, &query.document);
     // The highest sufficient role of `anyone` and of each group.
     let mut grantees = BTreeMap::<Hash, (&Principal, Role)>::new();
-    for entry in list_granting_documents(&chain, 0).flat_map(ReadResult::entries) {
+    for entry in documents.iter().flat_map(|document| document.entries()) {
         if let Some(role) = find_role(records, entry, None).filter(|role| *role >= query.role) {
             let digest = entry.principal.compute_digest();
             let (_, highest_role) = grantees.entry(digest).or_insert((&entry.principal, role));
@@ -72,7 +72,7 @@ pub(crate) fn list_principals<Proof>(
     if query.is_for_groups {
         return Ok(Flow::Continue(()));
     }
-    let documents = list_granting_documents(&chain, 0).map(|it| (*it.read().object(), None));
+    let documents = documents.iter().map(|it| (*it.read().object(), None));
     let groups = find_granted_groups(records, &grantees)?.into_iter();
     let sources = Vec::from_iter(documents.chain(groups.map(|(group, role)| (group, Some(role)))));
     Ok(merge_members(records, &sources, query.role, raise_role, page))

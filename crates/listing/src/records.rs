@@ -2,8 +2,8 @@
 
 use std::cell::RefCell;
 
-use freshledger_protocol::{Entry, EntryPosition, ObjectKey, Read};
-use freshledger_verifier::{BrokenVariant, Chain, ChainEnd, ReadResult};
+use freshledger_protocol::{Entry, EntryPosition, Read};
+use freshledger_verifier::{BrokenVariant, ReadResult};
 
 use crate::position::Start;
 
@@ -40,17 +40,6 @@ impl<'a, 'b, Proof> Records<'a, 'b, Proof> {
         reads.sort_unstable();
         reads.dedup();
         reads
-    }
-
-    /// Returns `document` with all its ancestors, each with the grants that apply at `position`.
-    pub(crate) fn find_chain(
-        &self,
-        document: ObjectKey,
-        position: EntryPosition,
-    ) -> Option<Chain<'a, Proof>> {
-        let find_access = |object| self.find_result(Read::Access { object, position });
-        let chain = Chain::new(find_access(document)?, find_access);
-        (!matches!(chain.end, ChainEnd::Unread(_))).then_some(chain)
     }
 
     /// Lists the pages of the range that `build_read` selects, from `start` on, as far as they were read.

@@ -15,17 +15,14 @@
 mod access;
 
 use freshledger_proof::{Hash, hash_concatenation};
-use freshledger_protocol::{
-    EntryPosition, Header, Identifier, ObjectKey, ObjectStatus, Read, ShardId,
-};
-use freshledger_verifier::{BrokenVariant, Chain, ReadResult};
+use freshledger_protocol::{EntryPosition, Identifier, ObjectKey, ObjectStatus, Read, ShardId};
+use freshledger_verifier::BrokenVariant;
 
-use self::access::Access;
+use self::access::{Access, Node};
 use crate::children::build_children_read;
 use crate::merge::{Merge, compute_remaining_share};
 use crate::page::{Flow, MeanYield, PageBuilder};
-use crate::position::increment_digest;
-use crate::principals::list_granting_documents;
+use crate::position::{Cursor, increment_digest};
 use crate::records::Records;
 use crate::{Candidate, DocumentQuery, ListingError};
 
@@ -41,7 +38,6 @@ const SCANNED_SHARD_COUNT_MIN: usize = 2;
 struct Walk<'a, 'b, Proof> {
     records: &'b Records<'a, 'b, Proof>,
     query: &'b DocumentQuery,
-    under: Option<ObjectKey>,
     access: Access<'a, 'b, Proof>,
     page: &'b mut PageBuilder,
     /// The mean size of the subtrees at each depth of a descent, from the roots down.
@@ -58,27 +54,26 @@ pub(crate) fn list_documents<Proof>(
     if account.is_some_and(|account| account.status() != ObjectStatus::Active) {
         return Ok(Flow::Continue(()));
     }
-    let (access, under) = (Access::new(records, query)?, query.under.as_ref());
-    let under = under.map(ObjectKey::for_document);
-    let under_chain = under.and_then(|folder| access.find_chain(folder));
+    let access = Access::new(records, query)?;
+    let folder = access.under.and_then(|folder| access.find_node(folder));
     if records.has_missing_read() {
         return Ok(Flow::Break(()));
     }
-    if let Some(chain) = under_chain {
-        if access.is_denied(&chain) {
+    if let Some(folder) = folder {
+        if folder.is_denied {
             return Ok(Flow::Continue(()));
         }
         // Only a first page has the default cursor. Without access to the folder, few descendants have any.
-        if page.cursor == Default::default()
+        if page.cursor == Cursor::default()
             && !query.is_shared
-            && list_granting_documents(&chain, 0).any(|document| access.is_root(document))
+            && access.list_granting_nodes(folder).any(|node| access.is_root(node))
         {
             page.cursor.is_single_descent = true;
-            page.cursor.stack.push((*chain.get_subject().read().object(), Hash::default()));
+            page.cursor.stack.push((folder.get_key(), Hash::default()));
         }
     }
     page.raise_record_limit(SCANNED_SHARD_COUNT_MIN * access.root_grantees.len());
-    Ok(Walk { records, query, under, access, page, subtree_yields: Vec::new() }.scan_shards())
+    Ok(Walk { records, query, access, page, subtree_yields: Vec::new() }.scan_shards())
 }
 
 impl<'a, Proof> Walk<'a, '_, Proof> {
@@ -113,11 +108,11 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
             let (previous_count, mut record_count) = (self.page.estimate_count(), found.len());
             // A page that ends in the descent repeats this record, and finds it in an expanded subtree.
             self.page.cursor.next_digest = digest;
-            match grant.map(|grant| (grant, self.find_chain(&grant.document))) {
+            match grant.map(|grant| (grant, self.find_node(&grant.document))) {
                 Some((_, None)) => self.predict_subtrees(0, 1.0)?,
-                Some((grant, Some(chain))) => {
-                    self.visit_root(&grant.document, &chain)?;
-                    record_count += chain.list_documents().count();
+                Some((grant, Some(node))) => {
+                    self.visit_root(&grant.document, node)?;
+                    record_count += 1 + node.ancestor_count;
                     self.record_subtree(0, self.page.estimate_count() - previous_count);
                 }
                 None => self.record_subtree(0, 0.0),
@@ -130,13 +125,13 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
     }
 
     /// If a read is missing, the children of `document` are read in the same step.
-    fn find_chain(&self, document: &Identifier) -> Option<Chain<'a, Proof>> {
+    fn find_node(&self, document: &Identifier) -> Option<Node<'a, Proof>> {
         let document = ObjectKey::for_document(document);
-        let chain = self.access.find_chain(document);
-        if chain.is_none() && !self.query.is_shared {
+        let node = self.access.find_node(document);
+        if node.is_none() && !self.query.is_shared {
             self.may_have_children(document);
         }
-        chain
+        node
     }
 
     fn may_have_children(&self, document: ObjectKey) -> bool {
@@ -148,54 +143,59 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
         children.is_some_and(|page| !page.reverse_records().is_empty())
     }
 
-    /// Handles the subject of `chain`, which is `document` and is in the grant index.
-    fn visit_root(&mut self, document: &Identifier, chain: &Chain<'a, Proof>) -> Flow {
-        if !self.access.is_root(chain.get_subject())
-            || !self.is_in_scope(chain, 0)
-            || self.access.is_denied(chain)
-        {
+    /// Handles `node`, whose id `document` is in the grant index.
+    fn visit_root(&mut self, document: &Identifier, node: Node<'a, Proof>) -> Flow {
+        if node.is_denied || !node.is_in_scope || !self.access.is_root(node) {
             return Flow::Continue(());
         }
         if self.query.is_shared {
-            return self.add_document(document, chain, 0);
+            return self.add_document(document, node);
         }
-        let Some(depth) = self.find_unexpanded_root(chain) else { return Flow::Continue(()) };
-        let child = depth.checked_sub(1).and_then(|depth| chain.list_documents().nth(depth));
-        let document = child.and_then(ReadResult::parent).map_or(document, |it| &it.document);
-        self.add_document(document, chain, depth)?;
-        let root = ObjectKey::for_document(document);
+        let Some((root_id, root)) = self.find_unexpanded_root(document, node) else {
+            return Flow::Continue(());
+        };
+        self.add_document(root_id, root)?;
         // The scan may reach a higher root later, after its only child has left it.
-        if self.may_have_children(root) || depth > 0 {
-            if !BrokenVariant::ForgottenExpansion.is_enabled() || depth > 0 {
-                self.page.cursor.expanded_roots.insert(self.compute_fingerprint(&root));
+        let is_ancestor = root.get_key() != node.get_key();
+        if self.may_have_children(root.get_key()) || is_ancestor {
+            if !BrokenVariant::ForgottenExpansion.is_enabled() || is_ancestor {
+                self.page.cursor.expanded_roots.insert(self.compute_fingerprint(root));
             }
-            self.page.cursor.stack.push((root, Hash::default()));
+            self.page.cursor.stack.push((root.get_key(), Hash::default()));
             self.visit_children(0)?;
         }
         Flow::Continue(())
     }
 
-    /// Returns the depth of the highest root that old links lead to, unless its subtree may be listed.
-    fn find_unexpanded_root(&self, chain: &Chain<'a, Proof>) -> Option<usize> {
-        let cursor = &self.page.cursor;
-        let mut highest = (0, chain.get_subject());
-        for (depth, document) in list_granting_documents(chain, 0).enumerate() {
-            let fingerprint = || self.compute_fingerprint(document.read().object());
-            if !cursor.expanded_roots.is_empty() && cursor.expanded_roots.contains(&fingerprint()) {
+    /// Returns the highest root that old links lead to from `start`, unless its subtree may be listed.
+    fn find_unexpanded_root<'c>(
+        &self,
+        mut id: &'c Identifier,
+        start: Node<'a, Proof>,
+    ) -> Option<(&'c Identifier, Node<'a, Proof>)>
+    where
+        'a: 'c,
+    {
+        let Cursor { expanded_roots, nested_roots, .. } = &self.page.cursor;
+        let mut highest = (id, start);
+        for node in self.access.list_granting_nodes(start) {
+            if !expanded_roots.is_empty()
+                && expanded_roots.contains(&self.compute_fingerprint(node))
+            {
                 return None;
             }
-            if self.access.is_root(document) {
-                highest = (depth, document);
+            if self.access.is_root(node) {
+                highest = (id, node);
             }
-            if !self.records.has_old_link(document) {
-                let fingerprint = self.compute_fingerprint(highest.1.read().object());
-                let may_be_listed = cursor.nested_roots.len() >= NESTED_ROOT_COUNT_MAX
-                    || cursor.nested_roots.contains(&fingerprint);
+            if !self.records.has_old_link(node.record) {
+                let may_be_listed = nested_roots.len() >= NESTED_ROOT_COUNT_MAX
+                    || nested_roots.contains(&self.compute_fingerprint(highest.1));
                 let is_skipped = may_be_listed && !BrokenVariant::RelistedMovedRoot.is_enabled();
-                return (!is_skipped).then_some(highest.0);
+                return (!is_skipped).then_some(highest);
             }
+            id = node.record.parent().map_or(id, |parent| &parent.document);
         }
-        Some(highest.0)
+        Some(highest)
     }
 
     /// Finishes the subtree in which the previous page has ended, if the stack has a folder at `level`.
@@ -232,21 +232,19 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
             let (_, (record, index)) = found[0];
             let (child, previous_count) =
                 (&record.reverse_records()[index].target, self.page.estimate_count());
-            let chain = self.find_chain(child);
-            let is_descendant = chain.as_ref().is_some_and(|it| self.is_descendant(it, &folder));
-            if let Some(chain) = chain.as_ref().filter(|_| is_descendant) {
-                self.add_descendant(child, chain)?;
-            }
+            let node = self.find_node(child);
+            let descendant = node.filter(|node| self.is_descendant(*node, &folder));
+            descendant.map_or(Flow::Continue(()), |node| self.add_descendant(child, node))?;
             self.page.cursor.stack[level].1 = increment_digest(digest);
-            match chain.map(|chain| *chain.get_subject().read().object()) {
-                None => self.predict_subtrees(level + 1, 1.0)?,
-                Some(child) => {
-                    if is_descendant && self.may_have_children(child) {
-                        self.page.cursor.stack.push((child, Hash::default()));
-                        self.visit_children(level + 1)?;
-                    }
-                    self.record_subtree(level + 1, self.page.estimate_count() - previous_count);
+            if let Some(node) = descendant.filter(|node| self.may_have_children(node.get_key())) {
+                self.page.cursor.stack.push((node.get_key(), Hash::default()));
+                self.visit_children(level + 1)?;
+            }
+            match node {
+                Some(_) => {
+                    self.record_subtree(level + 1, self.page.estimate_count() - previous_count)
                 }
+                None => self.predict_subtrees(level + 1, 1.0)?,
             }
             self.predict_subtrees(level + 1, merge.take_unread_count())?;
             self.page.count_records(1)?;
@@ -255,51 +253,38 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
         Flow::Continue(())
     }
 
-    /// Returns whether a descent continues from `folder` to the subject of `chain`. It does so even
-    /// without a role, because the scan skips the roots in an expanded subtree.
-    fn is_descendant(&self, chain: &Chain<'a, Proof>, folder: &ObjectKey) -> bool {
-        let child = chain.get_subject();
-        child.parent_key() == Some(folder)
-            && self.records.has_old_link(child)
-            && (self.page.cursor.is_single_descent
-                || !child.header().is_some_and(Header::is_restricted))
-            && !self.access.is_denied(chain)
+    /// Returns whether a descent continues from `folder` to `child`. It does so even without a role,
+    /// because the scan skips the roots in an expanded subtree.
+    fn is_descendant(&self, child: Node<'a, Proof>, folder: &ObjectKey) -> bool {
+        child.record.parent_key() == Some(folder)
+            && self.records.has_old_link(child.record)
+            && (self.page.cursor.is_single_descent || !child.is_restricted())
+            && !child.is_denied
     }
 
-    fn add_descendant(&mut self, document: &Identifier, chain: &Chain<'a, Proof>) -> Flow {
-        self.add_document(document, chain, 0)?;
-        let subject = chain.get_subject();
+    fn add_descendant(&mut self, document: &Identifier, node: Node<'a, Proof>) -> Flow {
+        self.add_document(document, node)?;
         if !self.page.cursor.is_single_descent
             && self.page.cursor.nested_roots.len() < NESTED_ROOT_COUNT_MAX
-            && self.access.is_root(subject)
+            && self.access.is_root(node)
         {
-            self.page.cursor.nested_roots.insert(self.compute_fingerprint(subject.read().object()));
+            self.page.cursor.nested_roots.insert(self.compute_fingerprint(node));
         }
         Flow::Continue(())
     }
 
-    /// Adds `document`, which is at `depth` of `chain`, if it is in scope and has a sufficient role.
-    fn add_document(
-        &mut self,
-        document: &Identifier,
-        chain: &Chain<'a, Proof>,
-        depth: usize,
-    ) -> Flow {
-        match self.access.find_role(chain, depth).filter(|_| self.is_in_scope(chain, depth)) {
+    /// Adds `document`, whose node is `node`, if it is in scope and has a sufficient role.
+    fn add_document(&mut self, document: &Identifier, node: Node<'a, Proof>) -> Flow {
+        match node.role.filter(|role| *role >= self.query.role && node.is_in_scope) {
             Some(role) => self.page.add_candidate(Candidate::Document(document.clone(), role)),
             None => Flow::Continue(()),
         }
     }
 
-    /// Returns whether the document at `depth` of `chain` is below the query's `under`, if there is one.
-    fn is_in_scope(&self, chain: &Chain<'a, Proof>, depth: usize) -> bool {
-        let mut ancestors = chain.list_documents().skip(depth + 1);
-        self.under.is_none_or(|folder| ancestors.any(|it| *it.read().object() == folder))
-    }
-
     /// The listing's start is a salt, so that nobody can choose an id with another folder's fingerprint.
-    fn compute_fingerprint(&self, document: &ObjectKey) -> u64 {
-        let hash = hash_concatenation([&self.records.start.time.0.to_le_bytes(), &document.digest]);
+    fn compute_fingerprint(&self, node: Node<'a, Proof>) -> u64 {
+        let hash =
+            hash_concatenation([&self.records.start.time.0.to_le_bytes(), &node.get_key().digest]);
         u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
     }
 }

@@ -319,6 +319,21 @@ fn descent_reads_few_records_that_its_page_does_not_use() {
 }
 
 #[test]
+fn chain_is_listed_up_to_its_limit_from_either_end() {
+    let link_child =
+        |index| format!("add-child d{0} d{index}; set-parent d{0} d{index}", index + 1);
+    let mut run = Run::new(&repeat_script(103, link_child));
+    run.ledger
+        .apply_script("grant d0 user:u viewer; grant d100 user:v viewer; grant d101 user:v owner");
+    for (user, item_count) in [("user:u", 101), ("user:v", 1)] {
+        let items = run.list_items((&build_query(user), 30), |_| {}).unwrap();
+        assert_eq!((items.len(), items["d100"]), (item_count, Some(Role::Viewer)));
+        assert_eq!(run.check_role("d100", user), Some(Role::Viewer));
+        assert_eq!(run.check_role("d101", user), None);
+    }
+}
+
+#[test]
 fn page_ends_after_many_records_without_a_candidate() {
     let mut run = Run::new(&repeat_script(9_000, |index| format!("grant d{index} user:u viewer")));
     run.ledger.apply_script("grant last user:u owner");

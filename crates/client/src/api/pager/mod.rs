@@ -18,9 +18,9 @@ use self::page_call::PageCall;
 use crate::{Client, Error};
 
 /// The limits of a batch of [`Pager::read_batch`]. The first has the most items that a gateway serves.
-const BATCH_ITEM_COUNTS: RangeInclusive<u32> = 64..=8_192;
+const BATCH_ITEM_COUNTS: RangeInclusive<u32> = GATEWAY_ITEM_COUNT_MAX..=8_192;
 /// A batch is sized to take its timeout divided by this, at the pace of the previous one.
-const BATCH_TIME_DIVISOR: u32 = 8;
+const BATCH_TIME_DIVISOR: u32 = 3;
 
 /// One page of a listing.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -48,7 +48,7 @@ pub struct Pager<Item> {
 
 impl<Item> Pager<Item> {
     fn new(client: &Client, query: ListingQuery, build_item: BuildItem<Item>) -> Self {
-        let (client, batch_limit) = (client.clone(), GATEWAY_ITEM_COUNT_MAX);
+        let (client, batch_limit) = (client.clone(), *BATCH_ITEM_COUNTS.start());
         Self { client, query, position: None, is_complete: false, batch_limit, build_item }
     }
 
