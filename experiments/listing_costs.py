@@ -140,7 +140,7 @@ def measure_streams(cluster: Cluster, item_count: int) -> None:
 
 def main() -> None:
     node_count, mode, *counts = sys.argv[1:]
-    with start_cluster(int(node_count)) as cluster, open(os.devnull, "w") as null:  # noqa: PTH123
+    with start_cluster(int(node_count)) as cluster, open(os.devnull, "w") as null:
         if mode == "stream":
             measure_streams(cluster, int(counts[0]))
         else:

@@ -30,6 +30,7 @@ An entry whose decision was replaced says so below its title.
 - [hierarchy-checks](hierarchy-checks.md): checks through nested groups, blocks and restrictions; decisions; the end of the account filter.
 - [move-trips](move-trips.md): a move in four trips, what imports of members and moves cost, and the model of three movers.
 - [slow-reissues](slow-reissues.md): grants whose reissues expired before their send, and why a delayed member still can time one out.
+- [listings](listings.md): proven listings; stable pages without a snapshot, and what a page costs.
 - [grant-indexes](grant-indexes.md): grants and untrashes record their index, which saves checks a step.
 - [account-filter](account-filter.md): an account's status beside the document: layouts, bytes and the activation.
 - [access-records](access-records.md): parents, suspensions and actors, and how older clients fail closed.
