@@ -9,10 +9,15 @@ use hashbrown::HashMap;
 use crate::downstream::ClientHeads;
 use crate::upstream::Upstream;
 
-/// The links that a round has asked its cells for, by shard and smaller size. They stay out of the
-/// shards' caches, from which a herd's old sizes would evict the recent nodes.
 #[derive(Default)]
-pub(crate) struct RoundLinks(HashMap<(ShardId, u64), Option<Vec<Hash>>>);
+pub(crate) struct RoundLinks {
+    /// The links that a round has asked its cells for, by shard and smaller size. They stay out of the
+    /// shards' caches, from which a herd's old sizes would evict the recent nodes.
+    fetched: HashMap<(ShardId, u64), Option<Vec<Hash>>>,
+    /// The links to the round's heads that those caches have given, by shard and both sizes. Most calls
+    /// start from the heads of the last few rounds.
+    built: HashMap<(ShardId, u64, u64), Vec<Hash>>,
+}
 
 impl RoundLinks {
     /// Returns the size from which `client` lacks a link to `size` of `shard`, and whether the round has
@@ -27,18 +32,26 @@ impl RoundLinks {
         let (from, state) = (client.get_newest_size(shard), &upstream.shards[shard.index()]);
         // Without a size, a client's newer head may still be below the next one.
         let to = size.map_or(state.get_newest_size(), |size| size.max(from));
-        (from > 0 && state.log_nodes.prove_prefix(from, to).is_none())
-            .then(|| (from, self.0.try_insert((shard, from), None).is_ok()))
+        if from == 0 || from == to || self.built.contains_key(&(shard, from, to)) {
+            return None;
+        }
+        let Some(proof) = state.log_nodes.prove_prefix(from, to) else {
+            return Some((from, self.fetched.try_insert((shard, from), None).is_ok()));
+        };
+        if size.is_some() {
+            self.built.insert((shard, from, to), proof);
+        }
+        None
     }
 
     pub(crate) fn add_links(&mut self, links: Vec<LogLink>) {
         for LogLink { shard, from, proof } in links {
-            self.0.entry((shard, from)).and_modify(|link| *link = Some(proof));
+            self.fetched.entry((shard, from)).and_modify(|link| *link = Some(proof));
         }
     }
 
     pub(crate) fn has_link(&self, shard: ShardId, from: u64) -> bool {
-        matches!(self.0.get(&(shard, from)), Some(Some(_)))
+        matches!(self.fetched.get(&(shard, from)), Some(Some(_)))
     }
 
     /// Returns the answer with only `head`, or `None` if `client` cannot accept that head now.
@@ -49,7 +62,10 @@ impl RoundLinks {
         head: &Head,
     ) -> Option<ShardAnswer> {
         let size = client.find_linked_size(head)?;
-        let proof = match self.0.get(&(head.shard, size)) {
+        if let Some(proof) = self.built.get(&(head.shard, size, head.size)) {
+            return Some(ShardAnswer::new(*head, size, proof.clone()));
+        }
+        let proof = match self.fetched.get(&(head.shard, size)) {
             Some(Some(proof))
                 if log::verify_prefix(size, head.size, &head.log_root, proof).is_ok() =>
             {

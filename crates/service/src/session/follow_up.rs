@@ -130,8 +130,8 @@ impl<Address: Clone> Session<Address> {
             let is_expected = !retained.has_answered_follow_up
                 || *disk_busy_at >= Some(retained.certified_at)
                 || requests.values().any(|request| is_follow_up(&request.work));
-            let leaf_count: u64 = retained.versions.iter().map(count_later_leaves).sum();
-            is_expected && now < retained.deadline && leaf_count < RETENTION_LEAF_COUNT_MAX
+            let leaf_counts = retained.versions.iter().map(count_later_leaves);
+            is_expected && now < retained.deadline && leaf_counts.sum::<u64>() < RETENTION_LEAF_COUNT_MAX
         });
     }
 
