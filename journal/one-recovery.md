@@ -35,7 +35,9 @@ recovery shares that code, and adds no record, no message and no trusted line. I
 - 1,500 simulator seeds from 2^36 passed: 9,000 recoveries, 4,500 of them after three lost disks, and 227 during a handover. The five broken variants `RecoveryFromCommitIndex`, `GenerationAtOtherHead`,
   `LostCredentialRevocation`, `IndexStaysComplete` and `EvidenceFromRetiredKeys` each fail within 20 seeds. The simulator shares the choice of heads and the entry with the command, but not the choice of seats or the files.
 - The command was killed at 36 of its renames, including each one from its commit on. Each repetition recovered the cell.
-- Five voters and a spare on addresses other than loopback recovered by the runbook's steps, with one destroyed host. No recovery ran at full size.
+- Five voters and a spare on addresses other than loopback recovered by the runbook's steps, with one destroyed host.
+- Two cells of release 0.3.0 were restarted on this program, and one recovered without four marks of its filter. A client of 0.3.0 denied all four accounts, and its `audit` passed. The command refuses while another cell runs 0.3.0.
+- A killed cell with 400,000 grants recovered from two disks in 7 s, backfill included, in one run of a debug build on a busy machine. No recovery ran at full size.
 - **The aim of less code is missed.** Outside tests and the simulator, about 1,700 lines went and 2,100 came. The new ones run only on a stopped cell, and the deleted ones ran in consensus.
 
 ## Wrong guesses
