@@ -7,7 +7,6 @@ An entry whose decision was replaced says so below its title.
 ## Designs that are not built yet
 
 - [design-gateways](design-gateways.md): one connection and one request; merged nonces and reads, and anchors for R4.
-- [design-listings](design-listings.md): proven listings, stable pages without a snapshot, and writes that require a role.
 - [design-reviews](design-reviews.md): two independent models' findings in those five designs, and their exhaustive models.
 
 ## Protocol
@@ -27,6 +26,8 @@ An entry whose decision was replaced says so below its title.
 - [one-evaluator](one-evaluator.md): one pure function for all checks, an untrusted planner, and equal reads of a call made once.
 - [design-hierarchies](design-hierarchies.md): nested groups, blocks, moves that cannot revive a document, and no account filter.
 - [hierarchy-records](hierarchy-records.md): reverse and departure records as built, their models, and what they cost a write.
+- [listing-indexes](listing-indexes.md): a local index of grants, remote records of children, their backfill, and what they cost.
+- [required-roles](required-roles.md): writes that need a role of their actor, and why an expiry alone is not enough.
 - [hierarchy-checks](hierarchy-checks.md): checks through nested groups, blocks and restrictions; decisions; the end of the account filter.
 - [move-trips](move-trips.md): a move in four trips, what imports of members and moves cost, and the model of three movers.
 - [slow-reissues](slow-reissues.md): grants whose reissues expired before their send, and why a delayed member still can time one out.

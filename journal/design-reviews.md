@@ -1,6 +1,6 @@
 # Review of five designs
 
-An independent model, which wrote none of them, reviewed [gateways](design-gateways.md), [membership](design-membership.md), [hierarchies](design-hierarchies.md), [recovery](design-recovery.md) and [listings](design-listings.md) before they were built.
+An independent model, which wrote none of them, reviewed [gateways](design-gateways.md), [membership](design-membership.md), [hierarchies](design-hierarchies.md), [recovery](design-recovery.md) and [listings](listing-indexes.md) before they were built.
 
 **Verdict.** The central arguments hold: anchors, one successor for each epoch, and the superset's pruning. The protocol for moves did not keep R8, and is replaced.
 Every correction below is now in its design. [A second independent model](#second-review) then reviewed those corrections.
