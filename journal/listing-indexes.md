@@ -56,6 +56,9 @@ The writes are `freshledger-bench writes --records 1000000 --shards 11`, with `-
 and a new document's four adjacent grants become four scattered entries. The profile is flat: SHA-256 has 15% of the apply threads, and no other function over 8%.
 Not built: one record for a bucket of about ten entries, which hashes 7 blocks instead of about 60. It would enlarge every proof of absence, of which a first page has hundreds.
 
+At a billion records on three cells, a node's state grows from 15 to about 26 GB, and exceeds the default cache on 32 GiB. So the cache evicts the index first, down to a seventeenth of its pages, and loads it last after a start.
+Checks then keep their pages, and most writes read one page of the index. That was tested on one store, and not at that size.
+
 A check grows by one hash, which a connection had cached and which now changes with every grant. No local index avoids that.
 
 A new document in a folder takes two writes in sequence, so finding L5 of [the review](design-reviews.md) stands for that write.

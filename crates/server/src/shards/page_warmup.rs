@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshledger_merkle::state::{KEY_MIN, Key, PAGE_BYTES, PageFormat, increment_key};
-use freshledger_storage::state::CacheWarmup;
+use freshledger_storage::state::{CacheWarmup, StateStore};
 use parking_lot::Mutex;
 
 use super::ShardEvent;
@@ -22,22 +22,25 @@ pub(super) fn run_page_warmup(
     context: &StorageContext,
     thread_count: usize,
 ) -> Result<(), Cancelled> {
-    let shards = Mutex::new(Vec::from_iter(context.shards.iter()));
-    std::thread::scope(|scope| {
-        // Verifying pages is limited by the CPUs. Each thread keeps one batch queued on the device.
-        for _ in 0..thread_count {
-            scope.spawn(|| {
-                lower_thread_priority();
-                std::iter::from_fn(|| shards.lock().pop())
-                    .for_each(|shard| warm_shard(context, &shard));
-            });
-        }
-    });
+    for start_warmup in [StateStore::start_warmup, StateStore::start_index_warmup] {
+        let shards = Mutex::new(Vec::from_iter(context.shards.iter()));
+        std::thread::scope(|scope| {
+            // Verifying pages is limited by the CPUs. Each thread keeps one batch queued on the device.
+            for _ in 0..thread_count {
+                scope.spawn(|| {
+                    lower_thread_priority();
+                    for shard in std::iter::from_fn(|| shards.lock().pop()) {
+                        let warmup = start_warmup(&shard.store.lock().state);
+                        load_pages(context, warmup);
+                    }
+                });
+            }
+        });
+    }
     context.shards.iter().try_for_each(|shard| pack_shard(context, &shard))
 }
 
-fn warm_shard(context: &StorageContext, shard: &Shard) {
-    let mut warmup = shard.store.lock().state.start_warmup();
+fn load_pages(context: &StorageContext, mut warmup: CacheWarmup) {
     while !context.shutdown.is_cancelled() && warmup.load_batch() {
         _ = context.throttle_warmup(CacheWarmup::BATCH_READ_BYTES);
     }

@@ -1,6 +1,9 @@
 //! The node-wide budget for resident state pages, enforced by CLOCK eviction.
 //!
 //! A page's contents live in its handle, so a hit takes no lock of the cache and needs no lookup.
+//!
+//! Pages of the grant index have a queue of their own, and are evicted first. No check reads them, and
+//! writes spread uniformly over them, so they would displace the pages of rarely checked documents.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,6 +11,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use freshledger_merkle::state::{DirtyBytes, PageHandle};
+use freshledger_protocol::{IndexState, ObjectKind};
 use parking_lot::Mutex;
 
 /// Threads count hits in separate cache lines, or the counter would cost more than a hit.
@@ -16,6 +20,15 @@ const HIT_COUNTER_COUNT: usize = 32;
 const SWEEP_STEPS_MAX: usize = 1024;
 /// Summing the shards' dirty gauges reads a contended cache line for each shard.
 const ADMISSIONS_PER_DIRTY_SUM: u64 = 16;
+/// In a full cache, the grant index keeps one page for this many others, so that a listing's pages stay
+/// until they are read.
+const PAGES_PER_INDEX_PAGE: usize = 16;
+
+/// Returns whether `page` holds only entries of the grant index.
+pub(super) fn is_index_page(page: &PageHandle) -> bool {
+    let first_key = page.summary().prefix.first_key();
+    first_key[0] == ObjectKind::Index as u8 && *first_key > IndexState::compute_key()
+}
 
 /// A sample of the cache's gauges and counters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,8 +53,9 @@ struct PaddedCounter(AtomicU64);
 
 #[derive(Default)]
 struct Clock {
-    /// One entry for each resident stored page, and entries of dropped pages that await removal.
-    queue: VecDeque<Weak<PageHandle>>,
+    /// One entry for each resident stored page, and entries of dropped pages that await removal. The
+    /// second queue is that of the grant index.
+    queues: [VecDeque<Weak<PageHandle>>; 2],
     admission_count: u64,
     sampled_dirty_bytes: u64,
 }
@@ -114,18 +128,24 @@ impl PageCache {
         }
         clock.admission_count += 1;
         self.sweep_queue(&mut clock);
-        clock.queue.push_back(Arc::downgrade(page));
+        clock.queues[usize::from(is_index_page(page))].push_back(Arc::downgrade(page));
     }
 
     fn sweep_queue(&self, clock: &mut Clock) {
         let resident_bytes_max =
             self.budget_bytes.saturating_sub(clock.sampled_dirty_bytes).max(self.budget_bytes / 4);
-        for _ in 0..SWEEP_STEPS_MAX {
+        for step in 0..SWEEP_STEPS_MAX {
             let is_over_budget = self.resident_bytes.load(Relaxed) > resident_bytes_max;
             // A cache that never fills must still remove the entries of dropped pages.
+            let [other_count, index_count] = clock.queues.each_ref().map(VecDeque::len);
             let has_many_dropped =
-                clock.queue.len() as u64 > self.resident_page_count.load(Relaxed) * 5 / 4;
-            let entry = clock.queue.pop_front_if(|_| is_over_budget || has_many_dropped);
+                (other_count + index_count) as u64 > self.resident_page_count.load(Relaxed) * 5 / 4;
+            let is_index_turn = match is_over_budget {
+                true => index_count > other_count / PAGES_PER_INDEX_PAGE,
+                false => index_count > 0 && (other_count == 0 || step % 2 == 1),
+            };
+            let queue = &mut clock.queues[usize::from(is_index_turn)];
+            let entry = queue.pop_front_if(|_| is_over_budget || has_many_dropped);
             let Some(entry) = entry else { return };
             let Some(page) = entry.upgrade() else { continue };
             if is_over_budget
@@ -134,7 +154,7 @@ impl PageCache {
             {
                 self.subtract_resident_page(resident_bytes);
             } else {
-                clock.queue.push_back(entry);
+                queue.push_back(entry);
             }
         }
     }
@@ -162,6 +182,6 @@ impl PageCache {
 
     #[cfg(test)]
     pub(super) fn count_queue_entries(&self) -> usize {
-        self.clock.lock().queue.len()
+        self.clock.lock().queues.iter().map(VecDeque::len).sum()
     }
 }

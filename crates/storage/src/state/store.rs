@@ -126,9 +126,14 @@ impl StateStore {
         Ok((store, tree, metadata))
     }
 
-    /// Returns the task of loading the pages of the last checkpoint into the cache.
+    /// Returns the task of loading the pages of the last checkpoint into the cache, apart from the grant index.
     pub fn start_warmup(&self) -> CacheWarmup {
-        CacheWarmup::new(self.page_file.clone(), &self.checkpoint_tree)
+        CacheWarmup::new(self.page_file.clone(), &self.checkpoint_tree, false)
+    }
+
+    /// Like [`Self::start_warmup`], for the grant index. It should follow that of every shard.
+    pub fn start_index_warmup(&self) -> CacheWarmup {
+        CacheWarmup::new(self.page_file.clone(), &self.checkpoint_tree, true)
     }
 
     /// Syncs pages only at a checkpoint, so that a slot which is rewritten often reaches the disk

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use freshledger_merkle::state::{KEY_MIN, PAGE_BYTES, PageHandle, StateTree};
 
+use super::cache::is_index_page;
 use super::page_file::PageFile;
 use super::slot_allocator::EXTENT_SLOT_COUNT;
 
@@ -25,8 +26,10 @@ impl CacheWarmup {
     /// The most bytes in the pages of one [`Self::load_batch`].
     pub const BATCH_READ_BYTES: u64 = (PAGES_PER_BATCH * PAGE_BYTES) as u64;
 
-    pub(super) fn new(page_file: Arc<PageFile>, tree: &StateTree) -> Self {
+    /// Selects the pages of the grant index if `is_index`, or else the others.
+    pub(super) fn new(page_file: Arc<PageFile>, tree: &StateTree, is_index: bool) -> Self {
         let pages = tree.list_pages(&KEY_MIN, usize::MAX).into_iter();
+        let pages = pages.filter(|page| is_index_page(page) == is_index);
         let mut pages =
             Vec::from_iter(pages.filter_map(|page| Some((page.slot()?, Arc::downgrade(&page)))));
         pages.sort_unstable_by_key(|&(slot, _)| std::cmp::Reverse(slot));

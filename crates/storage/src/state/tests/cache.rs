@@ -43,6 +43,54 @@ fn cached_only_access_does_not_try_the_file_while_a_read_is_queued() {
     assert!(tree.list_pages(&KEY_MIN, usize::MAX).iter().any(|page| page.evict().is_some()));
 }
 
+/// Saves 5,000 records with keys of documents, and 20,000 with keys of the grant index.
+fn create_indexed_store() -> (TempDir, [Vec<Key>; 2]) {
+    let (directory, _cache, mut store, tree) = create_store(0);
+    let keys = [([0, 0], 5_000), ([7, 0x81], 20_000)].map(|(prefix, count)| {
+        let build_key = |index| {
+            let mut key = make_key(index);
+            key[..2].copy_from_slice(&prefix);
+            key
+        };
+        Vec::from_iter((0..count).map(build_key))
+    });
+    let mut editor = tree.edit();
+    keys.iter().flatten().for_each(|key| editor.insert(*key, &[1; 40]).unwrap());
+    store.save_checkpoint(&editor.finish(), b"").unwrap();
+    (directory, keys)
+}
+
+#[test]
+fn scan_of_the_grant_index_evicts_no_other_page() {
+    let (directory, [documents, entries]) = create_indexed_store();
+    let (budget_bytes, cache) = (1 << 20, PageCache::new(1 << 20));
+    let (_store, tree, _) = StateStore::open(directory.path(), &cache).unwrap();
+    let count_misses = |keys: &[Key]| {
+        let start_count = cache.get_statistics().miss_count;
+        keys.iter().for_each(|key| assert!(tree.get(key).unwrap().is_some()));
+        cache.get_statistics().miss_count - start_count
+    };
+    assert!(count_misses(&documents) > 0 && count_misses(&entries) > 10_000);
+    assert_eq!(count_misses(&documents), 0);
+    assert!(cache.get_statistics().resident_bytes <= budget_bytes);
+}
+
+#[test]
+fn grant_index_has_a_warmup_of_its_own() {
+    let (directory, keys) = create_indexed_store();
+    let cache = PageCache::new(64 << 20);
+    let (store, tree, _) = StateStore::open(directory.path(), &cache).unwrap();
+    for (mut warmup, keys) in
+        [store.start_warmup(), store.start_index_warmup()].into_iter().zip(keys)
+    {
+        let start_count = cache.get_statistics().miss_count;
+        while warmup.load_batch() {}
+        let end_count = cache.get_statistics().miss_count;
+        keys.iter().for_each(|key| assert!(tree.get(key).unwrap().is_some()));
+        assert!(start_count < end_count && end_count == cache.get_statistics().miss_count);
+    }
+}
+
 #[test]
 fn dirty_pages_count_against_the_budget() {
     let budget_bytes = 1 << 20;
