@@ -1,5 +1,7 @@
 //! The workload of nested groups, blocks, restricted documents, and moves that race a deletion.
 
+use std::time::Duration;
+
 use freshledger_protocol::{DocumentChange, GroupChange, Role, UnixTime, WriteBody};
 use rand::RngExt;
 
@@ -20,6 +22,8 @@ pub const HIERARCHY_SEED_BIT: u64 = 1 << 29;
 pub const ROLE_SEED_BIT: u64 = 1 << 26;
 /// The groups of the main workload, which have grants, and others that only have members.
 const NESTED_GROUP_COUNT: u32 = GROUP_COUNT + 2;
+/// One deadline covers all steps of a simulated upgrade, so the other calls' timeouts rarely let it end.
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(8);
 const SCENARIOS: [Scenario; 2] = [race_moves_and_deletion, race_addition_and_removal];
 
 /// Has its own random numbers, so that it only adds to the steps of a seed.
@@ -41,6 +45,9 @@ impl HierarchyGenerator {
     pub(crate) fn run_step(&mut self, world: &mut World) -> Result<(), Violation> {
         let random = &mut self.random;
         let has_index = world.environment.observer.has_index();
+        if !has_index && random.random_ratio(1, 30) {
+            world.start_call(0, &world.list_nodes(), Call::UpgradeCluster, UPGRADE_TIMEOUT);
+        }
         if has_index && self.has_required_roles && random.random_ratio(1, 3) {
             return run_role_step(world, random);
         }
