@@ -122,8 +122,9 @@ fn warmup_loads_every_page_that_fits_and_evicts_none() {
     for (budget_bytes, is_complete) in [(64 << 20, true), (6 << 20, false)] {
         let cache = PageCache::new(budget_bytes);
         let (store, tree, _) = StateStore::open(directory.path(), &cache).unwrap();
-        let mut warmup = store.start_warmup();
-        while warmup.load_batch() {}
+        for mut warmup in [store.start_warmup(), store.start_index_warmup()] {
+            while warmup.load_batch() {}
+        }
         let pages = tree.list_pages(&KEY_MIN, usize::MAX);
         let resident_count = pages.iter().filter_map(|page| page.evict()).count();
         assert_eq!(resident_count as u64, cache.get_statistics().miss_count);
