@@ -38,7 +38,7 @@ Checking only newly replayed moves would have let a second audit pass.
 ## Cost
 
 `a524c04c` with and without [the indexes](../experiments/without-listing-indexes.patch), from one program. Five nodes and the load generator shared four cores of a host at a load average of 100 to 200,
-so the times are noisy. Each size is from one run. No call failed or got a wrong answer. [The pool's entry](write-pool.md) has times from an idle machine.
+so the times are noisy. Each size is from one run. No call failed or got a wrong answer.
 
 | | Without | With | Ratio |
 | --- | --- | --- | --- |
