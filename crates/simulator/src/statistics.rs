@@ -96,6 +96,8 @@ pub enum Counter {
     RaisedSignatureForFaultyCoordinator,
     /// An honest coordinator asked two signers to exchange their floors.
     FloorExchange,
+    /// After a flush, a voter's next frames had to wait for their interval.
+    PacedFlush,
     /// A lying node sent false floors to its partner in another coordinator's round.
     ForgedFloors,
     /// An answer had to include a write that no client had seen when the nonce was created.

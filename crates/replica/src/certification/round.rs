@@ -94,7 +94,9 @@ impl Round {
         context.metrics.exchange_count +=
             u64::from(matches!(recipients, Recipients::ExchangingPair(_)));
         let hedge_delay = context.reply_delay() * 2 + context.tuning.hedge_delay_min;
-        round.hedge_deadline = (recipients != Recipients::All).then(|| context.now + hedge_delay);
+        // With a sole pair, a hedge would only make the same two late peers sign twice.
+        let has_other_peer = recipients != Recipients::All && raft.find_sole_pair().is_none();
+        round.hedge_deadline = has_other_peer.then(|| context.now + hedge_delay);
         round.propose_heads(context, raft, floors, recipients);
         round
     }

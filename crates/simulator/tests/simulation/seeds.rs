@@ -1,6 +1,8 @@
 //! Random runs from fixed seeds.
 
-use freshledger_simulator::{Counter, Statistics, run_seed};
+use freshledger_simulator::{
+    Counter, FIRST_MEMBERSHIP_SEED, FIRST_MOVE_SEED, PACING_SEED_BIT, Statistics, run_seed,
+};
 use rayon::prelude::*;
 
 #[test]
@@ -37,6 +39,19 @@ fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
     }
     assert!(total.get_count(FormatActivation) >= 5, "too few activations:\n{total}");
     assert!(total.get_count(RepeatedCertification) >= 10, "too few overtaken heads:\n{total}");
+}
+
+#[test]
+fn paced_voters_keep_every_property() {
+    let first_seeds = [0, FIRST_MEMBERSHIP_SEED, FIRST_MOVE_SEED];
+    let seeds = first_seeds.iter().flat_map(|first| (0..12).map(move |index| first + index));
+    let count_paced_flushes = |seed| match run_seed(seed, false) {
+        Ok(statistics) => statistics.get_count(Counter::PacedFlush),
+        Err(violation) => panic!("seed {seed}: {violation}"),
+    };
+    let seeds = Vec::from_iter(seeds.map(|seed| seed | PACING_SEED_BIT));
+    let flush_count: u64 = seeds.into_par_iter().map(count_paced_flushes).sum();
+    assert!(flush_count >= 10_000, "only {flush_count} paced flushes");
 }
 
 #[test]

@@ -66,6 +66,20 @@ fn paused_partner_delays_one_round_until_its_hedge() {
 }
 
 #[test]
+fn late_sole_pair_is_not_asked_twice() {
+    let mut cell = TestCell::with_zone_down();
+    let size = run_raised_rounds(&mut cell, 4);
+    set_sizes_of_shard_0(&mut cell, [size, size + 1, size, 0, 0]);
+    cell.nodes[2].is_paused = true;
+    let (signature_count, read) = (cell.count_signatures(), cell.send_read(SHARD_0));
+    cell.run_for(Duration::from_millis(30));
+    cell.nodes[2].is_paused = false;
+    cell.run_for(ROUND_TRIP * 3);
+    assert_eq!(cell.list_certified(read).len(), 1);
+    assert_eq!(cell.count_signatures() - signature_count, 3);
+}
+
+#[test]
 fn partner_that_hides_its_floors_cannot_lower_those_of_a_signer() {
     let mut cell = TestCell::with_zone_down();
     set_sizes_of_shard_0(&mut cell, [0, 7, 0, 0, 0]);
