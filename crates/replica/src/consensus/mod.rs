@@ -206,7 +206,14 @@ impl Consensus {
                     self.record_peer_tick(from, tick);
                 }
                 PeerMessage::Pong { tick, eligible_shards } => {
-                    context.detector.record_pong(from, tick, eligible_shards, context.tick);
+                    let is_congested = !context.delays.find_answered_congestion().is_zero();
+                    context.detector.record_pong(
+                        from,
+                        tick,
+                        eligible_shards,
+                        context.tick,
+                        is_congested,
+                    );
                     context.detector.finish_round_trip(tick, context.now.monotonic);
                     context.delays.record_pong(from, tick, context.tick, context.now.monotonic);
                     self.record_lease_pong(from, tick, eligible_shards);

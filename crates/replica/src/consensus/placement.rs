@@ -143,18 +143,21 @@ pub(super) struct FailureDetector {
 }
 
 impl FailureDetector {
+    /// If `is_congested`, the pongs of all peers are late, so a short gap does not show that `peer` flaps.
     pub(super) fn record_pong(
         &mut self,
         peer: NodeId,
         ping_tick: u64,
         shards: ShardMask,
         tick: u64,
+        is_congested: bool,
     ) {
         let health = self.peers.entry(peer).or_default();
         if tick >= health.expiry_tick {
             let timely_tick = health.timely_tick;
+            let is_only_late = is_congested && tick < health.silence_tick + 2 * ELECTION_TICKS;
             *health = PeerHealth {
-                up_since_tick: tick,
+                up_since_tick: if is_only_late { health.up_since_tick } else { tick },
                 expiry_tick: 0,
                 timely_tick,
                 ..PeerHealth::default()
