@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 
 use freshledger_client::engine::split_serving_set;
 use freshledger_protocol::limits::CELL_SIZE;
-use freshledger_protocol::{Manifest, NodeId};
+use freshledger_protocol::{Manifest, Member, NodeId};
 
 /// With one thread in a pool, a single slow task would delay all others.
 const POOL_THREAD_COUNT_MIN: usize = 2;
@@ -44,10 +44,6 @@ impl HostShare {
         Self { node_count }
     }
 
-    pub(crate) fn count_nodes(self) -> u32 {
-        self.node_count as u32
-    }
-
     pub(crate) fn divide_memory(self, host_bytes: u64) -> u64 {
         host_bytes / self.node_count as u64
     }
@@ -64,6 +60,13 @@ impl HostShare {
     pub(crate) fn get_core_count(self) -> usize {
         self.divide_threads(std::thread::available_parallelism().map_or(1, NonZeroUsize::get))
     }
+}
+
+/// Counts the cells that have a member on the host of `peer_address`, or 1 if none has. The members of one
+/// cell share a host only in a local cluster, whose few callers gain nothing from longer batches.
+pub(crate) fn count_host_cells(peer_address: &str, manifest: &Manifest) -> u32 {
+    let is_on_host = |member: &Member| get_host(&member.peer_address) == get_host(peer_address);
+    manifest.cells.iter().filter(|cell| cell.members.iter().any(is_on_host)).count().max(1) as u32
 }
 
 fn get_host(address: &str) -> Option<&str> {

@@ -33,7 +33,7 @@ use crate::events::{CoreHandle, Event};
 use crate::gateway::{GatewayHandle, run_gateway};
 use crate::generation::start_generation;
 use crate::host::{Host, StartRole, change_role, list_identity_ids, load_enrollment};
-use crate::host_share::HostShare;
+use crate::host_share::{HostShare, count_host_cells};
 use crate::learner_store::LearnerStore;
 use crate::listener::bind_listener;
 use crate::logging::install_logging;
@@ -102,7 +102,7 @@ fn run_threads(
     metrics: Metrics,
 ) -> Result<NodeExit, NodeError> {
     let (host, dialer) = open_host(&config)?;
-    let host_share = find_host_share(&host, &dialer);
+    let (host_share, host_node_count) = find_host_share(&host, &dialer);
     let Host { config, role, cell_index, .. } = host;
     let private_key = config.signing_key_file.as_deref().map(PrivateKey::load).transpose()?;
     let public_key = private_key.as_ref().map(PrivateKey::to_public_key);
@@ -125,7 +125,7 @@ fn run_threads(
         root_key: config.root_public_key,
         manifest: context.manifests.get_newest().signed.clone(),
         cell_index,
-        tuning: Tuning { host_node_count: host_share.count_nodes(), ..Tuning::default() },
+        tuning: Tuning { host_node_count, ..Tuning::default() },
         seed: rand::random(),
         now: clock.read_time(),
         wal: replay,
@@ -325,11 +325,16 @@ fn compute_connections_max(config: &NodeConfig, dialer: &PeerDialer) -> Result<u
     Ok(config.clients.connections_max.map_or(usize::MAX, NonZeroUsize::get).min(free_file_count))
 }
 
-fn find_host_share(host: &Host, dialer: &PeerDialer) -> HostShare {
+/// Also returns the [`Tuning::host_node_count`].
+fn find_host_share(host: &Host, dialer: &PeerDialer) -> (HostShare, u32) {
     let learners = dialer.learners.list_learners().into_iter().map(|it| (it.id, it.peer_address));
     let own = host.peer_address.clone().map(|address| (dialer.node, address));
     let followers = Vec::from_iter(learners.chain(own));
-    HostShare::new(dialer.node, &dialer.manifests.get_newest().contents, &followers)
+    let manifest = &dialer.manifests.get_newest().contents;
+    let member = manifest.members().find(|member| member.id == dialer.node);
+    let address = member.map(|member| &member.peer_address).or(host.peer_address.as_ref());
+    let cell_count = address.map_or(1, |address| count_host_cells(address, manifest));
+    (HostShare::new(dialer.node, manifest, &followers), cell_count)
 }
 
 fn count_client_threads(config: &NodeConfig, manifest: &Manifest, host_share: HostShare) -> usize {

@@ -206,17 +206,7 @@ impl Consensus {
                     self.record_peer_tick(from, tick);
                 }
                 PeerMessage::Pong { tick, eligible_shards } => {
-                    let is_congested = !context.delays.find_answered_congestion().is_zero();
-                    context.detector.record_pong(
-                        from,
-                        tick,
-                        eligible_shards,
-                        context.tick,
-                        is_congested,
-                    );
-                    context.detector.finish_round_trip(tick, context.now.monotonic);
-                    context.delays.record_pong(from, tick, context.tick, context.now.monotonic);
-                    self.record_lease_pong(from, tick, eligible_shards);
+                    self.handle_pong(from, tick, eligible_shards)
                 }
                 PeerMessage::ReportRequest(reading) => self.answer_report_request(from, reading),
                 PeerMessage::Report(report) => self.handle_member_report(from, report),
@@ -241,6 +231,15 @@ impl Consensus {
             }
         }
         Ok(certification_messages)
+    }
+
+    fn handle_pong(&mut self, from: NodeId, tick: u64, eligible_shards: ShardMask) {
+        let context = &mut self.context;
+        let is_congested = !context.delays.find_answered_congestion().is_zero();
+        context.detector.record_pong(from, tick, eligible_shards, context.tick, is_congested);
+        context.detector.finish_round_trip(tick, context.now.monotonic);
+        context.delays.record_pong(from, tick, context.tick, context.now.monotonic);
+        self.record_lease_pong(from, tick, eligible_shards);
     }
 
     /// Notes that the connection to `peer` closed, so its shards need not wait for a timeout.

@@ -34,7 +34,7 @@ pub struct Tuning {
     pub batch_spacing_unit: Duration,
     /// Upper bound of that spacing, which a burst multiplies. Zero turns pacing off.
     pub batch_spacing_max: Duration,
-    /// The nodes on this node's host, itself included. More of them each send fewer frames into a queue.
+    /// The nodes of different cells on this node's host. More of them each send fewer frames into a queue.
     pub host_node_count: u32,
 }
 
