@@ -66,5 +66,12 @@ fn fixed_seeds_keep_every_property_and_reach_every_record() {
     {
         assert!(total.get_count(counter) >= 10, "too few of {counter:?}:\n{total}");
     }
+    // Only every fourth seed starts in an older format, and a quarter of those end their backfill.
+    let mut older_seeds = (HIERARCHY_SEED_BIT + 63..HIERARCHY_SEED_BIT + 200).step_by(4);
+    while total.get_count(CompletedIndex) == 0
+        && let Some(seed) = older_seeds.next()
+    {
+        total.merge_counts(&run_seed(seed, false).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
+    }
     assert!(total.get_count(CompletedIndex) > 0, "no backfill has ended:\n{total}");
 }
