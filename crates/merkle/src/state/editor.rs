@@ -9,7 +9,7 @@ use super::page::ResidentPage;
 use super::persistence::list_pool_pages;
 use super::pool::{Edge, NodeId, Pool, PoolBranch, PoolNode};
 use super::prefetch::{find_pool_pages, prefetch_for_edit};
-use super::prefix::{KEY_BITS, count_common_bits, get_bit};
+use super::prefix::{KEY_BITS, compare_keys, count_common_bits, get_bit};
 use super::read::{RangeScan, read_pool_value};
 use super::{
     DirtyBytes, KEY_MIN, Key, PageAccess, PageError, PageFormat, PageSummary, StateTree,
@@ -164,7 +164,7 @@ impl Editor {
 
     /// Like [`Self::remove_range`], without the search that keeps an empty range from making a page dirty.
     pub fn remove_expected(&mut self, first: &Key, last: &Key) -> Result<u64, PageError> {
-        let removed_count = match first.cmp(last) {
+        let removed_count = match compare_keys(first, last) {
             std::cmp::Ordering::Less => {
                 self.limit_pool_size();
                 self.path.truncate(1);

@@ -88,7 +88,7 @@ impl<V: FnMut(&Key, &[u8])> RangeScan<'_, V> {
         {
             node = &branch.children[get_bit(self.first, branch.prefix.bit_count())];
         }
-        if self.first <= self.last { self.scan_node(node) } else { Ok(()) }
+        if compare_keys(self.first, self.last).is_le() { self.scan_node(node) } else { Ok(()) }
     }
 
     pub(super) fn scan_pool(&mut self, pool: &Pool, id: NodeId) -> Result<(), PageError> {
@@ -101,7 +101,7 @@ impl<V: FnMut(&Key, &[u8])> RangeScan<'_, V> {
         }
         match node {
             PoolNode::Packed(node) => self.scan_tree(node),
-            _ if self.first <= self.last => self.scan_pool_node(pool, node),
+            _ if compare_keys(self.first, self.last).is_le() => self.scan_pool_node(pool, node),
             _ => Ok(()),
         }
     }

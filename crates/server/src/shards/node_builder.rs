@@ -27,9 +27,8 @@ use crate::{NodeConfig, NodeError, get_wal_directory};
 
 /// A build reads few pages again.
 const CACHE_BYTES: u64 = 512 << 20;
-/// The credential and the time in every leaf. Those of the machine would differ between the members.
+/// The credential in every leaf.
 const CREDENTIAL: CredentialId = CredentialId(1);
-const TIMESTAMP_MS: u64 = 0;
 
 /// The locked data directory of a node that has never run.
 pub struct NodeBuilder<'a> {
@@ -107,7 +106,8 @@ impl<'a> NodeBuilder<'a> {
                         Write { request_id, base_size, if_version: None, actor: None, body },
                     )
                 }));
-            builder.append_commands(&commands, FormatVersion::NEWEST, TIMESTAMP_MS)?;
+            // The log's size serves as the timestamp, because the members' clocks differ.
+            builder.append_commands(&commands, FormatVersion::NEWEST, start)?;
             if builder.get_head().size / SEGMENT_LEAF_COUNT > start / SEGMENT_LEAF_COUNT {
                 self.store_segments(&builder, start / SEGMENT_LEAF_COUNT)?;
             }

@@ -22,9 +22,9 @@ use super::{EMPTY_ROOT, KEY_BYTES, Key, Prefix};
 use crate::Hash;
 
 /// A pool is packed between two batches once it takes this much memory with its opened pages.
-const PACK_DUE_BYTES: usize = 2 << 20;
+const PACK_DUE_BYTES: usize = 3 << 20;
 /// At this size it is packed within a batch. One more change then fits in the fields of a [`NodeId`].
-const POOL_BYTES_MAX: usize = 3 << 20;
+const POOL_BYTES_MAX: usize = 3_584 << 10;
 /// Counting an opened page as at least this size bounds their number.
 const OPENED_PAGE_BYTES_MIN: usize = 256;
 
