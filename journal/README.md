@@ -74,6 +74,8 @@ An entry whose decision was replaced says so below its title.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
 - [batch-throughput](batch-throughput.md): a client's cache of the account filter, one traversal for a changed page, and the roofline of batched writes.
 - [server-cpu](server-cpu.md): cheaper hints, proofs and writes, profiles beside the floors, and why the CPU is not halved.
+- [write-pool](write-pool.md): recent changes stay unpacked and are hashed once for each entry; what the grant index costs a write.
+- [bulk-load](bulk-load.md): building shards before their first start, with a deferred index; bytes for each record.
 - [hash-lanes](hash-lanes.md): hashing an entry in SIMD lanes, which is slower, and a faster UUID codec.
 - [burst](burst.md): designs for batched writes on saturated cores, and what each costs.
 - [throughput](throughput.md): checks and writes on saturated cores, beside earlier releases.

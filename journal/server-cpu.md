@@ -80,10 +80,10 @@ Shares of all samples of five nodes on three CPUs of a busy host. Rounds weigh m
 - **A write** needs its apply threads at a third. Decoding, the window and the log alone take about that, so no design of the tree suffices by itself.
 
 ## Not built
-- **A pool of unpacked subtrees.** By the profile it saves at most the second and third rows of a write, and half of the first. A block's first write and the packing at a checkpoint pay that again, which is every write once the data is far
+- **A pool of unpacked subtrees,** [built later](write-pool.md). By the profile it saves at most the second and third rows of a write, and half of the first. A block's first write and the packing at a checkpoint pay that again, which is every write once the data is far
   larger than the pool. The estimate is 0.65 to 0.75 for the benchmark, with 100 to 450 MB a node, and every reader of the tree would need to know the pool. [One record in each block](burst.md) had gained under 10%.
 - **A prover without the verifier's query tracker, and a direct-mapped cache of sent hashes.** Each would save an estimated 2%, and the second costs bytes.
-- **Bottom-up loading.** An import's records arrive as Raft commands with a state root after each entry, so it needs a new command or an offline build of snapshots.
+- **Bottom-up loading,** [built later](bulk-load.md). An import's records arrive as Raft commands with a state root after each entry, so it needs a new command or an offline build of snapshots.
 
 ## Wrong guesses
 - The cache of hot blocks was expected to matter. Five nodes of one cell ran batched checks at the same time with 32,768 lines, with 2,048 and with none. A proof took 1.9 to 2.1 times its prefetch and encoding on each.
