@@ -3,6 +3,7 @@
 //! A frozen version never changes, so the next one appends behind it while other threads read it.
 
 use std::alloc::{self, Layout};
+use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 use std::ops::Deref;
 use std::ptr::NonNull;
@@ -18,6 +19,8 @@ struct Buffer<T> {
     capacity: usize,
     /// The number of initialized items, or [`CLAIMED`].
     frozen_length: AtomicUsize,
+    /// Otherwise a successor could append items with a shorter lifetime than the buffer has.
+    _invariant: PhantomData<*mut T>,
 }
 
 // SAFETY: several threads read the items, and any thread may drop them, as with `Arc<[T]>`.
@@ -71,7 +74,12 @@ impl<T: Clone> AppendVec<T> {
         // SAFETY: the size of `layout` is not zero.
         let start = NonNull::new(unsafe { alloc::alloc(layout) }.cast::<T>())
             .unwrap_or_else(|| alloc::handle_alloc_error(layout));
-        let buffer = Arc::new(Buffer { start, capacity, frozen_length: CLAIMED.into() });
+        let buffer = Arc::new(Buffer {
+            start,
+            capacity,
+            frozen_length: CLAIMED.into(),
+            _invariant: PhantomData,
+        });
         Self { start, length: 0, tail_start: 0, claimed_capacity: capacity, buffer }
     }
 
