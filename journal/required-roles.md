@@ -14,7 +14,7 @@ Required: no write applies later than 650 ms after the actor lost the role, and 
 | The state machine decides | It sees one shard. |
 | The writer locks each object of the path, as with departure records | No clock, but two more leaves for each ancestor and group, and a revocation would wait for other cells. |
 | The client checks, and the write expires 400 ms after a time that preceded the check | The reviewed design. Every `block` waits 650 ms, and it has the hole below. |
-| **That, and the write is stale if the document's deciding grant or the actor's block was written since the check** | Chosen. |
+| **That, and the write is stale if the document's deciding grant, or the actor's own grant or block, was written since the check** | Chosen. |
 
 **With only an expiry, an actor outlasts `revoke-all`.** Her write that grants the role again is valid for 650 ms after the first pass has revoked it. It lets her pass another check before the second pass, and that write follows the second pass.
 I found this while writing the barrier. The last option ends such a chain at its first step, without a clock. It also means that a document without children needs no wait and no other cell.
@@ -37,4 +37,9 @@ The simulator holds a checked write while its actor loses the role in each of ei
 At first the held write was a grant, which R7 rejected by itself, so that `IgnoredGrantee` passed. No variant keeps the wait and omits only the leaves.
 
 Of 300 seeds with bit 26, alone and with gateways, stopped clocks, expiries or new cells, none violated a safety property. Three of the 60 with gateways made no progress, as did two of 80 without bit 26.
-The fault test with real processes sends no such write. No independent model has reviewed the last option.
+The fault test with real processes sends no such write.
+
+An independent model's tests with real processes found two defects:
+
+- Each write of `revoke-all` was checked, so an owner through a group revoked her own role and left 1,501 of 2,500 grants. Only its first write is checked now.
+- If the check had found an ancestor's grant, which was then revoked, the write could follow the revocation of the actor's own grant on the document. That key now counts too. Another group's grant there still has the 650 ms.

@@ -27,7 +27,7 @@ pub struct RoleCondition {
     /// The least role that the actor had on the document.
     pub role: Role,
     /// The principal of the grant that gave it. The write is stale if this document's grant to it, or
-    /// the actor's block, was written since the base, which precedes the check.
+    /// the actor's grant or block, was written since the base, which precedes the check.
     pub grantee: Principal,
     /// A leaf with this or a later timestamp rejects the write as expired.
     pub valid_until_ms: u64,

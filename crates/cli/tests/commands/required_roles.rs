@@ -59,6 +59,22 @@ fn every_write_of_a_document_needs_the_role() {
 }
 
 #[test]
+fn revocation_of_all_grants_ends_although_it_takes_the_role_of_its_actor() {
+    let cluster = TestCluster::start();
+    let rows = String::from_iter((0..2_500).map(|index| format!("plan,user:{index},viewer\n")));
+    cluster.write_file(
+        "grants.csv",
+        format!("document,principal,role\nplan,group:staff,owner\n{rows}"),
+    );
+    cluster.run_script("import grants.csv; group add group:staff user:ann");
+    assert_eq!(
+        cluster.run_successfully(&format!("revoke-all plan {AS_ANN}"))["revoked_count"],
+        2_501
+    );
+    assert_eq!(cluster.check_access("plan user:ann"), "denied");
+}
+
+#[test]
 fn role_in_the_trash_permits_no_grant_and_ends_with_a_block_or_a_suspension() {
     let cluster = TestCluster::start();
     cluster.run_script("grant plan user:ann owner; trash plan");

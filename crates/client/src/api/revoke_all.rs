@@ -48,7 +48,7 @@ impl Client {
     /// present grants at its start. It is not atomic: after [`Error::OutcomeUnknown`], repeat it.
     ///
     /// No write applies afterward that rests on a [required role](Self::with_required_role) from those grants.
-    /// For a document with children, that needs every cell.
+    /// For a document with children, that needs every cell. This call's own role is checked only at its start.
     ///
     /// A document that inherits grants is not private, so the call then ends with [`Error::InheritedAccess`].
     pub async fn revoke_all(
@@ -106,7 +106,9 @@ impl Client {
         }
         let except = BTreeSet::from_iter(except);
         let fence = build_body(&[select_fence_principal(&except)]);
-        let revocation = Revocation { pipeline, except, fence, build_body };
+        // Only the first fence checks any required role, because the revocations may take that role.
+        let revocation =
+            Revocation { pipeline: pipeline.without_required_role(), except, fence, build_body };
         let mut summary = RevocationSummary {
             revoked_count: 0,
             kept: Vec::new(),
@@ -116,7 +118,7 @@ impl Client {
         if BrokenVariant::UnfencedRevokeAll.is_enabled() {
             return revocation.revoke_listed_entries(&mut summary).await.map(|()| summary);
         }
-        let fence = revocation.commit_fence().await?;
+        let fence = pipeline.write_one(revocation.fence.clone().into()).await?;
         // An import's write may expire this long after the last leaf before the fence.
         let fenced_at = pipeline.read_clocks();
         let expired_at = deadline.min(fenced_at.instant + CANCELED_WRITE_VALIDITY_MAX);

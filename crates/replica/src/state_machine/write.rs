@@ -167,8 +167,11 @@ impl StateMachine {
         let Some(Actor { principal, condition: Some(condition) }) = write.actor.as_deref() else {
             return false;
         };
-        let positions =
-            [EntryPosition::for_principal(&condition.grantee), EntryPosition::for_block(principal)];
+        let positions = [
+            EntryPosition::for_principal(&condition.grantee),
+            EntryPosition::for_principal(principal),
+            EntryPosition::for_block(principal),
+        ];
         positions.iter().any(|it| self.window.may_be_written(document, it, write.base_size))
             && !BrokenVariant::IgnoredGrantee.is_enabled()
     }

@@ -7,6 +7,7 @@ mod model;
 mod principal_index;
 mod records;
 mod recovery;
+mod required_roles;
 mod root_activation;
 mod roster;
 mod rules;

@@ -27,6 +27,7 @@ impl ShardHistory {
         }
         let positions = [
             EntryPosition::for_principal(&condition.grantee),
+            EntryPosition::for_principal(&actor.principal),
             EntryPosition::for_block(&actor.principal),
         ];
         let mut effects = self.iter_effects(write.base_size..self.size());
