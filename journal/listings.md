@@ -35,7 +35,7 @@ I looked for an order that needs no memory, such as listing each document under 
 An evaluation continues past a missing read with a predicted number of candidates, so that one step asks for a whole level of a tree. The prediction is the mean subtree at that depth, and the density of a range's digests.
 
 With 200,000 documents in folders of 30, the first version counted each unread range as full, and had one mean for each folder. It took 490 bytes and 45 us of the client's CPU for an item, against 151 and 14 for direct grants.
-It now takes 2.0 to 2.4 reads for an item, where 2 are needed, in 5 to 15 steps for a page of 4,000, with 3 to 30,000 children in each folder. The client's CPU fell to 21 us.
+It now takes 2.0 to 2.4 reads for an item, where 2 are needed, in 5 to 15 steps for a page of 4,000, with 3 to 30,000 children in each folder. The client's CPU fell to 21 us, and to 16 once each ancestor was judged once.
 
 ## Wrong guesses
 
@@ -59,6 +59,28 @@ It now takes 2.0 to 2.4 reads for an item, where 2 are needed, in 5 to 15 steps 
 
 The last row reads all 64 shards for 22 principals, at 230 bytes each. **So a user with fewer than about 60 documents misses the 300 KB at 2 million records.** Only an index on the principal's own shard avoids that.
 Sending each principal's digest once, instead of once for each shard, saved 44 KB of it.
+
+`listing_costs.py 5 stream 1000000`, one run, with the five nodes and the client on four cores of a host at a load average of 90 to 170. **The 50,000 a second are met only by the first figure; no quiet machine has run it.**
+
+| A million documents | CLI: items/s | Its CPU for an item | Its memory | Agent, in pages of 10,000: items/s | Proof of an item |
+| --- | --- | --- | --- | --- | --- |
+| direct grants | 50,700 | 12.0 us | 107 MiB | 42,400 | 226 bytes |
+| folders of 30 | 34,100 | 16.4 us | 141 MiB | 34,900 | 464 bytes |
+
+About 60% of that CPU is on the one thread that evaluates and checks, and a batch's steps do not overlap with it. Fetching the next batch meanwhile is the next gain, but that batch would precede its call.
+
+The guest's search, in a folder of 50,000, takes 2 trips and 48 KB for its 20 hits. A page of the principals of a group with 10,000 subgroups takes 26 requests, 4.6 MB and 1.2 s.
+
+**The herd's ratio is not established.** `listing_herd.sh` is written for 32 cores. It ran only scaled down: nodes on two cores that compilers also used, 50 restores, 3,000 checks and 300 writes a second, in this order:
+
+| Listings/s | 0 | 50 | 500 | 0 | 50 | 500 | 0 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Restores' p99, ms | 1,171 | 1,442 | 2,228 | 104 | 162 | 1,352 | 217 |
+| Revocations' p99, ms | 582 | 4,014 | 2,261 | 62 | 166 | 4,915 | 111 |
+| Failed listings | | 38 | 4,312 | | 0 | 3,452 | |
+
+No restore or revocation failed, and no answer was wrong, but the controls differ elevenfold. A page of up to 256 items has the class of reads, and a larger one that of bulk work.
+Listings also move the fleet's other calls to gateways, where one thread serves all classes of a connection. That may be why the revocations suffer; I did not measure it.
 
 ## Checks
 

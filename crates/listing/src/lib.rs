@@ -63,7 +63,7 @@ pub enum PageStep {
 }
 
 /// Evaluates `request`. `find_result` returns the result of a read, which must have been sent after
-/// the results of the previous page had arrived. `now` decides the expiries of listed groups.
+/// the results of the previous page had arrived. `now` decides the expiries of groups and shared documents.
 pub fn evaluate_listing<'a, Proof: 'a>(
     request: &PageRequest,
     now: UnixTime,
@@ -73,7 +73,9 @@ pub fn evaluate_listing<'a, Proof: 'a>(
     let records = Records::new(start, &find_result);
     let mut page = PageBuilder::new(request.limit, cursor.clone());
     let flow = match &request.query {
-        ListingQuery::Documents(query) => documents::list_documents(&records, query, &mut page)?,
+        ListingQuery::Documents(query) => {
+            documents::list_documents(&records, query, now, &mut page)?
+        }
         ListingQuery::Principals(query) => principals::list_principals(&records, query, &mut page)?,
         ListingQuery::Children(parent) => children::list_children(&records, parent, &mut page),
         ListingQuery::Groups(member) => groups::list_groups(&records, member, now, &mut page)?,

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{
-    Entry, EntryPosition, Header, ObjectKey, ObjectStatus, Principal, Read, Role,
+    Entry, EntryPosition, Header, ObjectKey, ObjectStatus, Principal, Read, Role, UnixTime,
 };
 use freshledger_verifier::ReadResult;
 use hashbrown::HashMap;
@@ -50,6 +50,8 @@ pub(super) struct Access<'a, 'b, Proof> {
     query: &'b DocumentQuery,
     pub(super) under: Option<ObjectKey>,
     position: EntryPosition,
+    /// Decides which grants and memberships have expired.
+    time: UnixTime,
     /// The principals whose grants apply, each with whether an old grant to it makes a root.
     grantees: HashMap<Principal, bool>,
     /// Those for which it does, in the order of a breadth-first search.
@@ -61,11 +63,14 @@ impl<'a, 'b, Proof> Access<'a, 'b, Proof> {
     pub(super) fn new(
         records: &'b Records<'a, 'b, Proof>,
         query: &'b DocumentQuery,
+        now: UnixTime,
     ) -> Result<Self, ListingError> {
+        // Descents need roots on which all pages agree. A shared document's check may allow by another path.
+        let time = if query.is_shared { now } else { records.start.time };
         let principal = &query.principal;
         // As in a check, only an account has the access of its groups.
         let list_groups = |age| match principal.is_account() {
-            true => find_groups(records, principal, (age, records.start.time))
+            true => find_groups(records, principal, (age, time))
                 .map(|groups| groups.into_iter().map(|it| Principal::Group(it.group)).collect()),
             false => Ok(Vec::new()),
         };
@@ -78,7 +83,7 @@ impl<'a, 'b, Proof> Access<'a, 'b, Proof> {
         let grantees = others.chain(root_grantees.iter().map(|it| (it.clone(), true))).collect();
         let under = query.under.as_ref().map(ObjectKey::for_document);
         let (position, ancestors) = (EntryPosition::for_principal(principal), RefCell::default());
-        Ok(Self { records, query, under, position, grantees, root_grantees, ancestors })
+        Ok(Self { records, query, under, position, time, grantees, root_grantees, ancestors })
     }
 
     /// Returns `None` while the read of `document` or of an ancestor is missing.
@@ -140,7 +145,7 @@ impl<'a, 'b, Proof> Access<'a, 'b, Proof> {
 
     /// If `grant` applies, returns whether its principal is a root grantee.
     fn find_grantee(&self, grant: &Entry) -> Option<bool> {
-        let is_unexpired = !grant.is_expired_at(self.records.start.time);
+        let is_unexpired = !grant.is_expired_at(self.time);
         self.grantees.get(&grant.principal).copied().filter(|_| is_unexpired)
     }
 

@@ -15,7 +15,9 @@
 mod access;
 
 use freshledger_proof::{Hash, hash_concatenation};
-use freshledger_protocol::{EntryPosition, Identifier, ObjectKey, ObjectStatus, Read, ShardId};
+use freshledger_protocol::{
+    EntryPosition, Identifier, ObjectKey, ObjectStatus, Read, ShardId, UnixTime,
+};
 use freshledger_verifier::BrokenVariant;
 
 use self::access::{Access, Node};
@@ -47,6 +49,7 @@ struct Walk<'a, 'b, Proof> {
 pub(crate) fn list_documents<Proof>(
     records: &Records<'_, '_, Proof>,
     query: &DocumentQuery,
+    now: UnixTime,
     page: &mut PageBuilder,
 ) -> Result<Flow, ListingError> {
     let account = query.principal.is_account().then(|| ObjectKey::for_account(&query.principal));
@@ -54,7 +57,7 @@ pub(crate) fn list_documents<Proof>(
     if account.is_some_and(|account| account.status() != ObjectStatus::Active) {
         return Ok(Flow::Continue(()));
     }
-    let access = Access::new(records, query)?;
+    let access = Access::new(records, query, now)?;
     let folder = access.under.and_then(|folder| access.find_node(folder));
     if records.has_missing_read() {
         return Ok(Flow::Break(()));

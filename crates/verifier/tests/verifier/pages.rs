@@ -31,6 +31,7 @@ struct Run {
     tracker: HeadTracker,
     rng: SmallRng,
     writes: Writes,
+    now: UnixTime,
     /// Each state since the present listing began.
     states: Vec<Model>,
     step_count: usize,
@@ -43,7 +44,16 @@ impl Run {
         (ledger.is_always_timed, ledger.signer_clocks) = (true, [NOW_MS; 3]);
         let (tracker, rng) = (ledger.create_tracker(), SmallRng::seed_from_u64(0));
         let states = vec![Model::default()];
-        Self { ledger, tracker, rng, writes: Writes::Never, states, step_count: 0, read_count: 0 }
+        Self {
+            ledger,
+            tracker,
+            rng,
+            writes: Writes::Never,
+            now: NOW,
+            states,
+            step_count: 0,
+            read_count: 0,
+        }
     }
 
     fn generate(seed: u64, writes: Writes) -> Self {
@@ -90,7 +100,7 @@ impl Run {
     fn read_page(&mut self, request: &PageRequest) -> (Vec<Candidate>, Option<Position>) {
         let mut results = ResultSet::default();
         loop {
-            match evaluate_listing(request, NOW, |it| results.find_result(it).map(|it| &**it))
+            match evaluate_listing(request, self.now, |it| results.find_result(it).map(|it| &**it))
                 .unwrap()
             {
                 PageStep::Finished(candidates, next) => return (candidates, next),
@@ -331,6 +341,19 @@ fn chain_is_listed_up_to_its_limit_from_either_end() {
         assert_eq!(run.check_role("d100", user), Some(Role::Viewer));
         assert_eq!(run.check_role("d101", user), None);
     }
+}
+
+#[test]
+fn later_page_has_no_shared_document_whose_own_path_has_expired() {
+    let build_script = |index| {
+        let grantee = ["user:u viewer 2000", "group:g viewer"][index % 2];
+        format!("grant d{index} {grantee}; grant d{index} anyone viewer")
+    };
+    let mut run = Run::new(&format!("join g user:u 2000; {}", repeat_script(8, build_script)));
+    let query = DocumentQuery { is_shared: true, ..DocumentQuery::new("user:u".parse().unwrap()) };
+    let items =
+        run.list_items((&ListingQuery::Documents(query), 2), |run| run.now = UnixTime(2_000));
+    assert_eq!(items.unwrap().len(), 2);
 }
 
 #[test]

@@ -124,7 +124,7 @@ impl Client {
         Pager::new(self, ListingQuery::Principals(query), items::build_principal)
     }
 
-    /// Lists the documents whose parent is `parent`, trashed ones included.
+    /// Lists the documents whose parent is `parent`, trashed ones included. A deleted document has no parent.
     pub fn list_children(&self, parent: &Identifier) -> Pager<ListedChild> {
         Pager::new(self, ListingQuery::Children(parent.clone()), items::build_child)
     }
