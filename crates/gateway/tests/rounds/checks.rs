@@ -207,7 +207,7 @@ fn chain_that_exceeds_the_reservation_of_its_client_is_returned_without_records(
         harness.cells.write(WriteBody::Document { document: pair[0].clone(), changes });
     }
     let outcomes = harness.run_checks(1, &[(&chain[0], &user), (&chain[2], &user)]);
-    assert_eq!(outcomes, [Outcome::Undecided, VIEWER]);
+    assert_eq!(outcomes, [Outcome::WithoutRecords, VIEWER]);
 }
 
 #[test]
@@ -224,5 +224,5 @@ fn wide_checks_are_returned_without_records_once_a_round_has_read_too_many_grant
     assert_eq!(harness.run_checks(1, &checks[..2]), [VIEWER, VIEWER]);
     let outcomes = harness.run_checks(2, &checks);
     assert_eq!(outcomes[0], VIEWER);
-    assert!(outcomes[1..].iter().all(|outcome| *outcome == Outcome::Undecided));
+    assert!(outcomes[1..].iter().all(|outcome| *outcome == Outcome::WithoutRecords));
 }

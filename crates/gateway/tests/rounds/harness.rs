@@ -74,6 +74,8 @@ pub(crate) enum Outcome {
     Decided(Decision),
     /// The gateway has ended the check, and its reads do not decide it.
     Undecided,
+    /// The gateway has ended the check without the read of its document.
+    WithoutRecords,
     Answered(ProvenResults),
     /// The reads that the gateway has proven for a page.
     Listed(Vec<ProvenRead>),
@@ -302,7 +304,7 @@ impl Harness {
 fn decide_check(query: &Query, results: &ResultSet) -> Outcome {
     let mut driver = CheckDriver::new(query.clone());
     let Some(subject) = results.find_result(query.get_subject_read()) else {
-        return Outcome::Undecided;
+        return Outcome::WithoutRecords;
     };
     driver.record_results(std::slice::from_ref(subject));
     match driver.decide_check(results) {

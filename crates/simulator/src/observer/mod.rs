@@ -182,6 +182,11 @@ impl Observer {
                 leaf.content,
                 LeafContent::Write { credential, .. } if credential != CREDENTIAL.id
             );
+            check_property!(
+                Agreement,
+                !is_from_generation || self.shards[shard.index()].loss.is_some(),
+                "{leaf:?} has no client's credential, and shard {shard} has had no recovery"
+            );
             if is_from_generation {
                 self.shards[shard.index()].record_generation_write(&leaf);
                 logged_count += 1;
