@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use freshledger_client::{Client, SavedHeads, load_cursor, save_cursor};
+use freshledger_client::{
+    Client, ClientConfig, ClientOptions, SavedHeads, load_cursor, save_cursor,
+};
 use freshledger_protocol::{
     Identifier, IndexWrite, ObjectKey, Principal, Read, ShardId, WriteBody,
 };
@@ -10,9 +12,11 @@ use serde_json::{Value, json};
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
 use crate::backup_cut::{extend_cut, start_two_cells};
+use crate::listing_indexes::count_indexed_grants;
 use crate::partial_backup::{SECOND_CELL, back_up_first_cell, restore_with_option};
 use crate::raw_connection::SHARD_COUNT;
-use crate::support::TestCluster;
+use crate::support::{TIMEOUT, TestCluster, open_client};
+use crate::upgrade::start_old_cluster;
 
 fn build_id(text: &str) -> Identifier {
     Identifier::parse("id", text).unwrap()
@@ -131,4 +135,31 @@ async fn partial_backup_leaves_the_index_incomplete_until_the_next_upgrade() {
     assert_eq!(read_reverse_records(&client, &member).await, (false, Vec::new()));
     cluster.run_script("audit; cluster upgrade --dir .; audit");
     assert_eq!(read_reverse_records(&client, &member).await, (true, vec![group]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backfill_does_not_resume_at_a_position_that_a_restore_has_lost() {
+    let cluster = start_old_cluster(5);
+    let config = ClientConfig::load(cluster.admin_config_path()).unwrap();
+    let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+    let (head_file, admin) = (config.head_file.clone(), open_client(config, options).await);
+    admin.activate_format().await.unwrap();
+    let mut backfill = admin.begin_backfill(None).await.unwrap().unwrap();
+    cluster.run_successfully(BACKUP);
+    while let (indexed_count, total_count) = backfill.count_leaves()
+        && indexed_count < total_count
+    {
+        assert!(backfill.run_step().await.unwrap());
+    }
+    // An interrupted `cluster upgrade` leaves this file.
+    cluster.write_file("backfill.toml", toml::to_string(&backfill.position()).unwrap());
+    admin.flush().await.unwrap();
+    drop((admin, backfill));
+
+    lose_all_disks(&cluster);
+    fs::remove_file(head_file).unwrap();
+    let report = restore_and_start(&cluster);
+    cluster.run_successfully("cluster upgrade --dir .");
+    assert_eq!(count_indexed_grants(&cluster.open_client().await, "user:ann").await, 1);
+    assert_eq!(report["needs_backfill"], true);
 }

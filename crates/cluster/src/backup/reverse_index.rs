@@ -8,10 +8,12 @@
 //!
 //! That argument needs a cut of every shard, during which no activation or backfill began or ended.
 //! After any other restore the index is incomplete, so that no denial rests on it until the next backfill.
+//! An unfinished backfill also begins again, because its saved position may be beyond the backup.
 
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
-    Assignment, Edge, FormatVersion, IndexWrite, Leaf, LeafContent, Outcome, ShardId, WriteBody,
+    Assignment, Edge, FormatVersion, IndexScope, IndexWrite, Leaf, LeafContent, Outcome, ShardId,
+    WriteBody,
 };
 
 use super::VerifiedBackup;
@@ -33,6 +35,18 @@ fn changes_index_state(leaf: &Leaf) -> bool {
         }
         body => matches!(body, Some(WriteBody::ActivateFormat { .. })),
     }
+}
+
+/// Returns whether a backfill is unfinished after `leaves`, or `None` if none of them begins or ends one.
+pub(super) fn has_open_backfill(leaves: &[Leaf]) -> Option<bool> {
+    leaves.iter().rev().filter_map(find_applied_body).find_map(|body| match body {
+        WriteBody::Index(write) => match **write {
+            IndexWrite::Begin { .. } => Some(true),
+            IndexWrite::Complete { scope: IndexScope::All, .. } => Some(false),
+            _ => None,
+        },
+        _ => None,
+    })
 }
 
 /// Returns those of `moves` that are on `shard`, and the writes of the records that any needs there.
@@ -75,6 +89,7 @@ impl VerifiedBackup<'_> {
             && self.get_rolled_back_shards().is_empty()
             && self.shards.iter().all(|shard| {
                 shard.last_format_version.is_none_or(|version| version >= FormatVersion::V5)
+                    && shard.has_open_backfill != Some(true)
                     && !shard.cut.leaves.iter().any(changes_index_state)
             });
         self.cross_shard.get_format_version() >= FormatVersion::V5 && !has_exact_cut

@@ -14,6 +14,7 @@ use super::cross_shard::CrossShardState;
 use super::cut::{Cut, CutLeaves};
 use super::head_fetcher::StaleShards;
 use super::narrowings::{ConcurrentMove, find_move};
+use super::reverse_index::has_open_backfill;
 use super::store::LogPrefix;
 use super::{BackupStore, map_in_parallel};
 use crate::ClusterError;
@@ -42,6 +43,8 @@ pub(super) struct VerifiedShard {
     pub(super) chunk_ends: Vec<LogPrefix>,
     pub(super) last_timestamp_ms: Option<u64>,
     pub(super) last_format_version: Option<FormatVersion>,
+    /// Whether the newest backfill is unfinished, if the log has any.
+    pub(super) has_open_backfill: Option<bool>,
     /// The leaves that follow the head in the backup's cut.
     pub(super) cut: CutLeaves,
     /// The documents that those leaves take out of the trash, each with its parent at the head.
@@ -246,6 +249,7 @@ impl BackupStore {
             shard.last_timestamp_ms = shard.last_timestamp_ms.or(timestamp_ms);
             shard.last_format_version =
                 shard.last_format_version.or(leaves.last().map(|leaf| leaf.format_version));
+            shard.has_open_backfill = shard.has_open_backfill.or(has_open_backfill(&leaves));
             shard.chunk_ends.push(end);
             end = LogPrefix::from_frontier(head.shard, &chunk.start);
         }
