@@ -7,7 +7,7 @@ An entry whose decision was replaced says so below its title.
 ## Designs that are not built yet
 
 - [design-gateways](design-gateways.md): one connection and one request; merged nonces and reads, and anchors for R4.
-- [design-reviews](design-reviews.md): two independent models' findings in those five designs, and their exhaustive models.
+- [design-reviews](design-reviews.md): independent models' findings in those five designs and in their code, and their exhaustive models.
 
 ## Protocol
 

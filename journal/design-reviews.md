@@ -217,3 +217,32 @@ Withdrawn: a host's later identity could sign the sizes of its own greeting. `aa
 | Restores | A block in the cut is repeated, and a restriction denies like a move. The index stays complete only with a whole cut, whose additions of records are repeated. |
 
 Not read: the healing policy, `import`, `audit`, the Python verifier, the benchmark and the simulators.
+
+## Second review of the code
+
+A fourth independent model read recovery, listings, required roles, pacing and the state tree's pool as built, from `835f12b7` to `ccdae771`. **It found one wrong answer, D1, and no lost write or fork within the fault model.**
+D1 was shown on real processes. The rest comes from reading.
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| D1 | high | A backup is taken during a backfill, which goes on and is interrupted by the cluster's loss. The cut is exact, so the restore keeps the backfill's id. `cluster upgrade` resumes at the saved position, and completes indexes that lack records. Listings then omit documents, and upward checks can deny members. | A restore begins an unfinished backfill again. `backfill_does_not_resume_at_a_position_that_a_restore_has_lost` fails without that. The reviewing model wrote the fix. |
+| D2 | medium, **open** | C1: a recovery loses a move out of a folder that another cell has deleted. An application purges the live document. | A known issue with a test. Only the runbook's "stop purges" protects it. |
+| D3 | low, **open** | C4: a program stores a `Write` with a base of the lost history. Once the log has regrown, that base hides the revocations that the operator has repeated. The library's own attempts do not live that long. | Only the journal had it. It is now a known issue. |
+| D4 | limit | H12: the other cells get their `Begin` only with the backfill, after the recovered cell serves. A `Move` that was delayed throughout the recovery could follow a deletion in between. B3 has the same interval. | Left. It lasts until `cluster upgrade` if a cell had no quorum. |
+| D5 | limit | A checker's `Access` read of a grantee's index object returns up to 259 of its entries on shard 0, although `Grants` needs a reader. | Left. A checker's credential keeps no record confidential. |
+| D6 | limit | A survey omits a shard whose state is unreadable, and the start discards that store, although its log may hold the newest leaves. The preview only fails to name the host. | Left. That disk is corrupt, so this is a part of the accepted loss. |
+| D7 | low | The manual trusted `listing` only for completeness. Each child and group, the scope of `--under` and the highest role rest on it too. With it, the trusted crates have about 15,000 lines, which is above 0.3.0's 13,637. | The manual says so. |
+
+| Mechanism | Why it holds |
+| --- | --- |
+| Recovery | The choice follows Raft's order, and any differing leaf needs `--from-nodes`. Old evidence has only retired signers. One entry revokes the credentials and begins the index. A fixture of 0.3.0 with fence records and resets opens, recovers and upgrades. Revocations come from the directory and the other cells, not from the surveys. |
+| Batches of signatures | They accept more than the single verification: an `R` with torsion or a non-canonical encoding, which only the key's holder can sign. The root key signs every key, `S` must be reduced, and the coefficients hash every input. All Rust code verifies a link in this way, so its validity does not depend on the batch. A verifier without the cofactor fails closed. |
+| Reissues after a slow commit | The deadline's limit takes the leaf's age as zero, so R7 is unchanged. A clock that is wrong beyond the stated error prolongs a canceled attempt by at most its predecessor's latency. |
+| Required roles | The base and the time precede the check. A suspended or blocked actor has no role in the trash. The barrier is skipped only on a complete index without a child. |
+| Listings | Each document and principal passes the `CheckDriver`, with reads of its own call. A forged token selects only candidates, and its sizes and depth are bounded. A gateway requires a reader. |
+| The upward search, dependent proofs, a gateway's successors | The first denies only from a complete index. The second count only against accepted heads of their own request. The third adopts only verified chains. |
+| Pacing | It only delays frames, rounds and appends. No floor, sync or lease depends on it. |
+| The pool and `build` | A checkpoint packs first, and syncs deferred pages before it commits. A restore compares the head after the deferred index. `AppendVec` was covariant, which its author had found too. |
+| The moves out of the trusted crates | `verifier` depends only on `protocol` and `proof`, and `planner`'s sequencer cannot accept a head. The order of a role's check, the barrier and the check of each listed item are new duties of `client`. |
+
+Not read: the pool's editing, hashing and packing, and the SIMD rounds, which have tests against models; the compact encoding of references; the healing policy; the window; the agent's endpoints; the audit of the indexes; the benchmark's workloads.

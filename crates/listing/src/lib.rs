@@ -2,8 +2,9 @@
 //!
 //! [`evaluate_listing`] returns the reads that it lacks, or else a page. A gateway runs it over unproven
 //! results to find those reads, and a client over proven ones. A range read proves all records of its
-//! range, so a node can neither omit nor add a candidate. The completeness of a listing depends on this
-//! crate. No allow does: a client returns a document or a principal only after its check.
+//! range, so a node can neither omit nor add a candidate. A listing's completeness and scope, and each child
+//! and group, depend on this crate. No allow does: a client returns a document or a principal only after
+//! its check.
 //!
 //! A listing's [`Position`] holds a certified size of each shard from before its first page. A grant, a
 //! membership or a parent link is *old* if it began below that size. Only old records produce
