@@ -1,6 +1,6 @@
 """Measures the bytes and trips of a listing's first page, and the rate of a long listing.
 
-Usage: PYTHONPATH=tests/python FRESHLEDGER_PROGRAM=PROGRAM listing_costs.py NODE_COUNT MODE COUNT...
+Usage: PYTHONPATH=tests/python FRESHLEDGER_PROGRAM=PROGRAM listing_costs.py NODES MODE COUNT...
 
 The mode `page` grows one ledger to each COUNT of records. The mode `stream` lists COUNT documents.
 """
