@@ -1,5 +1,6 @@
 """The agent's first calls are a restore, and its later ones are not."""
 
+import http.client
 import re
 import sqlite3
 import sys
@@ -170,9 +171,16 @@ def test_first_start_of_the_app_server_batches_its_listings(
     with start_agent(config_path) as agent:
         options = ("--database", database_path, "--agent-socket", agent.socket_path, "--port", 0)
         with start_process(sys.executable, script, *options) as app:
-            assert app.stdout.readline().startswith("Listening on ")
+            announcement = app.stdout.readline()
+            assert announcement.startswith("Listening on ")
             assert app.stdout.readline() == "Documents purged: 0\n"
+            address = announcement.split()[-1]
+            with closing(http.client.HTTPConnection(address, timeout=120)) as connection:
+                connection.request("GET", "/shared", headers={"X-User": "ann"})
+                shared = connection.getresponse().read().decode().split()
+        items = agent.post("/v1/list-documents", principal="user:ann", shared=True)["documents"]
     assert counter.take_counts()["nonces"] < document_count / 4
-    with closing(sqlite3.connect(database_path)) as database:
-        shares = set(database.execute("SELECT document, principal FROM shares"))
+    shares = {
+        (it["document"], it["grant"]["principal"]) for it in items if it["document"] in shared
+    }
     assert shares == {(f"d{index}", f"group:g{index % 8}") for index in range(len(CHECKS))}
