@@ -60,26 +60,29 @@ It now takes 2.0 to 2.4 reads for an item, where 2 are needed, in 5 to 15 steps 
 The last row reads all 64 shards for 22 principals, at 230 bytes each. **So a user with fewer than about 60 documents misses the 300 KB at 2 million records.** Only an index on the principal's own shard avoids that.
 Sending each principal's digest once, instead of once for each shard, saved 44 KB of it.
 
-`listing_costs.py 5 stream 1000000`, one run, with the five nodes and the client on four cores of a host at a load average of 90 to 170. **The 50,000 a second are met only by the first figure; no quiet machine has run it.**
+`listing_costs.py 5 stream 1000000`, with the five nodes and the client on four cores of a busy host. The first of the two runs had a load average of 90 to 170, and the second of 27 to 120.
+**The CLI reached 50,000 a second in three of four cases, and the agent in none.** No quiet machine has run it.
 
-| A million documents | CLI: items/s | Its CPU for an item | Its memory | Agent, in pages of 10,000: items/s | Proof of an item |
+| A million documents | CLI: items/s | Its CPU for an item, us | Its memory, MiB | Agent, in pages of 10,000: items/s | Proof of an item |
 | --- | --- | --- | --- | --- | --- |
-| direct grants | 50,700 | 12.0 us | 107 MiB | 42,400 | 226 bytes |
-| folders of 30 | 34,100 | 16.4 us | 141 MiB | 34,900 | 464 bytes |
+| direct grants | 50,700; 54,600 | 12.0; 12.4 | 107; 101 | 42,400; 47,100 | 226 bytes |
+| folders of 30 | 34,100; 58,900 | 16.4; 15.5 | 141; 138 | 34,900; 43,900 | 464 bytes |
 
 About 60% of that CPU is on the one thread that evaluates and checks, and a batch's steps do not overlap with it. Fetching the next batch meanwhile is the next gain, but that batch would precede its call.
 
 The guest's search, in a folder of 50,000, takes 2 trips and 48 KB for its 20 hits. A page of the principals of a group with 10,000 subgroups takes 26 requests, 4.6 MB and 1.2 s.
 
-**The herd's ratio is not established.** `listing_herd.sh` is written for 32 cores. It ran only scaled down: nodes on two cores that compilers also used, 50 restores, 3,000 checks and 300 writes a second, in this order:
+`listing_herd.sh` is written for 32 cores. It ran only scaled down: nodes on two shared cores, a zone down, and 50 restores, 3,000 checks and 300 writes a second. In this order, at a load average of about 27:
 
-| Listings/s | 0 | 50 | 500 | 0 | 50 | 500 | 0 |
+| Listings/s | 0 | 50 | 0 | 50 | 0 | 50 | 500 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Restores' p99, ms | 1,171 | 1,442 | 2,228 | 104 | 162 | 1,352 | 217 |
-| Revocations' p99, ms | 582 | 4,014 | 2,261 | 62 | 166 | 4,915 | 111 |
-| Failed listings | | 38 | 4,312 | | 0 | 3,452 | |
+| Restores' p99, ms | 49 | 50 | 58 | 54 | 54 | 79 | 315 |
+| Revocations' p99, ms | 9 | 22 | 12 | 15 | 16 | 53 | 330 |
 
-No restore or revocation failed, and no answer was wrong, but the controls differ elevenfold. A page of up to 256 items has the class of reads, and a larger one that of bulk work.
+So 50 listings a second gave 1.03, 0.94 and **1.47** times the p99, and 500 gave **5.9** times. No call failed. An earlier series at a load average of 230 had controls from 104 to 1,171 ms,
+and ratios of 1.2 and 1.5 at 50, and 1.9 and 13 at 500. Most listings failed there at 500, but no restore or revocation did. **The 1.2 times are not shown, and are missed in an overload of listings.**
+
+A page of up to 256 items has the class of reads, and a larger one that of bulk work.
 Listings also move the fleet's other calls to gateways, where one thread serves all classes of a connection. That may be why the revocations suffer; I did not measure it.
 
 ## Checks
