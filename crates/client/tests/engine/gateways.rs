@@ -180,6 +180,24 @@ fn check_that_the_reads_leave_open_takes_steps_under_new_nonces() {
 }
 
 #[test]
+fn check_that_lacks_a_shard_beside_ancestors_is_sent_to_the_gateway_once_more() {
+    let (mut harness, _) = create_warm_harness(1);
+    for index in 0..DOCUMENT_COUNT {
+        let changes = vec![DocumentChange::for_parent(Some(build_id(DOCUMENT_COUNT)))];
+        harness.ledger.write(WriteBody::Document { document: build_id(index), changes });
+    }
+    let results = start_checks(&mut harness, DOCUMENT_COUNT);
+    let request = harness.take_request();
+    let mut part = build_part(&mut harness, &request);
+    part.proofs.truncate(1);
+    send_part(&mut harness, &request, part);
+    let requests = answer_calls(&mut harness);
+    let is_check_call = |it: &Received| matches!(get_call(it).kind, CallKind::Checks(..));
+    assert!(is_check_call(&requests[0]) && !requests[1..].iter().any(is_check_call));
+    assert_allowed(&results);
+}
+
+#[test]
 fn proofs_may_follow_their_heads_in_a_later_part() {
     let (mut harness, _) = create_warm_harness(1);
     let results = start_checks(&mut harness, DOCUMENT_COUNT);

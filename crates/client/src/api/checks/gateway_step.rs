@@ -3,17 +3,17 @@
 //! The gateway's word that a check is decided counts for nothing. A check that its reads leave open
 //! starts again with the client's own steps, under new nonces.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use freshledger_protocol::{ObjectKind, Read};
+use freshledger_protocol::{ObjectKind, Read, ShardMask};
 use freshledger_verifier::{CheckDriver, CheckStep, ResultSet};
 
 use super::CheckCall;
 use super::running_check::RunningCheck;
 use crate::Unavailable;
 use crate::api::check_budget::{ReadCharge, estimate_record_bytes};
-use crate::call::Call;
+use crate::call::{Call, CallContext};
 use crate::job::{CallItem, Job, Work};
 
 /// A larger call is submitted in chunks of this many checks, so that other calls can get between them.
@@ -44,6 +44,7 @@ impl CheckCall<'_> {
         let context = self.reads.call.context;
         let (mut call, mut open_chunks) = (Call::new(context), Vec::new());
         let mut unsent_indexes = std::mem::take(&mut self.unstarted_indexes);
+        let mut repeated_indexes = BTreeSet::new();
         loop {
             while open_chunks.len() < OPEN_CHUNK_COUNT_MAX && !call.has_result() {
                 let chunk = call.get_job_count();
@@ -73,7 +74,14 @@ impl CheckCall<'_> {
                     let shard = context.compute_shard(&self.get_check(tag.check_index).reads()[0]);
                     self.fail_check(tag.check_index, Unavailable::Timeout(shard).into())
                 }
-                Ok(results) => self.decide_from_results(tag.check_index, &results),
+                Ok(results) => {
+                    let missing_reads = self.decide_from_results(tag.check_index, &results);
+                    if lacks_shard_of_chain(context, &results, &missing_reads)
+                        && repeated_indexes.insert(tag.check_index)
+                    {
+                        unsent_indexes.push_back(tag.check_index);
+                    }
+                }
                 Err(error) => self.fail_check(tag.check_index, error),
             }
         }
@@ -101,17 +109,23 @@ impl CheckCall<'_> {
         self.share.publish_usage();
     }
 
-    fn decide_from_results(&mut self, check_index: usize, results: &ResultSet) {
+    /// Finishes the check if `results` decide it. Otherwise returns the reads that it lacks.
+    fn decide_from_results(&mut self, check_index: usize, results: &ResultSet) -> Vec<Read> {
         let now = self.reads.call.context.runtime.get_unix_time();
         let query = self.get_check(check_index).get_query();
-        let Some(subject) = results.find_result(query.get_subject_read()) else { return };
+        let Some(subject) = results.find_result(query.get_subject_read()) else {
+            return vec![*query.get_subject_read()];
+        };
         let mut driver = CheckDriver::new(query.clone());
         driver.record_results(std::slice::from_ref(subject));
         driver.set_client_time(now);
         self.evaluated_bytes += estimate_record_bytes(subject) + OTHER_RECORD_BYTES;
-        if let CheckStep::Decided(result) = driver.decide_check(results) {
-            self.finish_check(check_index, Ok(result), now);
+        match driver.decide_check(results) {
+            CheckStep::Decided(result) => self.finish_check(check_index, Ok(result), now),
+            CheckStep::Undecided(conclusion) => return conclusion.evaluation.missing_reads,
+            CheckStep::TooManyGroups => {}
         }
+        Vec::new()
     }
 
     /// Restarts the open checks of a direct call for a gateway, if they are deep in a hierarchy. It does
@@ -148,4 +162,19 @@ impl CheckCall<'_> {
             (self.reads.call.context.is_direct, self.needs_gateway_step) = (false, true);
         }
     }
+}
+
+/// Returns whether `results` have ancestors, but nothing of the shard of one of `missing_reads`. Its head
+/// was then probably superseded, and one more call is cheaper than a step for each further ancestor.
+fn lacks_shard_of_chain(
+    context: CallContext<'_>,
+    results: &ResultSet,
+    missing_reads: &[Read],
+) -> bool {
+    if missing_reads.is_empty() || results.list_results().all(|it| it.parent().is_none()) {
+        return false;
+    }
+    let shards: ShardMask =
+        results.list_results().map(|it| context.compute_shard(it.read())).collect();
+    missing_reads.iter().any(|read| !shards.contains(context.compute_shard(read)))
 }
