@@ -145,6 +145,7 @@ The earlier designs:
 - [check-rounds](check-rounds.md): bounding the memory of a batch of checks.
 - [client-cpu](client-cpu.md): affine tables for signatures, and why a restore's client did not get much cheaper.
 - [gateway-cost](gateway-cost.md): both routes on 1 to 64 cells, the spacing of rounds, and why the CPU targets are missed.
+- [dependent-proofs](dependent-proofs.md): one request for a batch on one cell, and why all six targets for the CPU of reads are missed.
 - [guided-optimization](guided-optimization.md): a profile-guided build saves 3 to 13%, and stays an experiment.
 - [gateway-routes](gateway-routes.md): direct against merged calls on 1 to 64 cells, and how a client chooses.
 - [gateways-and-healing-at-full-size](gateways-and-healing-at-full-size.md): on separate machines, gateways collapsed until their window tolerated a call's trips, and 16 cells still do.

@@ -1,6 +1,6 @@
 # What a check costs through a gateway
 
-[The design](design-gateways.md) requires 0.45 of release 0.3.0's server CPU with 12 cells, and 1.1 with three. **Both are missed: 0.62 and 1.30.** Its limit of 1.3 requests for a call holds.
+[The design](design-gateways.md) requires 0.45 of release 0.3.0's server CPU with 12 cells, and 1.1 with three. **Both are missed: 0.62 and 1.30.** Its limit of 1.3 requests for a call holds. [dependent-proofs](dependent-proofs.md) has later figures.
 
 ## Method
 
@@ -56,7 +56,6 @@ The profile with 12 cells is flat. Copying, SHA-256 and allocation take 3 to 4% 
 1. With 12 cells the target is about 1,320 us for a call, of which the cost with one cell already takes 1,100. So spacing cannot reach it, and a path must get cheaper. Try copying a proof's bytes unparsed where a call's paths do not meet, and reading a gateway's own cell without TLS.
 2. Each level of folders and groups costs a request to each cell. A cell could follow the reads that stay within its shards.
 3. Clients spend three times as much with 12 cells as with three, probably because a call has one certificate of three signatures from each cell.
-4. One batch of 1,000 documents under three folders with 256 groups each took 13 and 20 s on four cells, against 5 to 6 s in 0.3.0, on a loaded host, and one run failed 322 items. I have not profiled it. The gateway evaluates each check anew after every step, and its client then does so again, so items that share ancestors could share that work.
 
 ## Wide checks never ended
 In CI, 900 checks below 16 folders of 256 groups each hung on one cell until the test's timeout, with idle CPUs. The client had turned to a gateway because of the deep chain. There the checks of a round grew together past the cell's 64 MiB,
@@ -64,3 +63,17 @@ so it refused 8,151 of 8,167 items, and each retry did the same after a longer d
 
 I first kept such checks on the direct route. The single checks then passed in 16 s, but a batch of 1,000 still reached the gateway and hung; I did not find out by which path. So a gateway at its bound now returns a check with over 64 reads undecided, and
 the client takes its own steps within its own budget. That batch then passed in 34 s. I did not time the second change alone, or on several cells.
+
+## Wide batches
+A check now searches upward from its account beside many groups, so it takes about 13 reads instead of 768. A gateway still evaluated every grant in each step, and its client meanwhile moved the call to other gateways.
+So a round that has read 65,536 grants returns its checks with over 64 grants undecided. Its memory bound now counts decoded entries too.
+
+| 1,000 checks on two cells; debug build, loaded host, two calls | Direct | Gateway before | Gateway after |
+| --- | --- | --- | --- |
+| 3 folders of 256 groups | 1.1 s | 4.8, 2.0 s | 1.4, 1.3 s |
+| 16 such folders | 5.3 to 6.1 s | 18.7, 13.8 s | 7.3, 10.6 s |
+
+No item failed. With only the stricter memory bound, three folders took 18.3 and 4.4 s, and gateways refused items. I did not run 0.3.0 again.
+
+## A first call took 210 ms
+A client corks its last handshake message until its first request. A gateway's has a certificate, before which the node sends no greeting, so each upstream connect waited for the kernel's timeout. It is no longer corked.

@@ -62,10 +62,22 @@ The zone is not configured. A client races one gateway of each zone, and the fir
   lengthens the next ping's timeout. In one simulated overload that cut the failed checks only from 28% to 26%; real machines have not run it.
 - **Another gateway reaches the cell.** An independent model put a firewall between two cells, and three of four checks failed for as long as it lasted. A client now asks a cell directly once both gateways have failed it,
   which takes about 3 s, until a probe through the gateway succeeds. Going direct to all cells would let one dead cell overload the others.
+  A gateway that completes no TCP connect to a cell for 800 ms now names it, and its clients bypass it at once. When a firewall cuts established connections, the first calls still wait 2 to 3 s.
+
+## Superseded heads
+
+Under load, some checks in hierarchies took up to 23 trips. In a trace on one saturated core, each of 1,218 superseded heads of checks had lost to a head from another node, so the client had calls in flight on two gateways.
+It drops the proofs of such a head. A check that so lacks a shard, beside ancestors, now goes to the gateway once more. In two such runs batches took 2 trips at p99, and at most 2 and 9. I did not run that load without the change.
+
+## A restore's connections
+
+100 restores on 12 cells opened 100 connections and sent 100 requests (`herd --nodes 60 --no-fault`). On real machines with 16 overloaded cells, 12,000 restores opened 12,035. A client that stays in use opens one spare.
+With 64 cells, 320 nodes did not finish a run in time on one machine, twice, so that figure is missing.
 
 ## Not done
 
 The direct path is still its own code, with greetings' sizes, hints and follow-ups. It is the default for the headline, the only path before format 5, and its steps finish every check that a gateway leaves open.
-A gateway inside the client would prove each read a second time, and its restores would need anchors in greetings.
+A gateway inside the client would prove each read a second time, and its restores would need anchors in greetings. It would also cost the servers more: on real machines with three cells, gateways took 1.5 times the CPU.
+On one cell, [dependent proofs](dependent-proofs.md) replace the hints and follow-ups of large calls, but two and three cells still need them, so nothing was deleted.
 
 A paused gateway costs a simulated p99 of 312 ms, against 49 for a paused node of the direct path, whose peers report it. A client of a gateway has only its own ping.

@@ -65,7 +65,7 @@ Five nodes on a saturated host ran `herd --dataset hierarchy --records 1000000 -
 In five runs, 1 to 2% of the restores and 1 to 13% of the fleet's batches took more than two trips, and up to 23. No call failed. A further run at a load average of 600 lost a third of its restores.
 
 I guessed that early reads caused it, and built a step that keeps a gateway's results. A trace then showed no early read among 400 open checks, so I dropped that. They lacked the results of single shards,
-mostly the subject's, and read their chains level by level. The likely cause is a head that another connection has superseded, whose proofs the client drops. Sending such a check to the gateway again would take one trip.
+mostly the subject's, and read their chains level by level. The likely cause is a head that another connection has superseded, whose proofs the client drops. [A later trace](gateway-routes.md#superseded-heads) confirmed that, and such a check now goes to the gateway again.
 
 Direct restores with `--folder-share 0.5` beside hot objects took four or five trips in 18 to 28% of the cases with 500,000 records, and never in one run with 2 million. I did not trace that.
 
