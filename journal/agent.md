@@ -54,7 +54,8 @@ was not profiled. `heads` is also at 0.41 to 0.62: it builds a cursor for each c
 
 `changes` also formatted on the task that fetched. With up to four pages on other threads, 200,000 changes take 453 ms instead of 840, against the library's 187 and the agent's 365.
 These are from one `freshledger-bench agent` on a quiet machine of 32 cores, at `e28518e4`, beside 0.3.0. The agent's other shares of the library were 0.71 to 1.04, except batches of checks:
-0.56 for 16 callers of 256, and 0.40 for one call of 10,000. Those runs lasted 150 ms, so a figure can be a single call. I did not profile that gap.
+0.56 for 16 callers of 256, and 0.40 for one call of 10,000. Those runs lasted 150 ms, so a figure can be a single call. Longer runs on a loaded host gave 0.71 and 0.46, and 0.3.0 gave 0.86 and 0.44.
+I did not profile that gap. I guess that the memory budget, which reserves the largest document for each read, splits the call into rounds.
 
 ## Worker threads
 
