@@ -46,8 +46,8 @@ impl GreetingBarrier {
                 return true;
             }
         }
-        let deadline =
-            connecting.filter_map(|cell| cell.find_queued_deadline(Class::Restore)).min();
+        let awaited = connecting.filter(|cell| !cell.pool.uses_avoided_node(context));
+        let deadline = awaited.filter_map(|cell| cell.find_queued_deadline(Class::Restore)).min();
         let deadline = deadline.filter(|_| cells.iter().any(|cell| cell.pool.is_connected()));
         self.opens_at = deadline.map(|deadline| {
             let opens_at = context.now + (deadline - context.now) / GREETING_TIME_DIVISOR;

@@ -227,6 +227,19 @@ fn client_that_reaches_only_the_slow_node_uses_it() {
 }
 
 #[test]
+fn restore_uses_an_avoided_node_if_the_other_members_of_its_manifest_are_lost() {
+    for seed in 0..CLIENT_COUNT {
+        // The cell has replaced nodes 1 and 2, so its greeting no longer reports them as down.
+        let mut harness = create_client(seed, &[(3, 100), (4, 100), (5, 100)]);
+        harness.states[..2].fill(NodeState::DropsPackets);
+        let result = harness.start_call(async |client| client.restore(&[]).await);
+        harness.advance_ms(400);
+        harness.answer_requests();
+        assert!(result.take().is_some_and(|it| it.heads.is_ok()), "seed {seed}");
+    }
+}
+
+#[test]
 fn spare_shares_the_zone_of_the_first_node_only_while_two_members_are_down() {
     let count_shared_zones = |shares: &[(u32, u8)]| {
         let shares_zone = |seed: &usize| {

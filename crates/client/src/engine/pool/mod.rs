@@ -169,10 +169,20 @@ impl Pool {
             return None;
         }
         self.request_connection(context);
-        let may_connect_soon = self.find_connector().is_some_and(|connector| {
-            !context.has_reached(Timer::Wait, connector.started_at + SUSPICION_DELAY)
-        });
+        let may_connect_soon = self.may_connect_soon(context);
         best.filter(|_| !may_connect_soon).map(|(node, _)| node)
+    }
+
+    fn may_connect_soon(&self, context: &mut Context) -> bool {
+        self.connector.as_ref().is_some_and(|(connector, _)| {
+            !context.has_reached(Timer::Wait, connector.started_at + SUSPICION_DELAY)
+        })
+    }
+
+    /// Returns whether requests go to a node that this client avoids, because no other has connected.
+    /// A manifest from before a healing may list no other live member.
+    pub(super) fn uses_avoided_node(&self, context: &mut Context) -> bool {
+        !self.connections.is_empty() && !self.is_connected() && !self.may_connect_soon(context)
     }
 
     /// Like [`Self::route_shard`], for one request on all `shards`. It takes a node that has refused
@@ -186,10 +196,7 @@ impl Pool {
         if best.is_none_or(|(_, has_defect)| has_defect) {
             self.request_connection(context);
         }
-        let may_connect_soon = best.is_none()
-            && self.find_connector().is_some_and(|connector| {
-                !context.has_reached(Timer::Wait, connector.started_at + SUSPICION_DELAY)
-            });
+        let may_connect_soon = best.is_none() && self.may_connect_soon(context);
         choose_node(&self.connections, shards).filter(|_| !may_connect_soon).map(|(node, _)| node)
     }
 
