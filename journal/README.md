@@ -104,6 +104,7 @@ An entry whose decision was replaced says so below its title.
 - [call-admission](call-admission.md): restores are admitted whole, before their handshakes, and in one order in all cells.
 - [headline-after-the-redesign](headline-after-the-redesign.md): the window mistook withheld CPU time for a queue.
 - [four-times-the-machines](four-times-the-machines.md): half voters and half gateways carry 2.6 to 3.6 times the load.
+- [healing-at-full-load](healing-at-full-load.md): five voters again after 11 to 13 s, without a failed call.
 - [load-control](load-control.md): one queue, one window and credits, against the alternatives.
 - [failover](failover.md): spare connections and reports by nodes, in place of hedges and probes.
 - [slow-nodes](slow-nodes.md): moving clients and leaderships off a slow node, against a second request.
