@@ -36,8 +36,23 @@ It is zero on an idle host, and a node that has been quiet may send four times a
 
 ## Real processes
 
-[`peer_traffic.py`](../experiments/peer_traffic.py) on a quiet machine of 32 cores, with a zone down, 300,000 records and 1,000 clients. Each row is **one run** of 5 s, and only adjacent rows compare. No answer was wrong.
-These builds counted the nodes on the host instead of its cells, so their intervals were up to 2.2 times as long as a local cluster now has.
+[`peer_traffic.py`](../experiments/peer_traffic.py) on a quiet machine of 32 cores, with a zone down, 300,000 records and 1,000 clients. `5660eebe` ran with `DELAY_FRACTION` at 0 and at 0.5, alternately, three times each.
+The cells show ranges. No call failed, and no answer was wrong.
+
+| Cells, servers' cores; checks/s, writes/s | Pacing | Frames/s, thousands | Core threads; all, in cores | Checks p50; p99 ms | Writes p99 | Restores p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3, 12; 60,000, 7,500 | off | 36 to 39 | 3.3 to 3.5; 8.7 to 9.0 | 12 to 13; 46 to 55 | 47 to 54 | 83 to 87 |
+| | on | 19 to 20 | 3.1; 8.7 to 8.8 | 8 to 9; **23 to 25** | 26 to 29 | 55 to 56 |
+| 16, 16; 30,000, 3,750 | off | 48 to 50 | 5.5 to 5.7; 12.1 to 12.3 | 168 to 171; 532 to 573 | 326 to 393 | 477 to 610 |
+| | on | 32 to 35 | 4.7; 11.5 to 11.7 | 157 to 184; **549 to 651** | 393 to 449 | 524 to 836 |
+
+So three cells halve their p99 at the same CPU, and **16 cells on one machine save a third of their frames, but no time**. In closed loops on five nodes, batched checks made 652,000 to 804,000 a second
+against 783,000 to 837,000 without pacing, a loss of 9% at the median. Batched writes and a lone writer stayed within the noise, apart from one run that was 10 to 20% slower. The CPU of a batched check or write did not fall.
+
+### Earlier variants
+
+Each row is **one run**, and only adjacent rows compare. These builds counted the nodes on the host instead of its cells, so their intervals were 2.2 times as long.
+That did better on 16 cells, so a host with many cells may deserve more than the square root.
 
 | Cells, servers' cores; checks/s, writes/s | Variant | Frames/s | Core threads; all, in cores | Checks p50/p99 ms | Writes |
 | --- | --- | --- | --- | --- | --- |
@@ -45,16 +60,16 @@ These builds counted the nodes on the host instead of its cells, so their interv
 | | paced frames, without the sleep | 5,600 | 2.3; 8.1 | 20/48 | 32/61 |
 | | with it, and the first signal | 9,000 | 2.2; 8.3 | 13/30 | 23/40 |
 | 3, 16; the same | no pacing | 49,900 | 4.5; 10.9 | 6/23 | 8/27 |
-| | **final** | 20,600 | 3.5; 9.9 | 7/20 | 12/25 |
+| | the corrected signal | 20,600 | 3.5; 9.9 | 7/20 | 12/25 |
 | 16, 16; 30,000, 3,750 | no pacing | 50,400 | 5.7; 12.2 | 168/610 | 64/420 |
-| | **final** | 28,200 | 3.9; 11.5 | 99/336 | 49/218 |
+| | the corrected signal | 28,200 | 3.9; 11.5 | 99/336 | 49/218 |
 | 16, 12 or 16; 60,000, 7,500 | any | 19,000 to 30,000 | 2.9 to 3.6; 9 to 12 | **most fail** | |
 
 In the last row the cells answered a read in 15 ms and a write in 70, but calls stayed in the gateways for 600 ms. On [separate machines](headline-after-the-redesign.md#with-paced-peers-on-3-16-and-64-cells), 16 cells now send as many packets as three, and lack CPU.
 
 Closed loops on five nodes and 8 cores, one run of 2 s each, in operations/s:
 
-| | No pacing | The first signal | Final |
+| | No pacing | The first signal | Corrected |
 | --- | --- | --- | --- |
 | One writer | 463 | **180** | 499 |
 | One reader | 1,250 | **458** | 1,514 |
