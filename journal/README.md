@@ -187,7 +187,7 @@ The earlier designs:
 - [fault-test](fault-test.md): an independent check on real processes.
 - [fault-test-requirements](fault-test-requirements.md): how the fault test checks R1 to R7, and what it reports on the first release.
 - [fault-test-slow-nodes](fault-test-slow-nodes.md): how the fault test slows a node, and which detections it can require on a busy machine.
-- [independent-check](independent-check.md): the promises on 20 machines, elections that a slow disk prevented, and a test of gateways, spares and hierarchies.
+- [independent-check](independent-check.md): the promises on 20 machines, elections that a slow disk prevented, and tests of gateways, spares, hierarchies, listings, required roles and recovery.
 - [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
 - [format-3-review](format-3-review.md): a model's verdicts on the new records, deferred revocations, the page heap, relocation and signature tables.
 - [learners-fencing-backup-review](learners-fencing-backup-review.md): a model's verdicts on those three features, their combinations and the generalised checkers.

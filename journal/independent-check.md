@@ -129,3 +129,32 @@ forks; no control produced a wrong decision.
 
 Not checked: nodes and gateways that lie (R9), hung or slow disks, wrong clocks, exhausted tokens, archives and S3, `seeds`, alerts,
 fault runs with more than three cells, and capacity. The checker accepts any denial that overlaps two or more writes, and verifies no proof itself.
+
+## Listings, required roles and recovery
+
+An independent model tested debug builds from 82613f6e to 5fbd1cbd, as processes on one busy machine, with one to four cells. Its checker gives each record
+the values that it can have had during a call, from the log's order and the writes' times. A listing must have every item with an unchanged path, and no item without a possible one.
+The checker reported all of six corruptions of a record: three omissions, a duplicate, a dropped revocation and a stale listing.
+
+| Check | Size | Violations |
+| --- | --- | --- |
+| The four listings and AuthZEN's search under writes, with each page on a random agent. Most runs killed, paused, cut off or emptied nodes. | 29,582 listings, 77,961 pages, 18 replacements | 0 |
+| Online upgrades from 0.3.0 with kills during the command; one had a moved shard, a replaced member, a learner and archived segments | 4, of up to 578,298 leaves | 0 |
+| Kills of all five nodes under bulk writes, with a checkpoint each second, emptied disks and corrupted files, and then `audit --state` | 33 kills, 1.37 million leaves | 0 |
+| Recoveries and restores, each followed by listings, checks and an audit | 13 and 10 | 0 |
+| An actor who writes while she loses her role in one of 14 ways, with paused nodes and agents | 344 trials | 3, see below |
+| Page tokens with one altered byte and a valid checksum | 1,254 | 0 |
+
+The checker's first reports made it accept three things: `list-children` omits a deleted child, and one whose trash changes meanwhile, and `--shared` judged expiries at its first page.
+Two recoveries from only a spare lost acknowledged writes, all after the position that the preview printed.
+
+| Find | State at 5fbd1cbd |
+| --- | --- |
+| `revoke-all --require-role` revoked its actor's own path and then failed. It left 1,501 of 2,501 grants, and its repetition was rejected. | Fixed in 4d1aebe9. |
+| A write whose check found an ancestor's grant applied after the revocation of its actor's grant on the document, in 3 of 10 trials. | Fixed in 4d1aebe9; 0 of 41 since. |
+| Since that commit, `revoke-all --require-role` continues after a block of its actor has returned, and revokes later grants: after 0.5 s, or 3 s with a paused agent. | Open. The guide says that it checks the role only at its start. |
+| A repeated `cluster recover --yes` does not resume an interrupted indexing, and asks to stop the nodes. | The runbook names `cluster upgrade`. The error is unchanged. |
+| The manual omitted that `list-children` skips deleted children. | Documented. |
+
+Not checked: power loss, nodes and gateways that lie (R9), wrong clocks, hung or full disks, S3, `survey` on real hosts, a recovery during a move, and capacity.
+The checker verifies no proof itself, and does not require an item's records to have held at one instant (R4).
