@@ -218,7 +218,8 @@ def test_spare_with_the_newest_head_takes_a_seat_and_the_cell_heals_afterward() 
         assert newest_id in [node["predecessor"] for node in result["nodes"]]
         operator.cluster.run_client("check", "plan", "user:bob", exit_codes=(1,))
 
-        wait_until(lambda: operator.get_node(stale_id)["host"]["state"] == "ready")
+        # A node that has yet to answer has no `host` field.
+        wait_until(lambda: operator.get_node(stale_id).get("host", {}).get("state") == "ready")
         operator.run_command("cluster", "add-spare")
         operator.kill_nodes([result["nodes"][0]["id"]])
         wait_until(lambda: operator.get_node(stale_id)["role"] == "voter")
