@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import socket
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +14,10 @@ from local_cluster import PROGRAM, REPOSITORY, start_process
 
 OPENAPI = json.loads((REPOSITORY / "crates/agent/openapi.json").read_text())
 JSON_HEADERS = {"Content-Type": "application/json"}
+# The agent fails a widening write without `deadline_ms` if 1 s separates two of its 100 ms ticks.
+PAUSE_SECONDS_MIN = 0.9
+ATTEMPT_COUNT_MAX = 3
+PAUSE_MESSAGES = ("while the agent was paused", "the caller stopped waiting")
 
 
 @dataclass
@@ -45,6 +50,12 @@ def parse_reply(operation, response):
     return Reply(response.status, response.headers, body)
 
 
+def is_failed_by_pause(body: object, reply: Reply) -> bool:
+    if reply.status == 200 or not isinstance(body, dict) or "deadline_ms" in body:
+        return False
+    return any(message in str(reply.body) for message in PAUSE_MESSAGES)
+
+
 class Agent:
     def __init__(self, process):
         self.process = process
@@ -52,6 +63,7 @@ class Agent:
         self.socket_path = Path(announcement["socket"])
         self.token_path = Path(announcement["token_file"])
         self.url = announcement["url"]
+        self._last_reply_time = self._retry_deadline = time.monotonic()
 
     def open_connection(self, use_tcp=False):
         if use_tcp:
@@ -64,6 +76,19 @@ class Agent:
         return connection
 
     def send_request(self, method, path, body=None, headers=JSON_HEADERS, use_tcp=False):
+        """Repeat a write that a stall of the host has failed, as the agent's callers must."""
+        for _ in range(ATTEMPT_COUNT_MAX):
+            previous_time = self._last_reply_time
+            reply = self._send_request_once(method, path, body, headers, use_tcp)
+            now = self._last_reply_time = time.monotonic()
+            if now - previous_time >= PAUSE_SECONDS_MIN:
+                # The agent refuses new requests too, until it has found its listener empty.
+                self._retry_deadline = now + PAUSE_SECONDS_MIN
+            if now > self._retry_deadline or not is_failed_by_pause(body, reply):
+                break
+        return reply
+
+    def _send_request_once(self, method, path, body, headers, use_tcp):
         unknown = {"responses": {"default": OPENAPI["components"]["responses"]["Error"]}}
         operation = OPENAPI["paths"].get(path, {}).get(method.lower(), unknown)
         with contextlib.closing(self.open_connection(use_tcp)) as connection:
