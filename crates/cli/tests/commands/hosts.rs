@@ -39,6 +39,16 @@ fn heal_behind_directory() -> TestCluster {
     cluster
 }
 
+/// Returns the first status in which cell 0 has a ready spare. A stall of 1 s suspends its readiness.
+fn wait_for_ready_spare(cluster: &TestCluster) -> Value {
+    let mut status = Value::Null;
+    wait_until(|| {
+        status = cluster.read_status();
+        status["cells"][0]["ready_spare_count"] == 1
+    });
+    status
+}
+
 fn summarize_replacements(status: &Value) -> Vec<Value> {
     let replacements = status["cells"][0]["replacements"].as_array().unwrap().iter();
     replacements.map(|it| json!([it["retired"], it["successor"], it["reason"]])).collect()
@@ -56,10 +66,9 @@ fn spares_and_gateways_are_added_and_removed() {
         let report = cluster.run_successfully(&format!("cluster {command} --dir ."));
         assert_eq!(json!([report["id"], report["cell"], report["zone"]]), expected);
     }
-    let status = cluster.read_status();
+    let status = wait_for_ready_spare(&cluster);
     assert_eq!(list_field(&status["nodes"], "role")[5..], ["spare", "spare", "gateway"]);
     assert_eq!(list_field(&status["nodes"], "state"), ["active"; 8]);
-    assert_eq!(status["cells"][0]["ready_spare_count"], 1);
     for name in ["data", "signing.key", "identities"] {
         assert!(!cluster.node_directory(NodeId(8)).join(name).exists(), "{name}");
     }
@@ -120,7 +129,7 @@ fn status_says_who_replaced_whom_and_what_the_cell_survives() {
     cluster.run_script("cluster up --dir .");
     let status = cluster.read_status();
     assert_eq!(status["cells"][0]["replacements"][0]["has_unconfirmed_key"], false);
-    assert_eq!(status["cells"][0]["ready_spare_count"], 1);
+    wait_for_ready_spare(&cluster);
     cluster.run_script("cluster remove-spare --dir . --node 5");
     cluster.kill_node(NodeId(6)).unwrap();
     assert_eq!(cluster.read_status()["cells"][0]["critical_zones"], json!(["a", "b"]));
@@ -172,8 +181,7 @@ fn retired_voter_never_looks_stopped_while_it_becomes_a_spare() {
     cluster.start_node(host).unwrap();
     let pid = cluster.find_pid(host).unwrap();
     std::thread::scope(|scope| {
-        let waiter = scope
-            .spawn(|| wait_until(|| cluster.read_status()["cells"][0]["ready_spare_count"] == 1));
+        let waiter = scope.spawn(|| wait_for_ready_spare(&cluster));
         while !waiter.is_finished() {
             assert_eq!(cluster.find_pid(host).unwrap(), pid);
             std::thread::sleep(std::time::Duration::from_micros(200));
