@@ -1,6 +1,7 @@
 """The memory of a long history, and of many long listings, does not follow their size."""
 
 import json
+import time
 
 import pytest
 
@@ -18,7 +19,9 @@ def cluster():
 
 def apply_writes(config_path, writes):
     with start_agent(config_path, timeout="10m") as agent:
-        assert post_bytes(agent, "/v1/writes", json.dumps({"writes": writes}).encode())[0] == 200
+        # Without a deadline, a stall of 1 s fails the batch.
+        body = {"writes": writes, "deadline_ms": int(time.time() + 600) * 1000}
+        assert post_bytes(agent, "/v1/writes", json.dumps(body).encode())[0] == 200
 
 
 def fetch_with_memory_growth(config_path, path, **fields):
