@@ -54,3 +54,6 @@ A healthy server's samples under this load: 45% idle, 25% client threads, 9% the
 
 Sixteen cells no longer lose restores, and their packets equal those of three cells, 46,000 a second on a server. They now lack CPU.
 **A part of that was the measurement's.** Each node's probe read all threads of its host four times a second. With five nodes on a host, that took one of its eight cores, and with 21 nodes presumably far more. Probes that share a host now skip the threads.
+
+## The required figures
+The same cluster, with load machines of 7 cores, must now answer whether the table of overloads holds in repeated runs, what listings cost the herd, and what 16 and 64 cells carry without the probes' overhead.
