@@ -41,5 +41,5 @@ The fault test with real processes sends no such write.
 
 An independent model's tests with real processes found two defects:
 
-- Each write of `revoke-all` was checked, so an owner through a group revoked her own role and left 1,501 of 2,500 grants. Only its first write is checked now.
+- Each write of `revoke-all` was checked, so an owner through a group revoked her own role and left 1,501 of 2,500 grants. The first fix checked only its first write, and the same tester then had it revoke a grant 3 s after the actor's block had returned. Now each write is checked, and the grant that gives the role goes last, after both passes.
 - If the check had found an ancestor's grant, which was then revoked, the write could follow the revocation of the actor's own grant on the document. That key now counts too. Another group's grant there still has the 650 ms.

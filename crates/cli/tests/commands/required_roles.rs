@@ -74,6 +74,24 @@ fn revocation_of_all_grants_ends_although_it_takes_the_role_of_its_actor() {
     assert_eq!(cluster.check_access("plan user:ann"), "denied");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn revocation_of_all_grants_writes_nothing_after_a_block_of_its_actor() {
+    let cluster = TestCluster::start();
+    cluster.run_script("grant plan user:ann owner; grant plan user:eve viewer");
+    let (client, document) = (cluster.open_client().await, build_id("plan"));
+    let [ann, bob, eve] = ["ann", "bob", "eve"].map(|name| Principal::User(build_id(name)));
+    let revoker = client.with_actor(ann.clone()).with_required_role(Role::Owner);
+    let grant_between_passes = async {
+        while client.check(&document, &eve).await.unwrap().decision.role().is_some() {}
+        client.block(&document, &ann).await.unwrap();
+        client.grant(&document, &bob, Role::Owner).await.unwrap();
+    };
+    // On a slow host, the call ends before the block.
+    let (result, ()) = tokio::join!(revoker.revoke_all(&document, &[]), grant_between_passes);
+    assert!(matches!(result, Ok(_) | Err(Error::OutcomeUnknown(_))), "{result:?}");
+    assert_eq!(cluster.check_access("plan user:bob"), "owner");
+}
+
 #[test]
 fn role_in_the_trash_permits_no_grant_and_ends_with_a_block_or_a_suspension() {
     let cluster = TestCluster::start();

@@ -6,10 +6,13 @@
 use std::time::Duration;
 
 use freshledger_planner::PlannedCheck;
-use freshledger_protocol::{DocumentChange, InputError, Rejection, ShardId, UnixTime, WriteBody};
+use freshledger_protocol::{
+    DocumentChange, InputError, Principal, Rejection, ShardId, UnixTime, WriteBody,
+};
 use freshledger_verifier::{CheckResult, Decision, Goals, PendingWrite};
 
 use super::checks::CheckCall;
+use super::unwrap_single;
 use super::write_pipeline::WritePipeline;
 use crate::Error;
 
@@ -39,6 +42,23 @@ impl WritePipeline<'_> {
             proof.map_err(|error| errors.push((pending.index(), error))).is_ok()
         });
         errors
+    }
+
+    /// Returns the grantee on the document of `body` that gives the client's actor its highest role, if the
+    /// client requires a role and that grant is not inherited.
+    pub(super) async fn find_actor_grantee(
+        self,
+        body: &WriteBody,
+    ) -> Result<Option<Principal>, Error> {
+        let (Some(actor), Some(_), Some(document)) =
+            (self.client.get_actor(), self.client.get_required_role(), body.find_document())
+        else {
+            return Ok(None);
+        };
+        let check = PlannedCheck::with_goals(document, actor.clone(), Goals::ALL);
+        let results = CheckCall::new(self.context, std::iter::once(check)).run_steps().await;
+        let grant = unwrap_single(results)?.grant;
+        Ok(grant.filter(|it| it.inherited_from.is_none()).map(|it| it.principal))
     }
 
     /// Returns a size of `shard`, which holds the object of `body`, and a time that its cell has reached.

@@ -48,7 +48,8 @@ impl Client {
     /// present grants at its start. It is not atomic: after [`Error::OutcomeUnknown`], repeat it.
     ///
     /// No write applies afterward that rests on a [required role](Self::with_required_role) from those grants.
-    /// For a document with children, that needs every cell. This call's own role is checked only at its start.
+    /// For a document with children, that needs every cell. If this call requires a role, each of its writes
+    /// checks it, and the grant that gives it is revoked last.
     ///
     /// A document that inherits grants is not private, so the call then ends with [`Error::InheritedAccess`].
     pub async fn revoke_all(
@@ -106,9 +107,7 @@ impl Client {
         }
         let except = BTreeSet::from_iter(except);
         let fence = build_body(&[select_fence_principal(&except)]);
-        // Only the first fence checks any required role, because the revocations may take that role.
-        let revocation =
-            Revocation { pipeline: pipeline.without_required_role(), except, fence, build_body };
+        let mut revocation = Revocation { pipeline, except, fence, build_body, last_grantee: None };
         let mut summary = RevocationSummary {
             revoked_count: 0,
             kept: Vec::new(),
@@ -118,7 +117,7 @@ impl Client {
         if BrokenVariant::UnfencedRevokeAll.is_enabled() {
             return revocation.revoke_listed_entries(&mut summary).await.map(|()| summary);
         }
-        let fence = pipeline.write_one(revocation.fence.clone().into()).await?;
+        let fence = revocation.commit_fence().await?;
         // An import's write may expire this long after the last leaf before the fence.
         let fenced_at = pipeline.read_clocks();
         let expired_at = deadline.min(fenced_at.instant + CANCELED_WRITE_VALIDITY_MAX);
@@ -126,6 +125,8 @@ impl Client {
             summary.target = fence.target;
         }
         let passes = async {
+            let grantee = pipeline.find_actor_grantee(&revocation.fence).await?;
+            revocation.last_grantee = grantee.filter(|it| !revocation.except.contains(it));
             revocation.revoke_listed_entries(&mut summary).await?;
             let (first_count, mut narrowed_at) = (summary.revoked_count, pipeline.read_clocks());
             if BrokenVariant::SinglePassRevokeAll.is_enabled() {
@@ -135,6 +136,11 @@ impl Client {
             fenced_at.sleep_until(runtime, expired_at, CANCELED_WRITE_VALIDITY_MAX).await;
             revocation.commit_fence().await?;
             revocation.revoke_listed_entries(&mut summary).await?;
+            if let Some(grantee) = revocation.last_grantee.take() {
+                let body = (revocation.build_body)(&[grantee]);
+                pipeline.with_exact_ids().write_one(body.into()).await?;
+                summary.revoked_count += 1;
+            }
             if summary.revoked_count > first_count {
                 narrowed_at = pipeline.read_clocks();
             }
@@ -160,6 +166,8 @@ struct Revocation<'a, BuildBody> {
     except: BTreeSet<&'a Principal>,
     fence: WriteBody,
     build_body: BuildBody,
+    /// The grantee whose entry gives the actor its required role. The passes skip it.
+    last_grantee: Option<Principal>,
 }
 
 impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
@@ -185,6 +193,7 @@ impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
             summary.parent =
                 page.parent().filter(|_| !is_restricted).map(|parent| parent.document.clone());
             let principals = page.into_entries().into_iter().map(|entry| entry.principal);
+            let principals = principals.filter(|it| self.last_grantee.as_ref() != Some(it));
             let (kept, revoked): (Vec<_>, Vec<_>) =
                 principals.partition(|principal| self.except.contains(principal));
             let bodies = revoked.chunks(WRITE_CHANGES_MAX).map(&self.build_body);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, SHARD_WRITES_MAX};
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{CredentialRole, Outcome, RequestId, Role, ShardId, Write, WriteBody};
+use freshledger_protocol::{CredentialRole, Outcome, RequestId, ShardId, Write, WriteBody};
 use freshledger_verifier::{
     HistorySearch, PendingWrite, WriteDecision, WriteProof, WriteReceipt, WriteRequest,
 };
@@ -56,7 +56,6 @@ pub(super) struct WritePipeline<'a> {
     /// The deadline of `context` on the wall clock.
     pub(super) wall_deadline: Option<SystemTime>,
     has_exact_ids: bool,
-    required_role: Option<Role>,
     known_chains: Option<&'a KnownChains>,
 }
 
@@ -70,7 +69,6 @@ impl<'a> WritePipeline<'a> {
             client,
             wall_deadline,
             has_exact_ids: client.has_exact_ids(),
-            required_role: client.get_required_role(),
             known_chains: None,
         }
     }
@@ -82,10 +80,6 @@ impl<'a> WritePipeline<'a> {
 
     pub(super) fn with_known_chains(self, known_chains: Option<&'a KnownChains>) -> Self {
         Self { known_chains, ..self }
-    }
-
-    pub(super) fn without_required_role(self) -> Self {
-        Self { required_role: None, ..self }
     }
 
     pub(super) fn with_context(self, context: CallContext<'a>) -> Self {
@@ -106,7 +100,7 @@ impl<'a> WritePipeline<'a> {
 
     fn apply_defaults(self, request: &mut WriteRequest) {
         self.client.get_actor().inspect(|actor| request.set_default_actor(actor));
-        self.required_role.inspect(|role| request.raise_required_role(*role));
+        self.client.get_required_role().inspect(|role| request.raise_required_role(*role));
     }
 
     pub(super) async fn write_many(
