@@ -220,8 +220,8 @@ Not read: the healing policy, `import`, `audit`, the Python verifier, the benchm
 
 ## Second review of the code
 
-A fourth independent model read recovery, listings, required roles, pacing and the state tree's pool as built, from `835f12b7` to `ccdae771`. **It found one wrong answer, D1, and no lost write or fork within the fault model.**
-D1 was shown on real processes. The rest comes from reading.
+A fourth independent model read recovery, listings, required roles, pacing and the state tree's pool as built, from `835f12b7` to `a3f46f8e`. **It found one wrong answer, D1, and no lost write or fork within the fault model.**
+D1 was shown on real processes. The rest comes from reading, which missed the [defects of required roles](required-roles.md) that a test on real processes found.
 
 | | Severity | Execution | Resolution |
 | --- | --- | --- | --- |
@@ -232,6 +232,7 @@ D1 was shown on real processes. The rest comes from reading.
 | D5 | limit | A checker's `Access` read of a grantee's index object returns up to 259 of its entries on shard 0, although `Grants` needs a reader. | Left. A checker's credential keeps no record confidential. |
 | D6 | limit | A survey omits a shard whose state is unreadable, and the start discards that store, although its log may hold the newest leaves. The preview only fails to name the host. | Left. That disk is corrupt, so this is a part of the accepted loss. |
 | D7 | low | The manual trusted `listing` only for completeness. Each child and group, the scope of `--under` and the highest role rest on it too. With it, the trusted crates have about 15,000 lines, which is above 0.3.0's 13,637. | The manual says so. |
+| D8 | limit | `revoke-all` with a required role revokes its actor's grant after the second listing. If that is a group's, another member can share the document in between, and that grant stays. | Left. Its call had not ended when the command began, which the promise permits. |
 
 | Mechanism | Why it holds |
 | --- | --- |

@@ -297,7 +297,7 @@ An independent model read the commits that remove or change an assertion. Three 
 | `57843b31`: the observer follows subgroups, blocks and restrictions | As strict on old records. A block excuses a denial only if it held during the call, and an allow needs its whole path at one instant. |
 | `fc806acf`: a client bypasses its gateways for one cell | No assertion changed. A write is retried byte for byte, and a check starts again under new nonces. |
 
-## A review of `835f12b7` to `ccdae771`
+## A review of `835f12b7` to `a3f46f8e`
 
 An independent model read every removed line of a test or checker, and compared the names and assertions around the two large moves, which lost none. It ran no mutation.
 
@@ -309,18 +309,20 @@ An independent model read every removed line of a test or checker, and compared 
 | `7a5407a1`: a new agent meets the second rollback in `test_fork_reports.py` | An agent that reports only its first fork. | Left. `fencing.rs` still requires both reports from one client. |
 | `7a5407a1`: the source with old manifests recovers from a current directory while the new cell is down | Nothing new. With an old directory too, it is a known issue, now without a test. | Left. |
 | `b40b8c95`, `021b881e`: up to 35 further seeds may end the backfill, and hierarchy seeds get an upgrade of 8 s | That the first 60 seeds no longer end one. | Left. Every added seed checks every property. `021b881e` changes the runs of existing seeds. |
+| `4fda2653`: the Python harness repeats a write that the agent has refused for a pause | An agent that takes idleness for a pause. The 0.9 s count from the previous reply, so they include the test's own waits. | Left, because a stall of the host failed tests. |
+| `277c7bd1`, `d319e0f6`: one of three clients must take one request; a spare may become ready after the command | An occasional second request, or a command that returns too early. | Left, for the same reason. A deterministic second request still fails. |
 
 | Other change | Verdict |
 | --- | --- |
 | `8d10d69b` | Stricter on seed 16. The search for another seed that loses a grant is gone, and the README marks that issue as untested. |
 | `6e6a913e` | The same bounds. The window may react four ticks later, which is the purpose of `eb69483f`. |
-| `fa262641` | As strict. The example stores no account at all, and the purge is still required. Its cursor is gone. |
+| `fa262641`, `b2d06651` | As strict. The example stores no account at all, and the purge is still required. Its cursor is gone. |
 | `a6e3d2a5`: the agents' herd runs on 10 nodes, not 5 | The same assertions, one of which needs a follow-up. No test has that herd on one cell. |
 | `c586e1c6`, `6514a4b8`, `0b474e78`, the rest of `7a5407a1` | As strict or stricter. Vouchers must now wait, and fenced hosts must refuse to start. Each fault has a successor with the same decisions, and eight expected failures became tests or went with their mechanism. So did the tests of second seals, deferred entries and padding. The random runs keep their seeds, and also recover busy cells. |
 | `31c66d0b`, `caf8593f`, `8901b1be` | They change no limit, seed or workload of a fleet test. The servers' queues are off in the existing ones. |
 | `9ac70e4e`, `606bb1be`, `f008ede5`, `a524c04c` | As strict: other exact counts. |
 | `e6af7c88`, `474f9a13` | Stricter: canonical pages, abandoned versions, and the records of children. |
-| `a1fd0dbf`, `18b8c906`, `09af9223`, `6454c075` | They change only how a test is set up. The tests had two movers before too. |
+| `a1fd0dbf`, `18b8c906`, `09af9223`, `31e6a289`, `2c024abc`, `6454c075` | They change only how a test is set up. The tests had two movers before too. |
 
 The outside history checker's adaptation to format 5 keeps its checks of P1, P2, R4, R6 and R7. It is looser in three places. It follows `previous_leaf_index` through index leaves, and drops them from a history, without knowing their document.
 It accepts `has_departures` for any move or deletion, without a record. And it excuses the narrowings of a batch with an undecidable short link, as the agent's reference has since 0.3.0. It models none of format 5's features, and `--late-filter` no longer runs.
