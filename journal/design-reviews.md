@@ -243,7 +243,8 @@ D1 was shown on real processes. The rest comes from reading, which missed the [d
 | Listings | Each document and principal passes the `CheckDriver`, with reads of its own call. A forged token selects only candidates, and its sizes and depth are bounded. A gateway requires a reader. |
 | The upward search, dependent proofs, a gateway's successors | The first denies only from a complete index. The second count only against accepted heads of their own request. The third adopts only verified chains. |
 | Pacing | It only delays frames, rounds and appends. No floor, sync or lease depends on it. |
+| The window, and a restore beside an avoided node | They change only admission and waits. A delay that ends once in five ticks now lets the window grow to its maximum. The verifier still decides which greeting serves a nonce. |
 | The pool and `build` | A checkpoint packs first, and syncs deferred pages before it commits. A restore compares the head after the deferred index. `AppendVec` was covariant, which its author had found too. |
 | The moves out of the trusted crates | `verifier` depends only on `protocol` and `proof`, and `planner`'s sequencer cannot accept a head. The order of a role's check, the barrier and the check of each listed item are new duties of `client`. |
 
-Not read: the pool's editing, hashing and packing, and the SIMD rounds, which have tests against models; the compact encoding of references; the healing policy; the window; the agent's endpoints; the audit of the indexes; the benchmark's workloads.
+Not read: the pool's editing, hashing and packing, and the SIMD rounds, which have tests against models; the compact encoding of references; the healing policy; the agent's endpoints; the audit of the indexes; the benchmark's workloads.
