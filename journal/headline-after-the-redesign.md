@@ -57,3 +57,56 @@ Sixteen cells no longer lose restores, and their packets equal those of three ce
 
 ## The required figures
 The same cluster, with load machines of 7 cores, must now answer whether the table of overloads holds in repeated runs, what listings cost the herd, and what 16 and 64 cells carry without the probes' overhead.
+
+`49e26bf9` ran with 50 million records, in this order; some of these VMs had an older CPU. No restore failed, and no answer was wrong. Times are in ms.
+
+| Cells | Scenario | Restores: p50, p99, last | The floor's p99, last | Failed check calls, writes | Revocations' p99 | Highest steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | headline | 159; 498; 946 | 68; 148 | 0; 0 | 573 | 3.6 |
+| | with 400 listings/s | 102; 272; 494 | | 0; 0 | 381 | 2.1 |
+| | the fleet alone | | | 0; 0 | 254 | 3.0 |
+| | instant herd | 2,130; 3,801; 4,325 | 2,359; 2,982 | 0; 0 | 494 | 1.4 |
+| | headline | 64; 239; 713 | 161; 1,049 | 0; 0 | 200 | 0.9 |
+| | with listings | 118; 356; 614 | | 0; 0 | 508 | 2.8 |
+| | the fleet alone | | | 0; 0 | 1,319 | 3.9 |
+| | instant herd | 2,916; 5,603; 5,898 | 3,441; 4,489 | 0; 0 | 516 | 4.2 |
+| | headline | 100; 251; 549 | 1,442; 2,998 | 0; 0 | 281 | 3.2 |
+| | with listings | 248; 1,221; 3,211 | | **98,920; 11,933** | 6,652 | 4.6 |
+| | the fleet alone | | | 0; 0 | 218 | 4.1 |
+| | instant herd | 2,343; 4,620; 4,784 | 1,917; 2,933 | 0; 0 | 424 | 1.6 |
+| | one survivor on half of its cores | 65; 183; 696 | | 0; 0 | 128 | 1.7 |
+| | two | 78; 206; 379 | | 0; 0 | 172 | 1.1 |
+| 16 | 0.7 of the headline | 146; 352; 578 | | 0; 0 | 230 | 1.1 |
+| | headline | 221; 537; 1,876 | | 0; 0 | 383 | 0.3 |
+| 64 | a quarter | 191; 750; 1,876 | | 0; 0 | 500 | 1.2 |
+| | half | 344; 1,147; 2,343 | | 0; 0 | 660 | 1.1 |
+| 3 | headline, after a restart | 203; 655; 1,155 | | **180**; 0 | 705 | 3.8 |
+| 16 | the same | 442; 1,532; 2,228 | | **205,574; 615** | 959 | 2.8 |
+| 3 | the same | 82; 202; 465 | | 0; 0 | 179 | 2.1 |
+| 16 | the same | 432; 1,401; 2,073 | | **201,402; 114** | 1,081 | 3.5 |
+
+- **The floor is too noisy for a ratio.** It runs seconds before its herd, with other steal, and its p99 ranged from 68 to 1,442 ms. The headline's ratios are 7.3, 1.5 and 0.2.
+- **The instant herd** ends at 1.3 to 1.6 times its floor. But that floor took twice as long as [with 32 load machines](where-the-time-goes.md), and the herd is no faster than there. So this does not show the required 2.
+- **Sixteen cells carry the headline only while no server loses cores.** Their servers use half as much CPU again as with three cells, or more. Each server holds voters of five cells, so one slow server delays nearly every batch. Both failed runs also followed a restart.
+- **Sixty-four cells** put 21 nodes on a server, and need as much CPU for a quarter of the load as 16 cells for 0.7. The full load was not tried. On both, a restore has one connection and one request.
+- **400 listings a second cost the servers 28% more CPU** in the two runs that completed, about 18 ms each. In the third, 42% of the listings failed too.
+
+### Where the time goes
+The second headline, which had the least steal:
+
+| A restore, ms | Median | 90% | p99 | Last |
+| --- | --- | --- | --- | --- |
+| First request sent | 19 | 42 | 112 | 385 |
+| Last response | 62 | 111 | 238 | 713 |
+| **Ready** | 64 | 113 | **239** | 713 |
+| The floor: 4 trips and 145 KB, against 217 KB | 33 | 73 | 161 | 1,049 |
+
+A request waited 0 ms for the window, 20 ms for its round and 3 ms for its thread and its proofs. A bare round took 5 to 14 ms.
+Until 90% were ready, a server computed on 2.1 cores, spent 2.1 in the kernel, waited for its disk on 0.1, lost 0.3 and left 3.4 idle. It sent 57 MB/s, and handled 53,000 packets/s.
+Of the slowest 1%, 87% used the node with the most steal, which served 30% of all, and 62% started in one second. They had no more requests or bytes than others.
+
+So the servers mostly wait for trips, which their packets slow down. **The next bottleneck is the fleet's 100,000 small requests a second**, at five packets each. Gateways [take them off the voters](four-times-the-machines.md).
+
+### Goodput
+`benchmarks/overload.py` ran three times on `a3f46f8e`, on an idle machine. At twice the capacity, restores of 256 checks kept 91, 83 and 90% of it, and those of 5,000 checks 67, 98 and 87%.
+My limit of 110 s for each size cut off the higher factors, except two runs of 5,000 checks at five times the capacity: 22% and 124%.

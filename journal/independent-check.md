@@ -125,7 +125,7 @@ forks; no control produced a wrong decision.
 | If the cells cannot reach each other, most calls through voters' gateways fail, although the client reaches every node. 0.3.0 answers them. | The ports are documented. With four cells, 15 of 16 checks failed. |
 | A gateway that is down while all voters of its manifest are replaced stays `isolated`. A warm spare stays unready until a cell claims it. | Not repeated. |
 | A cell that missed a `remove-spare` promotes that host. The command warns once, and `cluster status` shows nothing. | Not repeated. |
-| Through a gateway, 1,000 checks under three folders of 256 groups took 13 s, or partly timed out at 20 s, against 5 to 6 s in 0.3.0. | Open. The direct route equals 0.3.0. |
+| Through a gateway, 1,000 checks under three folders of 256 groups took 13 s, or partly timed out at 20 s, against 5 to 6 s in 0.3.0. | Since improved to 1.3 times the direct route, which equals 0.3.0. |
 
 Not checked: nodes and gateways that lie (R9), hung or slow disks, wrong clocks, exhausted tokens, archives and S3, `seeds`, alerts,
 fault runs with more than three cells, and capacity. The checker accepts any denial that overlaps two or more writes, and verifies no proof itself.
@@ -152,7 +152,7 @@ Two recoveries from only a spare lost acknowledged writes, all after the positio
 | --- | --- |
 | `revoke-all --require-role` revoked its actor's own path and then failed. It left 1,501 of 2,501 grants, and its repetition was rejected. | Fixed in 4d1aebe9. |
 | A write whose check found an ancestor's grant applied after the revocation of its actor's grant on the document, in 3 of 10 trials. | Fixed in 4d1aebe9; 0 of 41 since. |
-| Since that commit, `revoke-all --require-role` continues after a block of its actor has returned, and revokes later grants: after 0.5 s, or 3 s with a paused agent. | Open. The guide says that it checks the role only at its start. |
+| Since that commit, `revoke-all --require-role` continues after a block of its actor has returned, and revokes later grants: after 0.5 s, or 3 s with a paused agent. | Fixed in `a3f46f8e`. The script then showed no write after the block, in three trials. |
 | A repeated `cluster recover --yes` does not resume an interrupted indexing, and asks to stop the nodes. | The runbook names `cluster upgrade`. The error is unchanged. |
 | The manual omitted that `list-children` skips deleted children. | Documented. |
 
