@@ -1,4 +1,4 @@
-"""Marks the tests of the README's known issues.
+"""Marks the tests of the bugs in docs/known-issues.md.
 
 Such a test asserts the right result with `expect_result`. It fails the run if that result holds,
 so that the mark is removed with the bug, and also if any other step fails.
@@ -8,7 +8,7 @@ import pytest
 
 
 class KnownIssueError(Exception):
-    """The result is wrong in the way that the README describes."""
+    """The result is wrong in the way that docs/known-issues.md describes."""
 
 
 known_issue = pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a known issue")
