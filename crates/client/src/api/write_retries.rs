@@ -7,8 +7,7 @@ use freshledger_wire::schedule::Class;
 use futures_util::future::join_all;
 
 use super::Receipt;
-use super::parents::find_move;
-use super::subgroups::adds_subgroup;
+use super::write_bodies::{adds_subgroup, find_move};
 use super::write_pipeline::{IndexedResult, WritePipeline, build_receipt};
 use crate::Error;
 
