@@ -24,6 +24,7 @@ mod parents;
 mod proofs;
 mod read_call;
 mod reads;
+mod receipt;
 mod relative_expiries;
 mod required_roles;
 mod restore;
@@ -53,12 +54,12 @@ pub use heads::{load_cursor, save_cursor};
 pub use listings::ListingStream;
 pub use pager::{ListedDocument, ListedPrincipal, Page, Pager};
 pub use reads::LeafPage;
+pub use receipt::Receipt;
 pub use restore::Restored;
 pub use revoke_all::{RevocationSummary, is_fence_principal};
 pub use stray_ids::validate_account_id;
 pub use summaries::ObjectSummary;
 pub use target::TargetStatus;
-pub use writes::Receipt;
 
 /// Returns the results of a batch in which every item has finished.
 fn unwrap_results<T>(results: Vec<Option<T>>) -> Vec<T> {

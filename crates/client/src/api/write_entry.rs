@@ -1,7 +1,6 @@
 //! Starts a call's writes: applies the client's defaults, validates them, and finishes their results.
 
 use freshledger_verifier::{PendingWrite, WriteRequest};
-use freshledger_wire::RequiredRole;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 

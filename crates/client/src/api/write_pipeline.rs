@@ -2,17 +2,16 @@
 
 use std::time::SystemTime;
 
-use freshledger_protocol::{CredentialRole, Outcome, ShardId, WriteBody};
+use freshledger_protocol::{CredentialRole, ShardId};
 use freshledger_verifier::{WriteProof, WriteReceipt, WriteRequest};
 use freshledger_wire::RequiredRole;
 use freshledger_wire::filter_changes::FilterChange;
-use futures_util::FutureExt;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use super::Receipt;
 use super::chain_reads::KnownChains;
 use super::stray_ids::{StrayId, list_stray_ids};
-use super::{Receipt, TargetStatus};
 use crate::call::CallContext;
 use crate::clock_reading::ClockReading;
 use crate::{Client, DeletionPolicy, Error};
@@ -81,15 +80,4 @@ impl<'a> WritePipeline<'a> {
 
 pub(super) fn find_receipt(proof: &ProofResult) -> Option<WriteReceipt> {
     if let Ok(WriteProof::Logged { receipt, .. }) = proof { Some(*receipt) } else { None }
-}
-
-pub(super) fn build_receipt(
-    shard: ShardId,
-    size: u64,
-    receipt: WriteReceipt,
-    body: &WriteBody,
-) -> Receipt {
-    let WriteReceipt { leaf_index, outcome, is_first_write, .. } = receipt;
-    let target = TargetStatus::new(body, outcome, is_first_write);
-    Receipt { shard, leaf_index, size, is_changed: outcome == Outcome::Changed, target }
 }

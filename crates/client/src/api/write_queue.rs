@@ -7,20 +7,18 @@ use std::time::{Duration, Instant};
 use freshledger_protocol::ShardId;
 use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, SHARD_WRITES_MAX};
 use freshledger_verifier::{PendingWrite, WriteDecision, WriteProof};
-use freshledger_wire::RequiredRole;
 use freshledger_wire::schedule::Class;
 use futures_util::future::join_all;
 
 use super::Receipt;
 use super::hierarchy_steps::{HierarchySteps, Preparation};
 use super::move_guard::MoveGuard;
+use super::receipt::build_receipt;
 use super::required_roles::CHUNK_CHECK_COUNT_MAX;
 use super::reverse_index::SharedRecords;
 use super::write_base::Base;
 use super::write_conditions::ConditionResults;
-use super::write_pipeline::{
-    IndexedResult, ProofResult, WritePipeline, build_receipt, find_receipt,
-};
+use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
 use crate::Error;
 use crate::backoff::Backoff;
 use crate::shard_growth::RECENT_BASE_AGE;
