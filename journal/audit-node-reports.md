@@ -26,3 +26,17 @@ The reports are not proven, so a faulty node can cause that finding, which names
 
 Without the archive's `identity`, or while no member that uses it answers, lost newest segments still give exit code 0 with `unverified_leaf_count`. Learners are not asked.
 A backfill that a node of 0.2.0 left unfinished has no marker.
+
+## The resulting rules
+
+An archive is verified in order, with its indexes, up to its first missing segment. `unverified_leaf_count` counts the
+leaves of complete segments from there on. Those that the archive has are compared with the log, but not replayed. An upload begins with the index, so the audit waits for a segment that has
+one, for `--timeout` and at most 30 s.
+
+| A missing segment | Result |
+| --- | --- |
+| was verified by an earlier audit with this `--state`, or by a running member that uses this archive | `dropped`, exit code 4. An outdated copy of the archive gives this too. A moved shard that a node has deleted from its default archive does not. |
+| has an index and a later segment, and was not backfilled | `dropped`, exit code 4 |
+| has an index or a later segment | `missing_segment` in its shard, exit code 3: it is lost, or a node is still backfilling or uploading |
+| has neither, a member uses this archive, and all members of the shard's cell answer | exit code 0, because nodes keep their newest segments |
+| has neither, in any other case, or the archive lacks its `identity` | `is_absence_unconfirmed` in its shard, exit code 3: it is lost, or not yet archived |

@@ -54,3 +54,33 @@ No format or protocol changes. An import that writes a parent or a deletion read
 has both. Moves take up to 17 rounds, each of which reads the log's growth since the import began. A document's status, parent and grants are separate
 writes. If one shard fails, the others finish only their current pass. The ledger has no index of children, so the depth of descendants
 that the file does not list is still unchecked, as for `set-parent`.
+
+## The resulting rules
+
+An import writes trashes, suspensions, blocks and narrower grants and memberships first, then moves and deletions, then the
+other grants and memberships, and last untrashes and resumptions. A folder is moved or deleted after the moves out of it. The
+import skips the parent and the new grants of a document that the file deletes, and never revives one whose ancestor is deleted.
+A stopped cell matters only if the file needs it. The import then begins no further step, and exits with 3.
+A title such as `Export,,` above a table of documents needs the cell of the document `Export`. The error names its line, which you can remove.
+
+An import is not atomic, but at no point does it give access that neither the earlier state nor the file gives. A row
+that it [skips](../docs/guide/import.md#repeating-an-import) for another writer's value counts with that value.
+An import can give less than both until it is complete. If moves
+with `--since` wait for each other, as when a folder and its parent swap, it first moves a document directly below its
+trashed or deleted ancestor, or into `import-placeholder-…`. These are empty folders that keep the document's depth,
+so that a descendant with over 100 ancestors stays denied. They remain for later imports; do not share, move or delete them.
+Repeat an interrupted import with the same `--since` to finish that move.
+
+The file *keeps* a document if it gives it a parent or a status, and deletes neither it nor an ancestor that the file's
+own rows give it. No import deletes such a document, even if it is interrupted, unless another writer deletes its new folder while the moves into that are being written,
+as can happen to `set-parent`. The import rejects the deletion of a folder that
+still holds one, and a move of one below a deleted folder. To move documents out of a folder and delete it, use
+`--since`. A document that the file does not list is deleted with its folder.
+
+A document whose move or deletion is rejected stays where it is, and must not gain access there. The same holds if its move is
+skipped after `revoke-all`, or because an earlier import has set its parent. So the import rejects
+the untrashes of that document, its ancestors and its descendants. It *withholds* their new or wider grants, and all new or
+longer memberships and resumptions. If a move of one of them could give access too, as any move to a shorter chain can, or a concurrent writer makes a move invalid,
+it withholds everything after the narrowings. Correct the `rejected_lines` or the skipped moves, and repeat the command.
+It also withholds everything after the narrowings if no order of the moves is safe for a document in a cycle or an overlong
+chain, or below a block. Move that document first, with `set-parent` or with a file of one move.
