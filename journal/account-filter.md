@@ -7,7 +7,7 @@ A check read the account from its own shard, which is in another cell two times 
 cost 1,490 response bytes, against required figures of 1.25 and 1,200. [The roofline](response-bytes.md) of that layout was 1,250 bytes.
 
 ## Decision
-Every shard holds a filter of the accounts that may be deleted. [The protocol](../docs/internals/protocol.md#account-filter) has the rules and the safety argument.
+Every shard holds a filter of the accounts that may be deleted. [The formats](../docs/reference/formats.md#account-filter) have the rules, and [`filter_changes.rs`](../crates/wire/src/filter_changes.rs) the safety argument.
 
 ## The layout
 [A model](../experiments/account_filter_layouts.py) counts only the filter's bytes, through a connection's cache of 1,024 slots. A check is the mean

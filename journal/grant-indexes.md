@@ -108,7 +108,7 @@ The table assumes three different shards; records that share a shard may need fe
 | the same, but a restore gets that head in the first step | 2 | 3 |
 | the same with an older head, or none | 3 | 4 |
 
-Once a client has found the [account filter](../docs/internals/protocol.md#account-filter) complete, it proves the account at the document's head. An allow without
+Once a client has found the [account filter](../docs/reference/formats.md#account-filter) complete, it proves the account at the document's head. An allow without
 groups then takes one step on one shard, however new the grant. A marked account that has or may have a role is read from its
 own shard in the next step. That concerns the accounts that were ever deleted or suspended, and of the others one in 1,700 with 10,000 deletions, or one in 84 with 200,000.
 

@@ -62,3 +62,17 @@ is outdated, and would otherwise enroll a removed learner again. It can go with 
 | `copy --link-mbit 1500`, 4 million records, while it withheld 713 | 52% of the link, by the bytes that the filter caught, which were three quarters |
 
 The copy is bound by the CPU, at about 50 MiB for each CPU second, so half of that disk needs 20 busy cores. In a profile of 1.5 million records, zeroing new pages took 22%, the SHA-256 of the proofs 20%, and the tree's own hashes 4%.
+
+## The resulting policy
+
+| Reason | Condition |
+| --- | --- |
+| `silent` | No answer for 8 s, counted while the observer reaches a majority. After an announced shutdown, 5 minutes, unless a second member is down. |
+| `hung_disk` | A sync or a read has been outstanding for 8 s. |
+| `crash_loop` | Five restarts without an announced shutdown, each within 60 s of the last. |
+| `slow` | The member has been [slow](../docs/reference/metrics.md) for 60 s. The spare has been ready for 8 s, has at most half its delay or 10 ms, and keeps the spread. Two spares must remain unless the member's host becomes one. A successor that is slow too stays for an hour. |
+| `spread` | A zone has three members, and a spare in a zone with at most one has been ready for 60 s. That doubles with each retirement of its host within a day. The leader decides this alone. |
+
+The successor comes from the zone with the fewest members. A member whose disk counts as bad delays the next replacement
+for up to 30 s, and is then retired first. A cell has eight tokens, and regains one every 10 minutes. `slow` and `spread`
+need five active members, and leave four tokens. A cell without a ready spare claims an empty one, which first copies the data.

@@ -62,3 +62,20 @@ We did not try the two changes separately.
 - **Clients do not move to a less loaded node.** Responses do not state the members' load.
 - **An instant herd wastes work.** Follow-ups arrive after their 250 ms of retention and are refused, so a restore takes 6.9 certified requests in place of 3.9.
   It took 7.7 and 9.0 s, against 5.3 s on other VMs before follow-ups existed.
+
+## The design with whole restores and gateways
+
+A node's *admission limit* bounds the work in progress, and shrinks when its network or CPUs queue. Restores are
+guaranteed 12 parts in 32, or a whole limit while a herd waits, other reads 7, narrowings 6, other writes 6, and bulk work such as imports 1. Each response
+grants the client *credit* for further requests, so a lasting overload waits in the clients and times out there.
+Proofs for bulk reads have the lowest CPU priority. While its network or CPUs queue, a voter batches its frames, rounds and appends, at
+intervals of up to 4 ms, or 24 ms on a host with many cells.
+
+A restore is useful only whole, so a node admits it once, and lets it finish before new ones begin. A new client waits with its
+`ClientHello`, which costs the node no cryptography, and sends requests only when all cells have admitted it. After a refusal it asks those that had no queue. Each call has a random *rank*. The longer the queue, the more
+that rank decides, so all cells choose the same calls. A call is refused when a fifth of its timeout, or 1.5 s, is left. A node sends waiting
+clients to a peer whose queue is far shorter.
+
+A long-lived client keeps a spare connection in another zone, whose node reports when the first is silent for 100 ms or
+far slower than its peers. The client then moves without a handshake. It also moves a late request by itself, which is a
+*hedge*, at most about once in 100 answers. No peer watches a gateway, so its client pings it after 100 ms of silence.

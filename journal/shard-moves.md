@@ -79,3 +79,44 @@ finishes a move, because a move does not end while the cells disagree about the 
 - The observer exempts an expiry from R7 if any five hosts' median could have lost time, so with several cells only the
   script tests the comparison with the source's clocks.
 - The simulator has learners only in the first cell.
+
+## Safety arguments
+
+Before the root key signs a phase's manifest, every cell commits a hold with that manifest, which stops its replacements.
+Cell 0 is last, and its hold names the previous manifest, so two cluster directories cannot sign different ones. The last
+phase releases the holds.
+
+### Why the source never certifies the shard again
+
+As in a [replacement](../docs/internals/replication.md#membership), three source members have applied the seal, and recover it even from
+an old disk. A member gives its statement only after log recovery, because until then a paused earlier process of that node could
+still sign. It gives none for a [fenced](../docs/internals/replication.md#fencing) shard, which therefore never resumes. The new cell accepts the source's certified heads as evidence of a rollback.
+
+If either cell loses three disks, a [recovery](../docs/guide/runbook.md#recover-a-cell) cancels the copy, or completes the handover with root-signed activations and new keys for both cells.
+
+### Why the copy is the source's log
+
+Each new member copies from one source member, which may have [diverged](../docs/guide/runbook.md#diverged-replicas). So:
+
+- A member sends no entries before log recovery, and none once three others have contradicted it.
+- Each source member reports its log roots. A new member is `recovering`, and refuses the handover, unless three equal its own.
+- Each statement names the log root after the seal, and the new leader takes only those with its own root.
+- Until its activation, a new member ignores Raft's messages while one root differs from its own and fewer than three are equal.
+
+### Why a new cell never starts twice
+
+A new member's formatted `data/` can be copied to its host again, with the manifest of phase 1. So that disk counts as
+damaged until three members of each source, after their own log recovery, have answered a ping of this start with the
+version of that manifest. The new cell casts no vote before a seal, and a seal needs three source members with a later
+manifest. `cluster add-cell` signs phase 2 only after all five new members have recovered.
+
+The `data/` of `init` and `restore` has no source. Each member instead writes `node-ID.started` beside its manifest, and in its host directory, when it
+has first completed log recovery. Beside that file, an unused data directory counts as damaged.
+
+### Clocks
+
+A write may carry an expiry that its client derived from the source's time. Until the move is complete, a new leader
+therefore honors expiries only while its timestamps are within 125 ms of the median clock of each source, as well as of
+its own cell. Three members of each must [confirm](../docs/reference/write-rules.md#expiry) that. A new member refuses
+phases 2 and 3 while those medians provably differ by more than 125 ms. For
+[R7](../docs/internals/protocol.md#promises), the command delays phase 3 by 8.7 s, until all such expiries have passed.

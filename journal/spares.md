@@ -65,3 +65,19 @@ The assertion stays, and the two scenarios run alone in CI.
 - The first run of that comparison showed no difference. The benchmark had fetched the current chain while it prepared its clients, so they must now be prepared before the replacements.
 - A record was truncated before its sync, which the simulator's WAL rejected. A spare now truncates only below a synced probe.
 - `exec` released the node's lock for some milliseconds, so `cluster down` missed a spare that had just been claimed. The lock now outlasts it.
+
+## A host's states
+
+A spare is a learner that runs under the id of its next identity, and takes data only from members. Each change of its host's
+state is one durable step, from which a start continues.
+
+| State | Meaning | It ends when |
+| --- | --- | --- |
+| `empty` | It follows no cell. | It has stored a member's claim in the file `claim`. |
+| `copying` | It copies eight shards at a time from all members. | Its log roots match, it lags by under 1 s, and its disk syncs. |
+| `ready` | It serves clients, and can be promoted. | A link admits it, and it has checkpointed its shards. |
+| `voter` | It keeps its process, connections and cache. | A link retires it. |
+| `retired` | It still votes in unfinished epochs. | It has deleted its keys. It then drops its WAL, and is `copying`, or exits if it has no identity left. |
+
+After a claim or a retirement, the process executes itself again. A node that is not active or reaches no majority asks its cell's other hosts for
+links every 2 s.
