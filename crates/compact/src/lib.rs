@@ -3,7 +3,20 @@
 //!
 //! It is lossless: [`ResponseDecoder`] returns exactly the frame that a prover gave to
 //! [`ResponseEncoder`], even if that proves a fork. The verifier sees only the decoded frame, so no
-//! safety rule depends on this crate. `docs/reference/wire-protocol.md` defines the bytes.
+//! safety rule depends on this crate. `docs/reference/wire-protocol.md` defines the bytes of a
+//! certified response, and the notation of these further forms:
+//!
+//! - A request's `Declaration` names the frontiers that the client holds at its `known_size`, each by
+//!   the first 8 bytes of `H(00 || hashes)`. A node omits only data whose checksum equals its own, so
+//!   a fork still arrives whole. The declared frontier at `linked_size` is the dictionary of a
+//!   `HeadProof`. The head `4 Declared { epoch: Var, linked_size: Var, added_size: Var, state_root: Hash,
+//!   extension: Hash.. }` extends it, and sets the connection's frontier.
+//! - A `StateProofs` that holds a parent is `{ id: u64, tag: u8 = 253, credit: Var, proofs: List<{ shard: u8,
+//!   state_proof: Segments }> }`.
+//! - A `CallPart` is `{ id: u64, tag: u8 = 252, credit: Var, round, refused, decided: List<Var>, heads, proofs }`,
+//!   and then each proof's reads. Each of `heads` is a `CompactFrame` from its `nonce_root` on. A read's
+//!   digests are references to the call's checks, or to the ids in those proofs.
+//! - A `DependentProofs` has the tag 251, and only those proofs and reads.
 
 #![forbid(unsafe_code)]
 

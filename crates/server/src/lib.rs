@@ -29,7 +29,6 @@ mod node_scrub;
 mod peers;
 mod process;
 mod promotion;
-mod service_ticker;
 mod shard_moves;
 mod shards;
 mod wal_writer;

@@ -10,7 +10,6 @@ mod hints;
 mod instants;
 mod item;
 mod listing;
-mod progress;
 mod results;
 mod round;
 
@@ -129,7 +128,7 @@ impl Checks {
         (call, class): (CallId, Class),
         page: &[u8],
     ) {
-        match Item::for_listing(call, page, context.get_shard_count()) {
+        match listing::build_item(call, page, context.get_shard_count()) {
             Ok(item) => self.lanes[class].queue.push_back(item),
             Err(refusal) => context.downstream.refuse_call(call, refusal),
         }
