@@ -1,13 +1,10 @@
 """Known issues of a node's storage."""
 
 import shutil
-import time
 
-from cluster_operator import FIRST_CELL, start_operator
+from cluster_operator import start_operator
 from known_issue import expect_result, known_issue
-from local_agent import build_grant, build_write
 from local_cluster import wait_until
-from test_agent_long_reads import apply_writes
 from test_archive_locations import begin_archive, restart_with_archive, restore_with_archive
 
 
@@ -40,23 +37,3 @@ def test_restored_nodes_do_not_use_an_archive_that_was_unreachable_when_it_moved
         restart_with_archive(operator, new_archive)
         unmounted_archive.rename(old_archive)
         expect_result(restore_with_archive(operator, old_archive), right=False, known=True)
-
-
-@known_issue
-def test_large_writes_stay_within_the_limit_of_local_leaves():
-    grants = [build_grant(f"user:{index:0250}") for index in range(1_000)]
-    with start_operator(shard_count=1) as operator:
-        operator.stop_nodes(FIRST_CELL)
-        with operator.get_node_path(1, "node.toml").open("a") as config:
-            config.write("\n[storage]\nlocal_leaves_mib = 4\ncheckpoint_interval_seconds = 1\n")
-        operator.run_command("cluster", "up")
-        apply_writes(operator.cluster.config_path, [build_write("plan", *grants)] * 50)
-
-        def is_within_limit():
-            paths = operator.get_node_path(1, "data/shards").rglob("*.leaves")
-            return sum(path.stat().st_blocks * 512 for path in paths) <= 8 << 20
-
-        wait_until(lambda: not is_within_limit())
-        deadline = time.monotonic() + 10
-        wait_until(lambda: is_within_limit() or time.monotonic() > deadline)
-        expect_result(is_within_limit(), right=True, known=False)

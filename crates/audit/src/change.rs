@@ -62,6 +62,7 @@ impl Serialize for Change {
                 map.serialize_entry("kind", "membership")?;
                 map.serialize_entry("description", &command.to_string())?;
             }
+            LeafContent::Padding => map.serialize_entry("kind", "padding")?,
             LeafContent::Epoch(_) => map.serialize_entry("kind", "epoch")?,
             LeafContent::Activation(epoch, _) => {
                 map.serialize_entry("kind", "activation")?;

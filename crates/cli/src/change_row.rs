@@ -26,6 +26,7 @@ pub(crate) fn format_change_row(Change { index, leaf, .. }: &Change) -> String {
             write!(row, "{credential}\t{outcome}\t{body}{}", actor.unwrap_or_default())
         }
         LeafContent::Membership(command) => write!(row, "none\tchanged\tmembership\t{command}"),
+        LeafContent::Padding => write!(row, "none\tunchanged\tpadding\tnone"),
         LeafContent::Epoch(_) => write!(row, "none\tchanged\tmembership\tbegin an epoch"),
         LeafContent::Activation(epoch, _) => {
             write!(row, "none\tchanged\tmembership\tactivate epoch {epoch}")

@@ -8,7 +8,7 @@ use crate::{
     Removal, ShardId, Signable, Signature, Signed, SignedManifest, Transition, Write,
 };
 
-/// An input of a shard's state machine. It adds at most one leaf.
+/// An input of a shard's state machine. It adds at most one leaf, apart from padding.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Command {
     /// A client's write, with the credential that the coordinator authenticated.
@@ -86,9 +86,7 @@ impl Leaf {
     pub fn previous_leaf_index(&self) -> Option<u64> {
         match self.content {
             LeafContent::Write { previous_leaf_index, .. } => previous_leaf_index,
-            LeafContent::Epoch(_) | LeafContent::Activation(..) | LeafContent::Membership(_) => {
-                None
-            }
+            _ => None,
         }
     }
 }
@@ -113,6 +111,9 @@ pub enum LeafContent {
     Activation(Epoch, Vec<(NodeId, Signature)>),
     /// See [`Command::Membership`].
     Membership(Box<MembershipCommand>),
+    /// Has no effect. From format version 5 on, several follow each write while a shard's writes are
+    /// large, so that a count of leaves bounds their bytes.
+    Padding,
 }
 
 /// The result of a write that reached the log.

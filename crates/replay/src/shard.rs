@@ -190,12 +190,15 @@ impl ShardReplay<'_> {
         let Some(original_key) = self.context.options.original_root_key else {
             return self.machine.replay_leaves(leaves);
         };
-        let is_write = |bytes: &[u8]| {
-            matches!(decode(bytes), Ok(Leaf { content: LeafContent::Write { .. }, .. }))
+        let is_unsigned = |bytes: &[u8]| {
+            matches!(
+                decode(bytes),
+                Ok(Leaf { content: LeafContent::Write { .. } | LeafContent::Padding, .. })
+            )
         };
         // Any other leaf is replayed alone, so a wrong key leaves the machine unchanged.
         for run in
-            leaves.chunk_by(|left, right| is_write(left.as_ref()) && is_write(right.as_ref()))
+            leaves.chunk_by(|left, right| is_unsigned(left.as_ref()) && is_unsigned(right.as_ref()))
         {
             let mut result = self.machine.replay_leaves(run);
             if matches!(result, Err(ReplayError::NotApplicable { .. })) && run.len() == 1 {

@@ -699,7 +699,12 @@ class Membership:
 
 
 @dataclass
+class Padding:
+    pass
+
+
+@dataclass
 class Leaf:
     format_version: U8
     timestamp_ms: U64
-    content: WriteContent | SignedManifest | Activation | Membership
+    content: WriteContent | SignedManifest | Activation | Membership | Padding

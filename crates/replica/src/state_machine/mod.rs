@@ -10,6 +10,7 @@ mod grant_index;
 mod hierarchy;
 mod membership;
 mod narrowing;
+mod padding;
 mod plan;
 mod prefetch;
 mod principal_index;
@@ -31,7 +32,7 @@ use freshledger_merkle::log::{self, Frontier, LeafBatch, LogAppender};
 use freshledger_merkle::state::{Editor, Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    Command, CredentialId, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId,
+    Command, CredentialId, Epoch, FormatVersion, Head, Leaf, LeafContent, PublicKey, ShardId,
 };
 use freshledger_wire::{AppliedResets, Roster};
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
@@ -65,6 +66,7 @@ pub struct StateMachine {
     index_changes: IndexChanges,
     /// Whether a write's page was not resident since the last [`Self::read_ahead_pages`].
     has_missed_page: bool,
+    is_padding_enabled: bool,
 }
 
 /// The changes since the last version. The state tree is hashed once, when the batch ends.
@@ -119,6 +121,7 @@ impl StateMachine {
             window: Window::new(config.window, 0),
             index_changes: IndexChanges::default(),
             has_missed_page: false,
+            is_padding_enabled: true,
             config,
         }
     }
@@ -157,6 +160,12 @@ impl StateMachine {
         self.window.get_key_count()
     }
 
+    /// Makes each command add at most one leaf, for a log that is built without Raft. A replica must
+    /// not call it, because its log would differ from the others.
+    pub fn disable_padding(&mut self) {
+        self.is_padding_enabled = false;
+    }
+
     /// Applies the next committed entry, and passes each new leaf's encoding and hash to
     /// `append_leaf`. A malformed or invalid command adds no leaf and has no result.
     ///
@@ -185,7 +194,15 @@ impl StateMachine {
                 decoded.extend(decode_commands(chunk));
                 self.prefetch_commands(&batch, &decoded);
                 for command in decoded.drain(..) {
-                    self.execute_command(&mut batch, command, timestamp_ms)?;
+                    let is_write = matches!(command.command, Command::Write(..));
+                    if self.execute_command(&mut batch, command, timestamp_ms)?
+                        && is_write
+                        && self.is_padding_enabled
+                    {
+                        for _ in 0..self.window.count_due_padding() {
+                            self.append_padding(timestamp_ms);
+                        }
+                    }
                 }
             }
         }
@@ -248,12 +265,22 @@ impl StateMachine {
         if batch.format_version > self.window.get_format_version() {
             batch.retire_filter()?;
         }
-        let leaf = Leaf { format_version: batch.format_version, timestamp_ms, content };
-        self.window.record_leaf(self.log.size(), &leaf);
-        self.log.push_leaf(|output| leaf.serialize(output).expect("writing to a Vec cannot fail"));
-        self.window.record_leaf_bytes(self.log.get_last_leaf().map_or(0, <[u8]>::len));
-        self.window.advance_size(self.log.size());
+        self.append_leaf(&Leaf { format_version: batch.format_version, timestamp_ms, content });
         Ok(true)
+    }
+
+    fn append_padding(&mut self, timestamp_ms: u64) {
+        let format_version = self.window.get_format_version();
+        self.append_leaf(&Leaf { format_version, timestamp_ms, content: LeafContent::Padding });
+    }
+
+    #[inline]
+    fn append_leaf(&mut self, leaf: &Leaf) {
+        let index = self.log.size();
+        self.window.record_leaf(index, leaf);
+        self.log.push_leaf(|output| leaf.serialize(output).expect("writing to a Vec cannot fail"));
+        self.window.record_leaf_bytes(index, self.log.get_last_leaf().map_or(0, <[u8]>::len));
+        self.window.advance_size(index + 1);
     }
 
     fn finish_batch(

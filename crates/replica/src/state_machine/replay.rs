@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use freshledger_merkle::state::PageError;
-use freshledger_protocol::{Command, Leaf, LeafContent, Outcome, PublicKey, Rejection, decode};
+use freshledger_protocol::{
+    Command, FormatVersion, Leaf, LeafContent, Outcome, PublicKey, Rejection, decode,
+};
 
-use super::StateMachine;
+use super::{Batch, StateMachine};
 use crate::RaftPosition;
 
 /// Why a replay stopped.
@@ -42,21 +44,7 @@ impl StateMachine {
         for bytes in leaves.iter().map(AsRef::as_ref) {
             let index = self.log.size();
             let leaf: Leaf = decode(bytes).map_err(|_| ReplayError::Malformed { index })?;
-            batch.raise_format_version(leaf.format_version);
-            // No leaf records `Command::IgnoreSendTimes`, whose only effect is this outcome.
-            batch.ignores_send_times = matches!(
-                leaf.content,
-                LeafContent::Write { outcome: Outcome::Rejected(Rejection::StaleBase), .. }
-            );
-            let command = match leaf.content {
-                LeafContent::Write { credential, write, .. } => Command::Write(credential, write),
-                LeafContent::Membership(command) => Command::Membership(command),
-                LeafContent::Epoch(manifest) => Command::Epoch(manifest),
-                LeafContent::Activation(epoch, signatures) => {
-                    Command::Activation(epoch, signatures)
-                }
-            };
-            if !self.execute_command(&mut batch, command.into(), leaf.timestamp_ms)? {
+            if !self.execute_leaf(&mut batch, leaf)? {
                 return Err(ReplayError::NotApplicable { index });
             }
             if self.log.get_last_leaf() != Some(bytes) {
@@ -66,6 +54,29 @@ impl StateMachine {
         self.finish_batch(batch, self.version.position)?;
         self.pack_state();
         Ok(())
+    }
+
+    /// Returns whether the command of `leaf` adds a leaf.
+    fn execute_leaf(&mut self, batch: &mut Batch, leaf: Leaf) -> Result<bool, PageError> {
+        batch.raise_format_version(leaf.format_version);
+        // No leaf records `Command::IgnoreSendTimes`, whose only effect is this outcome.
+        batch.ignores_send_times = matches!(
+            leaf.content,
+            LeafContent::Write { outcome: Outcome::Rejected(Rejection::StaleBase), .. }
+        );
+        let command = match leaf.content {
+            LeafContent::Write { credential, write, .. } => Command::Write(credential, write),
+            LeafContent::Membership(command) => Command::Membership(command),
+            LeafContent::Epoch(manifest) => Command::Epoch(manifest),
+            LeafContent::Activation(epoch, signatures) => Command::Activation(epoch, signatures),
+            // Any number is valid, because a backup may end within a write's padding.
+            LeafContent::Padding if self.window.get_format_version() >= FormatVersion::V5 => {
+                self.append_padding(leaf.timestamp_ms);
+                return Ok(true);
+            }
+            LeafContent::Padding => return Ok(false),
+        };
+        self.execute_command(batch, command.into(), leaf.timestamp_ms)
     }
 
     /// Verifies later commands under `root_key`, so that one cluster can replay the log of another.

@@ -99,7 +99,7 @@ impl StateMachine {
                     let positions = assignments.list_positions(leaf.format_version);
                     window.record_write(index, write.request_id, outcome, &object, positions);
                 }
-                window.record_leaf_bytes(bytes.len());
+                window.record_leaf_bytes(index, bytes.len());
                 frontier.append(log::hash_leaf(&bytes));
             }
         }
@@ -119,6 +119,7 @@ impl StateMachine {
             window,
             index_changes: Default::default(),
             has_missed_page: true,
+            is_padding_enabled: true,
         })
     }
 }

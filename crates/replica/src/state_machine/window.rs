@@ -1,10 +1,11 @@
-//! The duplicate window: the request ids, written keys, timestamps and format version of the last `window` leaves.
+//! The duplicate window: the request ids, written keys, timestamps, lengths and format version of the last `window` leaves.
 //!
 //! Every answer is a function of those leaves alone, so a stored window is only a shortcut.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{EntryPosition, FormatVersion, Leaf, ObjectKey, Outcome, RequestId};
 
+use super::padding::LargeLeaves;
 use super::plan::{NARROWING_POSITION, WriteKeys};
 use super::recent_keys::RecentKeys;
 use super::timeline::Timeline;
@@ -39,6 +40,8 @@ pub(super) struct Window {
     /// The index after the last leaf of version 1.
     version_1_size: u64,
     timeline: Timeline,
+    /// Must be the last stored field.
+    large_leaves: LargeLeaves,
     #[borsh(skip)]
     work: Work,
 }
@@ -64,6 +67,7 @@ impl Window {
             format_version: FormatVersion::default(),
             version_1_size: 0,
             timeline: Timeline::default(),
+            large_leaves: LargeLeaves::default(),
             work: Work::default(),
         }
     }
@@ -77,7 +81,14 @@ impl Window {
         self.work.key_count
     }
 
-    pub(super) fn record_leaf_bytes(&mut self, byte_count: usize) {
+    /// Returns the number of padding leaves that must follow the newest leaf, if it is a write.
+    pub(super) fn count_due_padding(&self) -> u64 {
+        self.large_leaves.count_due_padding(self.size)
+    }
+
+    /// Remembers the length of the leaf that [`Self::record_leaf`] was last given.
+    pub(super) fn record_leaf_bytes(&mut self, leaf_index: u64, byte_count: usize) {
+        self.large_leaves.record_leaf(leaf_index, self.format_version, byte_count as u64);
         let Work { recent_leaf_count, recent_cost_bytes, .. } = &mut self.work;
         *recent_leaf_count += 1;
         *recent_cost_bytes += byte_count as u64;
@@ -153,6 +164,7 @@ impl Window {
         self.requests.remove_below(start_index, size);
         self.keys.remove_below(start_index, size);
         self.timeline.remove_below(start_index);
+        self.large_leaves.remove_below(start_index);
     }
 
     /// Remembers the write in the newest leaf.

@@ -4,6 +4,7 @@ mod expiry;
 mod grant_index;
 mod hierarchy;
 mod model;
+mod padding;
 mod principal_index;
 mod records;
 mod recovery;

@@ -82,7 +82,9 @@ impl ShardBuilder {
     }
 
     pub(super) fn new(shard: Shard) -> Self {
-        let machine = shard.take_machine().expect("an opened shard has a state machine");
+        let mut machine = shard.take_machine().expect("an opened shard has a state machine");
+        // Callers predict the index of each command's leaf.
+        machine.disable_padding();
         shard.store.lock().state.defer_page_syncs();
         Self { shard, machine }
     }

@@ -133,9 +133,10 @@ impl ShardHistory {
                     self.check_outcome(write, outcome, leaf.timestamp_ms, window, conflict_start)?;
                 Some(LoggedWrite { write: write.clone(), outcome, effect })
             }
-            LeafContent::Epoch(_) | LeafContent::Activation(..) | LeafContent::Membership(_) => {
-                None
-            }
+            LeafContent::Epoch(_)
+            | LeafContent::Activation(..)
+            | LeafContent::Membership(_)
+            | LeafContent::Padding => None,
         };
         self.leaves.push(TrueLeaf {
             logged,
