@@ -103,8 +103,9 @@ class Deployment:
         return [node for node in self.list_nodes() if node.host not in self.lost_servers]
 
     def list_archiving_nodes(self) -> list[Node]:
+        """A spare shares the archive of one of these."""
         nodes = self.list_live_nodes() if self.has_s3_archive else []
-        return [node for node in nodes if node.role != "gateway"]
+        return [node for node in nodes if node.role == "voter"]
 
     def get_archive_host(self, node: Node) -> str:
         return self.load_machines[-node.id % len(self.load_machines)]
@@ -123,6 +124,14 @@ class Deployment:
         topology.write_text("".join(entries) + settings)
         options = [f"--dir={directory}/cluster", f"--shards={SHARD_COUNT}"]
         subprocess.run([program, "cluster", "init", *options, "--topology", topology], check=True)
+        for node in self.list_archiving_nodes():
+            endpoint = f"{self.get_archive_host(node)}:{node.archive_port}"
+            with (directory / f"cluster/nodes/{node.id}/node.toml").open("a") as config:
+                config.write(
+                    '\n[storage.archive.s3]\nurl = "s3://ledger/archive"\n'
+                    f'options = {{ endpoint = "http://{endpoint}", allow_http = "true", '
+                    'access_key_id = "benchmark", secret_access_key = "benchmark" }\n'
+                )
 
     def enroll_hosts(self, directory: Path, program: Path) -> dict[int, int]:
         """Adds the spares and gateways to the running cluster, and returns their ids in it."""
@@ -249,16 +258,7 @@ class Server:
         self.probe = Daemon(work_directory / f"probe-{node.id}")
 
     def install_files(self, node_directory: Path) -> None:
-        directory = self.process.directory
-        shutil.copytree(node_directory, directory)
-        if self.node in self.deployment.list_archiving_nodes():
-            endpoint = f"{self.deployment.get_archive_host(self.node)}:{self.node.archive_port}"
-            with (directory / "node.toml").open("a") as config:
-                config.write(
-                    '\n[storage.archive.s3]\nurl = "s3://ledger/archive"\n'
-                    f'options = {{ endpoint = "http://{endpoint}", allow_http = "true", '
-                    'access_key_id = "benchmark", secret_access_key = "benchmark" }\n'
-                )
+        shutil.copytree(node_directory, self.process.directory)
 
     def build_records(self, programs: Path, log_directory: Path | None) -> None:
         """The node must never have run."""
@@ -292,6 +292,16 @@ class Server:
         hosts = [node.host for node in self.deployment.list_nodes()]
         options = ["--no-threads"] if hosts.count(self.node.host) > 1 else []
         self.probe.start(programs / "freshledger-bench", "probe", listen, *peers, *options)
+
+    def vouch_for_disk(self, programs: Path) -> None:
+        """The disk must be new, so that it is current."""
+        command = [
+            f"{programs}/freshledger",
+            "vouch",
+            f"--config={self.process.directory}/node.toml",
+            f"--confirm=node-{self.node.id}-pid-{self.process.find_pid()}-disk-is-current",
+        ]
+        wait_until(lambda: subprocess.call(command) == 0, " ".join(command), START_TIMEOUT_SECONDS)
 
     def stop_processes(self, signal_number: int = signal.SIGKILL) -> None:
         self.probe.stop()

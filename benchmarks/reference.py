@@ -68,6 +68,7 @@ SCENARIOS = {
 }
 STEPS_HELP = f"""install: start the S3 servers and all nodes, after which you cut off zone a;
 build: like install, but each voter first builds the records, several times faster than `load`;
+build-live: like build, with zone a cut off already, so its servers need no room for the records;
 load: write the records; use=DIRECTORY: take other programs; follow it with restart;
 restart: restart the live nodes, and wait until their caches are warm; stop: end all processes;
 a scenario: {", ".join(SCENARIOS)}. `cold` restarts the nodes too;
@@ -116,6 +117,8 @@ class Host:
             self.stop_processes()
         elif self.name in self.deployment.lost_servers:
             return
+        elif step == "build-live":
+            self.install_processes(is_built=True, is_vouched=True)
         elif step == "load":
             if not self.servers:
                 self.load_records()
@@ -130,7 +133,7 @@ class Host:
         else:
             self.run_scenario(parse_scenario(step))
 
-    def install_processes(self, is_built: bool) -> None:
+    def install_processes(self, is_built: bool, is_vouched: bool = False) -> None:
         for node, daemon in self.archives.items():
             program, listen_ip = self.options.s3_program, self.deployment.listen_ip
             start_archive(daemon, node, program, listen_ip, self.options.log_directory)
@@ -143,7 +146,7 @@ class Host:
             for server in voters:
                 server.build_records(self.programs, self.options.log_directory)
             self.wait_for_hosts("built", LOAD_TIMEOUT_SECONDS)
-        self.start_nodes(voters)
+        self.start_nodes(voters, is_vouched)
         if self.name in self.deployment.lost_servers:
             return
         self.install_added_hosts([server for server in self.servers if server not in voters])
@@ -174,11 +177,13 @@ class Host:
         self.run_name += "-added"
         self.start_nodes(servers)
 
-    def start_nodes(self, servers: list[Server]) -> float:
-        """Returns when the last node became ready."""
+    def start_nodes(self, servers: list[Server], is_vouched: bool = False) -> float:
+        """Returns when the last node became ready. A first start with a zone down needs vouchers."""
         self.wait_for_hosts("stopped")
         for server in servers:
             server.start_processes(self.programs)
+        for server in servers if is_vouched else []:
+            server.vouch_for_disk(self.programs)
         for server in servers:
             server.wait_until_ready()
         return self.wait_for_hosts("ready")
@@ -283,7 +288,8 @@ def parse_scenario(step: str) -> Scenario:
 
 
 def parse_step(text: str) -> str:
-    if text not in ["install", "build", "load", "restart", "stop"] and not text.startswith("use="):
+    setup_steps = ["install", "build", "build-live", "load", "restart", "stop"]
+    if text not in setup_steps and not text.startswith("use="):
         parse_scenario(text)
     return text
 
