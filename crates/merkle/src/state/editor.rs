@@ -11,6 +11,7 @@ use super::pool::{Edge, NodeId, Pool, PoolBranch, PoolNode};
 use super::prefetch::{find_pool_pages, prefetch_for_edit};
 use super::prefix::{KEY_BITS, compare_keys, count_common_bits, get_bit};
 use super::read::{RangeScan, read_pool_value};
+use super::root::Root;
 use super::{
     DirtyBytes, KEY_MIN, Key, PageAccess, PageError, PageFormat, PageSummary, StateTree,
     VALUE_BYTES_MAX,
@@ -49,7 +50,14 @@ impl Editor {
         let mut path = Vec::with_capacity(64);
         path.push(ROOT_SLOT);
         Self {
-            pool: Pool::begin_version(tree.root_node.as_ref(), tree.root_hash, tree.pool_lengths),
+            pool: match &tree.root_node {
+                Some(Root::Pool(pool)) => pool.begin_next_version(),
+                _ => Pool::begin_first_version(
+                    tree.find_packed_root(),
+                    tree.root_hash,
+                    tree.pool_lengths,
+                ),
+            },
             path,
             path_key: KEY_MIN,
             record_count: tree.record_count,
@@ -214,7 +222,7 @@ impl Editor {
         self.pool.finish_version();
         let Self { pool, record_count, dirty_bytes, .. } = self;
         let (root_hash, pool_lengths) = (pool.get_root_hash(), pool.get_lengths());
-        let root_node = (record_count > 0).then(|| Node::Pool(Arc::new(pool)));
+        let root_node = (record_count > 0).then(|| Root::Pool(Arc::new(pool)));
         StateTree { root_node, root_hash, record_count, dirty_bytes, pool_lengths }
     }
 

@@ -21,6 +21,7 @@ mod prove;
 mod queued_read;
 mod read;
 mod reclaim;
+mod root;
 mod sorted_changes;
 mod tree;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::pool::Pool;
+use super::cache_line::prefetch_line;
 use super::{PageHandle, Prefix};
 use crate::Hash;
 
@@ -10,8 +10,6 @@ use crate::Hash;
 pub(super) enum Node {
     Branch(Arc<Branch>),
     Page(Arc<PageHandle>),
-    /// The root of a tree that is not packed. It is never a child.
-    Pool(Arc<Pool>),
 }
 
 // Field order keeps what a descent reads adjacent; the prefix's bits are rarely read.
@@ -29,13 +27,11 @@ impl Node {
         if let Self::Branch(branch) = self { Some(branch) } else { None }
     }
 
-    /// The node must be packed.
     #[inline]
     pub(super) fn get_prefix(&self) -> &Prefix {
         match self {
             Self::Branch(branch) => &branch.prefix,
             Self::Page(handle) => &handle.summary().prefix,
-            Self::Pool(_) => panic!("the tree is not packed"),
         }
     }
 
@@ -43,7 +39,15 @@ impl Node {
         match self {
             Self::Branch(branch) => branch.children.iter().map(Self::count_records).sum(),
             Self::Page(handle) => u64::from(handle.summary().record_count),
-            Self::Pool(pool) => pool.count_records(pool.root.id),
         }
+    }
+}
+
+/// The reference count shares a cache line with the first field.
+#[inline(always)]
+pub(super) fn prefetch_reference_count(node: &Node) {
+    match node {
+        Node::Branch(branch) => prefetch_line(&**branch),
+        Node::Page(handle) => prefetch_line(&**handle),
     }
 }

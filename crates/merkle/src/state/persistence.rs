@@ -7,6 +7,7 @@ use super::node::{Branch, Node};
 use super::pool::{NodeId, Pool, PoolNode};
 use super::prefix::get_bit;
 use super::reclaim::prefetch_node;
+use super::root::Root;
 use super::{EMPTY_ROOT, Key, PageHandle, Prefix, StateTree};
 use crate::Hash;
 
@@ -30,7 +31,7 @@ impl StateTree {
             let (root_node, root_hash) = (!pages.is_empty()).then(|| build_subtree(pages)).unzip();
             let record_count = root_node.as_ref().map_or(0, Node::count_records);
             Self {
-                root_node,
+                root_node: root_node.map(Root::Packed),
                 root_hash: root_hash.unwrap_or(EMPTY_ROOT),
                 record_count,
                 ..Self::new()
@@ -46,8 +47,8 @@ impl StateTree {
     pub fn diff_pages(&self, old: &Self) -> PageDiff {
         assert!(self.is_packed() && old.is_packed(), "only packed trees consist of pages");
         let mut diff = PageDiff::default();
-        let mut old_stack = Vec::from_iter(&old.root_node);
-        let mut new_stack = Vec::from_iter(&self.root_node);
+        let mut old_stack = Vec::from_iter(old.find_packed_root());
+        let mut new_stack = Vec::from_iter(self.find_packed_root());
         // Merges two pre-order traversals. The lower node cannot occur later in the other tree.
         loop {
             let is_old_lower = match (old_stack.last(), new_stack.last()) {
@@ -73,8 +74,9 @@ impl StateTree {
     pub fn list_pages(&self, first: &Key, limit: usize) -> Vec<Arc<PageHandle>> {
         let mut pages = Vec::new();
         match &self.root_node {
-            Some(Node::Pool(pool)) => return list_pool_pages(pool, pool.root.id, first, limit),
-            root => root.iter().for_each(|root| append_pages(root, first, limit, &mut pages)),
+            Some(Root::Pool(pool)) => return list_pool_pages(pool, pool.root.id, first, limit),
+            Some(Root::Packed(node)) => append_pages(node, first, limit, &mut pages),
+            None => {}
         }
         pages
     }
@@ -146,6 +148,5 @@ fn advance_traversal(stack: &mut Vec<&Node>, pages: &mut Vec<Arc<PageHandle>>) {
             stack.extend(branch.children.iter().rev().inspect(|it| prefetch_node(it)))
         }
         Node::Page(handle) => pages.push(Arc::clone(handle)),
-        Node::Pool(_) => unreachable!("the traversal starts at packed nodes"),
     }
 }

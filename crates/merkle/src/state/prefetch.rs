@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use super::block::prefetch_hot_block;
 use super::cache_line::{prefetch_line, prefetch_slice};
-use super::node::Node;
+use super::node::{Node, prefetch_reference_count};
 use super::page::{ResidentPage, Subtree};
 use super::pool::{NodeId, Pool, PoolNode};
 use super::prefix::get_bit;
+use super::root::Root;
 use super::{Key, PageHandle, StateTree};
 use crate::Hash;
 
@@ -29,6 +30,8 @@ enum Purpose {
 #[derive(Clone, Copy)]
 enum Position<'a> {
     Packed(&'a Node),
+    /// A tree's pool, whose fields are prefetched.
+    PoolRoot(&'a Pool),
     Pooled(&'a Pool, NodeId),
     /// A subtree of an opened page, whose entries are prefetched.
     Opened(&'a Pool, NodeId),
@@ -65,9 +68,17 @@ fn list_lanes<'a>(
     paths: impl IntoIterator<Item = (&'a StateTree, Key)>,
 ) -> impl Iterator<Item = Lane<'a>> {
     paths.into_iter().filter_map(|(tree, key)| {
-        let root = tree.root_node.as_ref()?;
-        prefetch_node(root, Purpose::Proof);
-        Some((Position::Packed(root), key))
+        let position = match tree.root_node.as_ref()? {
+            Root::Packed(node) => {
+                prefetch_node(node, Purpose::Proof);
+                Position::Packed(node)
+            }
+            Root::Pool(pool) => {
+                pool.prefetch_fields();
+                Position::PoolRoot(pool)
+            }
+        };
+        Some((position, key))
     })
 }
 
@@ -161,7 +172,7 @@ fn descend_to_pages(lanes: &mut [Lane<'_>], purpose: Purpose) {
                     prefetch_node(&branch.children[side], purpose);
                     Position::Packed(&branch.children[side])
                 }
-                Position::Packed(Node::Pool(pool)) => {
+                Position::PoolRoot(pool) => {
                     pool.prefetch_node(pool.root.id);
                     Position::Pooled(pool, pool.root.id)
                 }
@@ -205,17 +216,6 @@ fn prefetch_node(node: &Node, purpose: Purpose) {
             prefetch_line(&branch.prefix);
         }
         Node::Page(handle) => handle.prefetch_fields(),
-        Node::Pool(pool) => pool.prefetch_fields(),
-    }
-}
-
-/// The reference count shares a cache line with the first field.
-#[inline(always)]
-pub(super) fn prefetch_reference_count(node: &Node) {
-    match node {
-        Node::Branch(branch) => prefetch_line(&**branch),
-        Node::Page(handle) => prefetch_line(&**handle),
-        Node::Pool(pool) => prefetch_line(&**pool),
     }
 }
 

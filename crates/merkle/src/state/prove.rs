@@ -9,6 +9,7 @@ use super::pool::{NodeId, Pool, PoolBranch, PoolNode};
 use super::prefix::get_bit;
 use super::proof_writer::ProofWriter;
 use super::query::{ActiveSet, QueryTracker};
+use super::root::Root;
 use super::{Key, PageAccess, PageError, Prefix, ProofPart, Query, StateTree};
 use crate::Hash;
 
@@ -45,7 +46,13 @@ impl StateTree {
         if access == PageAccess::Load {
             self.read_ahead_pages(queries.iter().map(|query| query.first));
         }
-        prove_from_root(root, &self.root_hash, queries, access, visitor)
+        match root {
+            Root::Packed(node) => prove_from_root(node, &self.root_hash, queries, access, visitor),
+            Root::Pool(pool) => {
+                let root = PooledNode { pool, id: pool.root.id };
+                prove_from_root(root, &self.root_hash, queries, access, visitor)
+            }
+        }
     }
 }
 
@@ -170,9 +177,6 @@ impl TrieNode for &Node {
             Node::Page(handle) => handle.read_page(prover.access, |page| {
                 prover.expand_node(PageNode { page, subtree: page.get_root() }, depth, active)
             })?,
-            Node::Pool(pool) => {
-                prover.expand_node(PooledNode { pool, id: pool.root.id }, depth, active)
-            }
         }
     }
 }

@@ -34,7 +34,6 @@ pub(super) fn read_value<T>(
                 return handle
                     .read_page(access, |page| page.read_value(page.get_root(), key, reader));
             }
-            Node::Pool(pool) => return read_pool_value(pool, pool.root.id, key, access, reader),
         }
     }
 }
@@ -109,7 +108,6 @@ impl<V: FnMut(&Key, &[u8])> RangeScan<'_, V> {
     fn scan_node(&mut self, node: &Node) -> Result<(), PageError> {
         match node {
             _ if self.remaining_count == 0 => Ok(()),
-            Node::Pool(pool) => self.scan_pool(pool, pool.root.id),
             _ if !node.get_prefix().intersects_range(self.first, self.last) => Ok(()),
             Node::Branch(branch) => branch.children.iter().try_for_each(|it| self.scan_node(it)),
             Node::Page(handle) => {

@@ -7,7 +7,8 @@ use bytes::Bytes;
 
 use super::node::Node;
 use super::pool::{Pool, PoolLengths};
-use super::read::{RangeScan, read_value};
+use super::read::{RangeScan, read_pool_value, read_value};
+use super::root::Root;
 use super::{DirtyBytes, EMPTY_ROOT, Editor, Key, PageAccess, PageError};
 use crate::Hash;
 
@@ -15,7 +16,7 @@ use crate::Hash;
 /// unchanged nodes.
 #[derive(Clone)]
 pub struct StateTree {
-    pub(super) root_node: Option<Node>,
+    pub(super) root_node: Option<Root>,
     pub(super) root_hash: Hash,
     pub(super) record_count: u64,
     pub(super) dirty_bytes: Arc<DirtyBytes>,
@@ -32,7 +33,7 @@ impl StateTree {
     /// Packs the finished `pool`, which has `record_count` records.
     pub(super) fn from_pool(pool: &Pool, record_count: u64, dirty_bytes: &Arc<DirtyBytes>) -> Self {
         Self {
-            root_node: pool.pack_tree(dirty_bytes),
+            root_node: pool.pack_tree(dirty_bytes).map(Root::Packed),
             root_hash: pool.get_root_hash(),
             record_count,
             dirty_bytes: Arc::clone(dirty_bytes),
@@ -40,14 +41,19 @@ impl StateTree {
         }
     }
 
+    /// Returns the root, unless the tree is empty or not packed.
+    pub(super) fn find_packed_root(&self) -> Option<&Node> {
+        self.root_node.as_ref()?.as_packed()
+    }
+
     /// Returns whether all records are in pages. See [`Editor::finish_unpacked`].
     pub fn is_packed(&self) -> bool {
-        !matches!(self.root_node, Some(Node::Pool(_)))
+        !matches!(self.root_node, Some(Root::Pool(_)))
     }
 
     /// Returns whether so much is unpacked that [`Self::edit`] would pack it first.
     pub fn is_pack_due(&self) -> bool {
-        matches!(&self.root_node, Some(Node::Pool(pool)) if pool.is_pack_due())
+        matches!(&self.root_node, Some(Root::Pool(pool)) if pool.is_pack_due())
     }
 
     /// Returns an equal tree whose records are all in pages. Each call creates new pages for the
@@ -55,7 +61,7 @@ impl StateTree {
     #[must_use]
     pub fn pack(&self) -> Self {
         match &self.root_node {
-            Some(Node::Pool(pool)) => Self::from_pool(pool, self.record_count, &self.dirty_bytes),
+            Some(Root::Pool(pool)) => Self::from_pool(pool, self.record_count, &self.dirty_bytes),
             _ => self.clone(),
         }
     }
@@ -86,8 +92,12 @@ impl StateTree {
         key: &Key,
         access: PageAccess,
     ) -> Result<Option<Bytes>, PageError> {
-        let read_root = |root| read_value(root, key, access, Bytes::copy_from_slice);
-        self.root_node.as_ref().map_or(Ok(None), read_root)
+        let reader = Bytes::copy_from_slice;
+        match &self.root_node {
+            None => Ok(None),
+            Some(Root::Packed(node)) => read_value(node, key, access, reader),
+            Some(Root::Pool(pool)) => read_pool_value(pool, pool.root.id, key, access, reader),
+        }
     }
 
     /// Returns the first `limit` records of `first..=last`, in key order. May block on page reads.
@@ -113,7 +123,11 @@ impl StateTree {
         visitor: impl FnMut(&Key, &[u8]),
     ) -> Result<(), PageError> {
         let mut scan = RangeScan { first, last, remaining_count: limit, access, visitor };
-        self.root_node.as_ref().map_or(Ok(()), |root| scan.scan_tree(root))
+        match &self.root_node {
+            Some(Root::Packed(node)) => scan.scan_tree(node),
+            Some(Root::Pool(pool)) if limit > 0 => scan.scan_pool(pool, pool.root.id),
+            _ => Ok(()),
+        }
     }
 
     /// Starts a new version. This one does not change.

@@ -113,7 +113,6 @@ impl Pool {
                 let root = page.get_root();
                 return Ok(NodeId::for_subtree(self.pages.push(page), root));
             }
-            PoolNode::Packed(Node::Pool(_)) => unreachable!("only a tree's root is a pool"),
         };
         Ok(self.push_branch(branch))
     }

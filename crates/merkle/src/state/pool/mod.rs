@@ -14,9 +14,8 @@ use freshledger_allocator::AppendVec;
 use freshledger_proof::compute_padded_length;
 
 use super::cache_line::{prefetch_line, prefetch_slice};
-use super::node::Node;
+use super::node::{Node, prefetch_reference_count};
 use super::page::{ResidentPage, Subtree};
-use super::prefetch::prefetch_reference_count;
 use super::prefix::KEY_BITS;
 use super::{EMPTY_ROOT, KEY_BYTES, Key, Prefix};
 use crate::Hash;
@@ -201,42 +200,43 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    /// Starts the successor of the tree of `root`, which has `root_hash`.
-    pub(super) fn begin_version(
+    /// Starts the successor of the packed tree of `root`, which has `root_hash`.
+    pub(super) fn begin_first_version(
         root: Option<&Node>,
         root_hash: Hash,
         lengths: PoolLengths,
     ) -> Self {
-        let mut pool = match root {
-            Some(Node::Pool(pool)) => Self {
-                branches: pool.branches.fork(),
-                leaves: pool.leaves.fork(),
-                packed_nodes: pool.packed_nodes.fork(),
-                pages: pool.pages.fork(),
-                ..**pool
-            },
-            _ => {
-                // The margin makes it rare that an array is copied just before it is packed.
-                let get_capacity = |index: usize, min| (lengths.0[index] as usize * 5 / 4).max(min);
-                let mut pool = Self {
-                    branches: AppendVec::with_capacity(get_capacity(0, 48)),
-                    leaves: AppendVec::with_capacity(get_capacity(1, 2_048)),
-                    packed_nodes: AppendVec::with_capacity(get_capacity(2, 48)),
-                    pages: AppendVec::with_capacity(get_capacity(3, 4)),
-                    page_bytes: 0,
-                    root: Edge::new(NodeId::EMPTY),
-                };
-                pool.root =
-                    root.map_or(pool.root, |root| pool.push_packed_node(root.clone(), root_hash));
-                pool
-            }
+        // The margin makes it rare that an array is copied just before it is packed.
+        let get_capacity = |index: usize, min| (lengths.0[index] as usize * 5 / 4).max(min);
+        let mut pool = Self {
+            branches: AppendVec::with_capacity(get_capacity(0, 48)),
+            leaves: AppendVec::with_capacity(get_capacity(1, 2_048)),
+            packed_nodes: AppendVec::with_capacity(get_capacity(2, 48)),
+            pages: AppendVec::with_capacity(get_capacity(3, 4)),
+            page_bytes: 0,
+            root: Edge::new(NodeId::EMPTY),
         };
-        pool.push_branch(PoolBranch::new(
-            0,
-            KeyLine::default(),
-            [pool.root, Edge::new(NodeId::EMPTY)],
-        ));
+        pool.root = root.map_or(pool.root, |root| pool.push_packed_node(root.clone(), root_hash));
+        pool.push_root_edge();
         pool
+    }
+
+    /// Starts the successor of this version.
+    pub(super) fn begin_next_version(&self) -> Self {
+        let mut pool = Self {
+            branches: self.branches.fork(),
+            leaves: self.leaves.fork(),
+            packed_nodes: self.packed_nodes.fork(),
+            pages: self.pages.fork(),
+            ..*self
+        };
+        pool.push_root_edge();
+        pool
+    }
+
+    fn push_root_edge(&mut self) {
+        let edges = [self.root, Edge::new(NodeId::EMPTY)];
+        self.push_branch(PoolBranch::new(0, KeyLine::default(), edges));
     }
 
     /// Hashes the new nodes, and makes this version immutable.

@@ -9,9 +9,8 @@ use super::{Edge, NodeId, Pool, PoolNode};
 use crate::Hash;
 use crate::state::block::BLOCK_WEIGHT_MAX;
 use crate::state::cache_line::prefetch_slice;
-use crate::state::node::{Branch, Node};
+use crate::state::node::{Branch, Node, prefetch_reference_count};
 use crate::state::page::{PageBuilder, ResidentPage, Span, Subtree};
-use crate::state::prefetch::prefetch_reference_count;
 use crate::state::{DirtyBytes, Key, PAGE_BYTES, PageFormat, PageHandle, PageSummary, Prefix};
 
 /// Two pages merge up to this size. The margin keeps alternating inserts and removals from splitting
