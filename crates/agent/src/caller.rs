@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::event::PollFlags;
+use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::socket_recv_buffer_size;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -21,6 +21,7 @@ use tokio_util::either::Either;
 
 use crate::listener::Stream;
 use crate::pause_monitor::{PauseCount, PauseMonitor};
+use crate::socket_events::has_event;
 
 /// Linux closes a receive window only when over half of the buffer is used. The buffer also holds
 /// the packets' metadata, so the limit on unread bytes is a smaller fraction.
@@ -76,12 +77,6 @@ impl Caller {
 /// Unlike a read, this also detects an end of input that follows unread requests.
 fn has_hangup(socket: &impl AsFd) -> rustix::io::Result<bool> {
     has_event(socket, PollFlags::RDHUP)
-}
-
-/// The kernel also reports `HUP` and `ERR`, without being asked.
-pub(crate) fn has_event(socket: &impl AsFd, flags: PollFlags) -> rustix::io::Result<bool> {
-    let mut descriptors = [PollFd::new(socket, flags)];
-    Ok(retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))? > 0)
 }
 
 /// Returns whether flow control may be holding requests, and a FIN after them, at the sender.

@@ -26,6 +26,7 @@ mod restore;
 mod router;
 mod send_timeout;
 mod server;
+mod socket_events;
 mod spool;
 mod unread_input;
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::event::PollFlags;
 use tokio::sync::watch;
 
-use crate::caller::has_event;
+use crate::socket_events::has_event;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer time between two ticks is a pause. A busy host can cause a shorter one.

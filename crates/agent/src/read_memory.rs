@@ -7,11 +7,11 @@
 use std::sync::Arc;
 
 use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, ErrorKind};
 use crate::limits::{READ_BYTES_MAX, UNMETERED_PAGES_MAX, UNMETERED_READ_BYTES};
-use crate::response::FrameStream;
 
 /// The memory for each byte of a node's response in a proof: its copies, decoded and as JSON.
 const PROOF_EXPANSION_FACTOR: usize = 12;
@@ -79,7 +79,10 @@ impl ReadReservation {
     }
 
     /// Makes `frames` hold the reservation until they are dropped.
-    pub(crate) fn attach_to_stream(self, frames: FrameStream) -> FrameStream {
+    pub(crate) fn attach_to_stream<T: 'static>(
+        self,
+        frames: BoxStream<'static, T>,
+    ) -> BoxStream<'static, T> {
         let permit = self.permit;
         frames.inspect(move |_| _ = permit.num_permits()).boxed()
     }

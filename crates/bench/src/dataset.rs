@@ -18,14 +18,12 @@ use freshledger_protocol::{Identifier, Principal, Role};
 use freshledger_verifier::Decision;
 use serde::{Deserialize, Serialize};
 
+use crate::distributions::{TAIL_COUNT_MAX, mix_bits, sample_tail_count};
 use crate::folders::FolderTree;
 use crate::nested_groups::{LARGEST_GROUP, LEVEL_COUNT, NestedGroups};
 use crate::parsers::parse_number;
+use crate::user_range::UserRange;
 
-/// Upper limit of the long tail. A whole ACL or group then fits in one write.
-pub(crate) const TAIL_COUNT_MAX: u64 = 900;
-/// Gives the truncated Pareto distribution a mean of 3.9; group grants add 0.1 to that.
-const TAIL_SHAPE: f64 = 1.245;
 const GRANTS_PER_DOCUMENT: u64 = 4;
 /// The target deployment has 40 million users for 1 billion records.
 const RECORDS_PER_USER: u64 = 25;
@@ -115,52 +113,6 @@ enum Domain {
     GroupLevel,
     Restriction,
     Block,
-}
-
-/// The finalizer of SplitMix64, a bijection.
-pub(crate) fn mix_bits(value: u64) -> u64 {
-    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
-}
-
-/// Maps pseudorandom `bits` to a number from 0 up to but excluding 1.
-pub(crate) fn to_fraction(bits: u64) -> f64 {
-    (bits >> 11) as f64 / (1u64 << 53) as f64
-}
-
-/// Maps pseudorandom `bits` to the Pareto distribution from 1 to [`TAIL_COUNT_MAX`].
-pub(crate) fn sample_tail_count(bits: u64) -> u64 {
-    let uniform = to_fraction(bits) + to_fraction(1 << 11);
-    (uniform.powf(-1.0 / TAIL_SHAPE) as u64).min(TAIL_COUNT_MAX)
-}
-
-/// Consecutive user indexes, modulo the number of users.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct UserRange {
-    first: u64,
-    pub(crate) count: u64,
-    modulus: u64,
-}
-
-impl UserRange {
-    pub(crate) fn new(first: u64, count: u64, user_count: u64) -> Self {
-        Self { first, count, modulus: user_count }
-    }
-
-    pub(crate) fn contains(&self, user: u64) -> bool {
-        self.find_offset(user).is_some()
-    }
-
-    pub(crate) fn get_user(&self, offset: u64) -> u64 {
-        (self.first + offset) % self.modulus
-    }
-
-    fn find_offset(&self, user: u64) -> Option<u64> {
-        let offset = (user + self.modulus - self.first) % self.modulus;
-        (offset < self.count).then_some(offset)
-    }
 }
 
 /// The own records of a document or a folder.
@@ -289,8 +241,7 @@ impl Dataset {
     }
 
     fn build_user_range(&self, domain: Domain, index: u64, count: u64) -> UserRange {
-        let modulus = self.user_count;
-        UserRange { first: self.hash_index(domain, index) % modulus, count, modulus }
+        UserRange::new(self.hash_index(domain, index) % self.user_count, count, self.user_count)
     }
 
     pub(crate) fn get_document(&self, index: u64) -> Document {

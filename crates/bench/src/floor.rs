@@ -17,7 +17,8 @@ use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::dataset::{Dataset, mix_bits};
+use crate::dataset::Dataset;
+use crate::distributions::mix_bits;
 use crate::plan::Plan;
 use crate::probe::{Exchange, Link};
 use crate::system::{Answers, CallError, Session, System, Traffic};

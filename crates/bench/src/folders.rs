@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::dataset::{mix_bits, to_fraction};
+use crate::distributions::{mix_bits, to_fraction};
 
 /// The number of ancestors with `--folder-share`, and their mean number with `--dataset hierarchy`.
 const TYPICAL_DEPTH: usize = 3;

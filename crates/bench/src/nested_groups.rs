@@ -6,7 +6,8 @@
 
 use std::ops::Range;
 
-use crate::dataset::{UserRange, mix_bits, sample_tail_count};
+use crate::distributions::{mix_bits, sample_tail_count};
+use crate::user_range::UserRange;
 
 pub(crate) const LARGEST_GROUP: u64 = 0;
 const LARGEST_MEMBER_COUNT_MAX: u64 = 500_000;

@@ -10,7 +10,8 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
-use crate::dataset::{DatasetOptions, mix_bits};
+use crate::dataset::DatasetOptions;
+use crate::distributions::mix_bits;
 use crate::parsers::parse_number;
 
 /// One of `count` equal shares. Part `index` owns the items whose index is `index` modulo `count`.

@@ -21,6 +21,7 @@ use crate::floor::{FloorSystem, FloorTarget};
 use crate::generator::{Generator, start_fleet};
 use crate::ledger::{AgentSystem, LedgerSystem};
 use crate::measurement::Measurement;
+use crate::parent_process::exit_when_input_closes;
 use crate::plan::{Benchmark, Part, Plan};
 use crate::system::System;
 
@@ -82,14 +83,6 @@ pub(crate) fn run_worker() -> Result<()> {
             generate_load(&runtime, FloorSystem::new(target, &plan), plan, part)
         }
     }
-}
-
-/// Ends this process when its parent does.
-pub(crate) fn exit_when_input_closes() {
-    std::thread::spawn(|| {
-        let _ = io::copy(&mut io::stdin(), &mut io::sink());
-        std::process::exit(1);
-    });
 }
 
 fn generate_load(runtime: &Runtime, system: impl System, plan: Plan, part: Part) -> Result<()> {

@@ -13,6 +13,7 @@ pub mod cluster_copy;
 mod config;
 mod credential;
 mod credential_reload;
+mod cursor_file;
 mod deletion_policy;
 mod dependent_proofs;
 mod duration;
@@ -38,11 +39,11 @@ mod trace;
 pub use api::{
     AncestorHeaders, Backfill, BackfillPosition, BudgetedClient, CheckBudget, GroupPage, LeafPage,
     ListedDocument, ListedPrincipal, ListingStream, ObjectSummary, Page, Pager, Receipt, Restored,
-    RevocationSummary, TargetStatus, is_fence_principal, load_cursor, save_cursor,
-    validate_account_id,
+    RevocationSummary, TargetStatus, is_fence_principal, validate_account_id,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
+pub use cursor_file::{load_cursor, save_cursor};
 pub use deletion_policy::DeletionPolicy;
 pub use duration::parse_duration;
 pub use error::{ConnectionFailure, Error, Unavailable};

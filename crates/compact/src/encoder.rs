@@ -17,8 +17,8 @@ use super::{
     ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, DEPENDENT_PROOFS_TAG,
     HeadEncoding, OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
-use freshledger_protocol::call::{CallPart, CheckDigests, ShardProof};
-use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer};
+use freshledger_protocol::call::{CallPart, ShardProof};
+use freshledger_protocol::wire::{CertifiedResponse, CheckDigests, ShardAnswer};
 use freshledger_protocol::{Certificate, Head, ShardId, encode};
 
 /// A declared frontier that is further behind belongs to a restore. Its client may not read the shard

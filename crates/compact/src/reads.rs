@@ -4,8 +4,9 @@
 use std::mem::take;
 
 use freshledger_proof::Hash;
-use freshledger_protocol::call::{CheckDigests, CheckItem};
+use freshledger_protocol::call::CheckItem;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
+use freshledger_protocol::wire::CheckDigests;
 use freshledger_protocol::{DecodeError, Identifier, ObjectKey, Principal, Read, decode};
 use hashbrown::HashMap;
 

@@ -1,9 +1,8 @@
 //! The consistency proofs that lead from a client's heads to those of one round.
 
 use freshledger_proof::{Hash, log};
-use freshledger_protocol::call::LogLink;
 use freshledger_protocol::wire::ShardAnswer;
-use freshledger_protocol::{Head, ShardId};
+use freshledger_protocol::{Head, LogLink, ShardId};
 use hashbrown::HashMap;
 
 use crate::downstream::ClientHeads;

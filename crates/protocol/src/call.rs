@@ -9,7 +9,7 @@ use freshledger_proof::{Hash, log};
 
 use crate::limits::CALL_CHECKS_MAX;
 use crate::wire::{CertifiedResponse, Refusal, ShardRequest, validate_shards};
-use crate::wire_hints::EncodingHints;
+use crate::wire_hints::{CheckDigests, EncodingHints};
 use crate::{
     Certificate, Head, InputError, Nonce, ObjectKey, ObjectKind, Principal, Read, Role, ShardId,
     ShardMask, UnixTime, encode,
@@ -101,9 +101,6 @@ pub struct CheckItem {
     pub sufficient_role: Option<Role>,
 }
 
-/// The digests of a check's object, of its principal, and of that principal's account.
-pub type CheckDigests = [Hash; 3];
-
 impl CheckItem {
     /// Returns the digests that the reads of this check repeat.
     pub fn compute_digests(&self) -> CheckDigests {
@@ -188,15 +185,4 @@ pub struct Anchor {
 /// preimage is longer than that of any nonce's leaf.
 pub fn hash_anchor_leaf(certificate: &Certificate) -> Hash {
     log::hash_leaf(&[ANCHOR_DOMAIN, &encode(certificate)].concat())
-}
-
-/// The consistency proof from a size in `Forwarded::links` to the head that the request is answered at.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LogLink {
-    /// The shard.
-    pub shard: ShardId,
-    /// The smaller size. A size of 0, or one that is not below the head's, gets no link.
-    pub from: u64,
-    /// The proof.
-    pub proof: Vec<Hash>,
 }

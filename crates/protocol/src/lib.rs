@@ -27,6 +27,7 @@ mod ids;
 mod leaf;
 pub mod limits;
 mod link;
+mod log_link;
 mod manifest;
 mod principal;
 pub mod principal_index;
@@ -65,6 +66,7 @@ pub use identity::{Enrollment, Hold, HostRole, IDENTITY_ID_STEP, Identity, Relea
 pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId, ShardMask};
 pub use leaf::{Command, EpochStatement, Leaf, LeafContent, MembershipCommand, Outcome, Rejection};
 pub use link::LinkHash;
+pub use log_link::LogLink;
 pub use manifest::{Cell, Manifest, ManifestError, Member, SignedManifest};
 pub use principal::{Principal, Role};
 pub use quorum_sizes::{GreetingSizes, SignedSizes, SizeStatement};

@@ -6,7 +6,7 @@ use freshledger_proof::Hash;
 use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,
 };
-pub use crate::wire_hints::{EncodingHints, WriteLocation};
+pub use crate::wire_hints::{CheckDigests, EncodingHints, WriteLocation};
 use crate::{
     Certificate, Head, InputError, LeafRead, Nonce, Read, ShardId, ShardMask, SignedManifest, Write,
 };

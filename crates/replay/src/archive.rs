@@ -15,7 +15,7 @@ use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
 use freshledger_storage::log::{SEGMENT_LEAF_COUNT, list_archived_segments, scan_archived_segment};
 
-use crate::report::ShardError;
+use crate::report::{ArchiveCoverage, ShardError};
 use crate::shard::ShardReplay;
 use crate::{AuditError, Context, Finding, FindingKind};
 
@@ -23,14 +23,6 @@ const BATCH_BYTES: usize = 2 << 20;
 /// Limits the wait for an upload in progress or a node's status, if the client's timeout is longer.
 pub(super) const UPLOAD_TIMEOUT_MAX: Duration = Duration::from_secs(30);
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-/// What an audit has found in one shard's archive.
-#[derive(Default)]
-pub(super) struct ArchiveCoverage {
-    pub(super) archived_leaf_count: u64,
-    pub(super) unverified_leaf_count: u64,
-    pub(super) missing_segment: Option<u64>,
-}
 
 /// The state of a segment that the archive's listing lacks, and that is not known to be lost.
 #[derive(PartialEq, Eq)]

@@ -134,3 +134,11 @@ impl<E: Into<AuditError>> From<E> for ShardError {
         Self::Failure(error.into())
     }
 }
+
+/// What an audit has found in one shard's archive.
+#[derive(Default)]
+pub(super) struct ArchiveCoverage {
+    pub(super) archived_leaf_count: u64,
+    pub(super) unverified_leaf_count: u64,
+    pub(super) missing_segment: Option<u64>,
+}

@@ -15,10 +15,9 @@ use freshledger_replica::{RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::state::StateStore;
 
-use crate::archive::ArchiveCoverage;
 use crate::checkpoint::{ArchivePosition, Checkpoint, StoredCheckpoint};
 use crate::index_summary::IndexSummary;
-use crate::report::ShardError;
+use crate::report::{ArchiveCoverage, ShardError};
 use crate::window::restore_machine;
 use crate::{Context, Finding, FindingKind, VerifiedShard, get_shard_directory, remove_checkpoint};
 

@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::{LeafReader, ReadError, prove_prefix};
 use freshledger_merkle::state::PageAccess;
-use freshledger_protocol::call::{LogLink, ShardProof};
+use freshledger_protocol::call::ShardProof;
 use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest};
-use freshledger_protocol::{ObjectKey, ShardId, ShardMask};
+use freshledger_protocol::{LogLink, ObjectKey, ShardId, ShardMask};
 use freshledger_replica::prover::{
     ProveError, ProvenShard, build_response, prefetch_for_proofs, prove_dependent_reads,
     prove_shard,

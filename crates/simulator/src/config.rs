@@ -11,6 +11,9 @@ use crate::GatewayForgery;
 use crate::random::Random;
 use crate::workload::build_user;
 
+/// Virtual time within which a cell with a healthy majority must do what is asked of it.
+pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+
 /// The parameters of one run. The default is one shard on a fast network without background faults.
 #[derive(Debug, Clone, Copy)]
 pub struct Config {

@@ -8,14 +8,14 @@ use freshledger_wire::{HostState, NodeStatus};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
+use crate::config::PROGRESS_TIMEOUT;
 use crate::event::Event;
 use crate::fault_generator::FaultGenerator;
 use crate::random::Random;
-use crate::random_run::{STEP_GAP_MAX, check_clients, run_call_step};
+use crate::run_steps::{STEP_GAP_MAX, check_clients, run_call_step};
 use crate::scenarios::{SCENARIOS, STEP_TIMEOUT, ScenarioGenerator};
 use crate::violation::check_property;
 use crate::workload::build_write_to_all_shards;
-use crate::world::PROGRESS_TIMEOUT;
 use crate::{Config, CrashKind, Fault, LinkState, Statistics, Violation, World};
 
 /// Runs from this seed on have spares, and their cells replace members by themselves.

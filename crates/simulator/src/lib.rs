@@ -55,6 +55,8 @@ pub mod records;
 mod recoveries;
 pub mod recovery_model;
 mod recovery_run;
+mod replayed_shard;
+mod run_steps;
 mod scenarios;
 mod spares;
 mod statistics;

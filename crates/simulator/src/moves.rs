@@ -7,11 +7,11 @@ use freshledger_protocol::{Manifest, MovePhase, NodeId};
 use freshledger_wire::MovePlan;
 use rand::RngExt;
 
+use crate::config::PROGRESS_TIMEOUT;
 use crate::deployment::{build_chained_member, build_member, sign_manifest};
 use crate::environment::Environment;
 use crate::event::HostEvent;
 use crate::violation::check_property;
-use crate::world::PROGRESS_TIMEOUT;
 use crate::{Counter, Fault, Violation, World};
 
 /// Runs from this seed on also add cells.

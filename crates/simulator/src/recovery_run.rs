@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 
 use crate::fault_generator::FaultGenerator;
 use crate::random::Random;
-use crate::random_run::{STEP_GAP_MAX, check_progress, run_call_step};
+use crate::run_steps::{STEP_GAP_MAX, check_progress, run_call_step};
 use crate::violation::check_property;
 use crate::workload::build_write_to_all_shards;
 use crate::{Config, Counter, CrashKind, Fault, Statistics, Violation, World};

@@ -6,10 +6,10 @@ use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Enrollment, Hold, HostRole, Manifest, NodeId, Release, Transition};
 use freshledger_wire::{HostState, MembershipChange, ReplicaState, Roster};
 
+use crate::config::PROGRESS_TIMEOUT;
 use crate::deployment::{build_enrollment, build_identity, sign_by_root};
 use crate::fault_injection::BAD_DISK_COUNT_MAX;
 use crate::violation::check_property;
-use crate::world::PROGRESS_TIMEOUT;
 use crate::{Counter, Fault, Violation, World};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);

@@ -6,15 +6,13 @@ use freshledger_protocol::NodeId;
 use freshledger_wire::{NodeStatus, ReplicaState, ReplicaStatus};
 
 use crate::application::Application;
+use crate::config::PROGRESS_TIMEOUT;
 use crate::environment::Environment;
 use crate::event::{Event, HostEvent};
 use crate::host::Hosts;
 use crate::random::Random;
 use crate::violation::check_property;
 use crate::{Call, CallId, CallResult, Config, Counter, GatewayForgery, Statistics, Violation};
-
-/// Virtual time within which a cell with a healthy majority must do what is asked of it.
-pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Five hosts, their clients, and the observer. Every method that advances time returns the first
 /// violation that the observer finds.

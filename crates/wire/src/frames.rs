@@ -5,10 +5,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::state::ProofPart;
-use freshledger_protocol::call::{Call, CallKind, CallPart, CheckItem, LogLink, ShardProof};
+use freshledger_protocol::call::{Call, CallKind, CallPart, CheckItem, ShardProof};
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, LinkRequest, Refusal};
 use freshledger_protocol::{
-    ChainLink, ChainPosition, Hash, HeadEvidence, NodeId, Nonce, ObjectKey, Read, ShardId,
+    ChainLink, ChainPosition, Hash, HeadEvidence, LogLink, NodeId, Nonce, ObjectKey, Read, ShardId,
     ShardMask, SignedCredential, SignedManifest, deserialize_trailer, encode, serialize_trailer,
 };
 

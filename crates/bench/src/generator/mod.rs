@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use crate::breakdown::Breakdown;
 use crate::call_outcome::{CallOutcome, CallType};
 use crate::clock::{PreciseTimer, read_cpu_seconds};
-use crate::dataset::mix_bits;
+use crate::distributions::mix_bits;
 use crate::measurement::{Measurement, StreamMeasurement};
 use crate::plan::{BatchSize, Benchmark, Herd, Pacing, Part, Plan, Stream};
 use crate::restore_profile::RestoreSample;

@@ -5,7 +5,8 @@ use freshledger_protocol::{
 };
 use freshledger_verifier::Decision;
 
-use crate::dataset::{Dataset, TAIL_COUNT_MAX};
+use crate::dataset::Dataset;
+use crate::distributions::TAIL_COUNT_MAX;
 use crate::nested_groups::LARGEST_GROUP;
 
 /// The most members that one write adds.

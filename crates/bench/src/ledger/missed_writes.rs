@@ -11,7 +11,8 @@ use freshledger_client::SavedHeads;
 use freshledger_protocol::{DocumentChange, GroupChange, Identifier, Principal, Role, WriteBody};
 use freshledger_verifier::Decision;
 
-use crate::dataset::{Dataset, mix_bits};
+use crate::dataset::Dataset;
+use crate::distributions::mix_bits;
 
 /// One document in this many is written.
 const WRITTEN_DOCUMENT_PERIOD: u64 = 7;

@@ -21,7 +21,7 @@ use rand::seq::SliceRandom;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::dataset::mix_bits;
+use crate::distributions::mix_bits;
 use crate::system::PREPARATION_TIMEOUT;
 
 /// Proof requests in flight on one connection.

@@ -49,6 +49,6 @@ impl Drop for LocalProbes {
 /// The probe's side of [`LocalProbes::start_cell`].
 pub(super) fn receive_peers() -> Result<Vec<String>> {
     let line = io::stdin().lines().next().context("the parent process exited early")??;
-    crate::worker::exit_when_input_closes();
+    crate::parent_process::exit_when_input_closes();
     Ok(line.split_whitespace().map(str::to_owned).collect())
 }

@@ -1,35 +1,15 @@
 //! Fresh heads, and cursors: files of heads that the application owns.
 
-use std::path::Path;
-
 use freshledger_proof::Hash;
 use freshledger_proof::log::{EMPTY_ROOT, Frontier};
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{Head, InputError, PublicKey, ShardId, ShardMask};
-use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};
-use freshledger_verifier::{
-    self as verifier, CertifiedHead, SavedHeads, UnlinkedHeads, VerifyError,
-};
+use freshledger_protocol::{Head, InputError, ShardId, ShardMask};
+use freshledger_verifier::{CertifiedHead, SavedHeads, UnlinkedHeads, VerifyError};
 
 use crate::call::{Call, CallContext};
 use crate::fork_report_state::ReportedHeads;
 use crate::job::{ShardResults, Work};
 use crate::{Client, Error, Unavailable};
-
-/// Atomically writes `heads` to the cursor file at `path`.
-pub fn save_cursor(path: &Path, heads: &SavedHeads) -> Result<(), FileError> {
-    write_file_atomically(path, heads.to_json().as_bytes(), FileAccess::Public)
-}
-
-/// Reads the cursor file at `path`, and verifies its certificates under `root_key`.
-pub fn load_cursor(path: &Path, root_key: &PublicKey) -> Result<SavedHeads, Error> {
-    SavedHeads::from_json(&read_text_file(path)?, root_key).map_err(|error| match error {
-        verifier::FileError::Verify(VerifyError::InvalidProof(reason)) => {
-            Error::InvalidProof(reason)
-        }
-        error => FileError::new(path, error).into(),
-    })
-}
 
 impl<'a> CallContext<'a> {
     /// Fetches the consistency proofs that `unlinked` needs, and returns its heads.

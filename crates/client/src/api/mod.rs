@@ -45,7 +45,6 @@ pub(crate) use self::check_budget::estimate_record_bytes;
 pub use backfill::{Backfill, BackfillPosition, GroupPage};
 pub use chain_reads::AncestorHeaders;
 pub use check_budget::{BudgetedClient, CheckBudget};
-pub use heads::{load_cursor, save_cursor};
 pub use listings::ListingStream;
 pub use pager::{ListedDocument, ListedPrincipal, Page, Pager};
 pub use reads::LeafPage;

@@ -1,7 +1,9 @@
 //! Recomputes log roots (RFC 6962) and state roots (`docs/reference/state-tree.md`) from SHA-256
 //! alone.
 
-use freshledger_protocol::{Hash, Head, ShardId};
+use freshledger_protocol::{
+    EntryPosition, Hash, Head, Identifier, ObjectKey, Principal, ShardId, encode,
+};
 use sha2::{Digest, Sha256};
 
 use super::{Property, ShardLog, Violations};
@@ -86,4 +88,15 @@ pub(super) fn compute_state_root(records: &[StateRecord]) -> Hash {
     let left_count = records.partition_point(|(key, _)| get_bit(key, bit_count) == 0);
     let [left, right] = [&records[..left_count], &records[left_count..]].map(compute_state_root);
     hash_parts(&[&[3], &(bit_count as u16).to_le_bytes(), &prefix, &left, &right])
+}
+
+/// Encodes a reverse or a departure record, in the section that starts at `first`.
+pub(super) fn encode_reverse_record(
+    object: ObjectKey,
+    first: EntryPosition,
+    target: &Identifier,
+    written_index: u64,
+) -> StateRecord {
+    let value = (Principal::Group(target.clone()), 0_u8, Some(written_index));
+    (encode(&(object, first.with_target(target))), encode(&value))
 }

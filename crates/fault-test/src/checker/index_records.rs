@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 
 use freshledger_protocol::{
-    Edge, EntryPosition, FormatVersion, Identifier, IndexScope, IndexWrite, ObjectKey,
-    ObjectStatus, Outcome, Principal, Rejection, ShardId, encode,
+    Edge, EntryPosition, FormatVersion, IndexScope, IndexWrite, ObjectKey, ObjectStatus, Outcome,
+    Rejection, ShardId, encode,
 };
 
-use super::hashing::StateRecord;
+use super::hashing::{StateRecord, encode_reverse_record};
 use super::object_log::{ObjectLog, WriteLeaf};
 use crate::model::{Kind, ObjectId};
 use crate::namespace::Namespace;
@@ -168,15 +168,4 @@ fn find_depart_rejection(
         .then_some(Rejection::DocumentDeleted)
         .or((state.parent != parent).then_some(Rejection::ParentChanged))
         .or(is_paused.then_some(Rejection::Contended))
-}
-
-/// Encodes a reverse or a departure record, in the section that starts at `first`.
-pub(super) fn encode_reverse_record(
-    object: ObjectKey,
-    first: EntryPosition,
-    target: &Identifier,
-    written_index: u64,
-) -> StateRecord {
-    let value = (Principal::Group(target.clone()), 0_u8, Some(written_index));
-    (encode(&(object, first.with_target(target))), encode(&value))
 }

@@ -9,8 +9,7 @@ use freshledger_protocol::{
     Principal, Rejection, ShardId, Write, WriteBody, encode,
 };
 
-use super::hashing::StateRecord;
-use super::index_records::encode_reverse_record;
+use super::hashing::{StateRecord, encode_reverse_record};
 use super::send_time::SendSizes;
 use crate::model::{
     ACCOUNT_COUNT, Change, FIRST_GROUP_SLOT, Kind, ObjectId, ObjectState, SLOT_COUNT, WriteCall,

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use freshledger_planner::{ACCESS_READ_BYTES, count_record_bytes, list_proof_reads};
-use freshledger_protocol::call::CheckDigests;
+use freshledger_protocol::wire::CheckDigests;
 use freshledger_protocol::{Read, ShardId, ShardMask, UnixTime};
 use freshledger_verifier::{Conclusion, Query, evaluate_check};
 

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use freshledger_merkle::build_heads_tree;
 use freshledger_merkle::log::{MemoryLog, MemoryTree, prove_prefix};
 use freshledger_merkle::state::PageAccess;
-use freshledger_protocol::call::LogLink;
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
-    Cell, Certificate, Command, CredentialId, FormatVersion, Manifest, Member, NodeId,
+    Cell, Certificate, Command, CredentialId, FormatVersion, LogLink, Manifest, Member, NodeId,
     NodeSignature, Nonce, RequestId, RoundStatement, ShardId, SignedManifest, SigningKey, UnixTime,
     Write, WriteBody, encode,
 };

@@ -19,12 +19,20 @@ use freshledger_protocol::{Cell, NodeId};
 use freshledger_wire::ClockStatus;
 
 use super::Tuning;
-use super::clock_confirmation::ClockRequestId;
 use super::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::{BrokenVariant, Time};
 
 const SKEW_MS_MAX: u64 = CLOCK_ERROR_MAX.as_millis() as u64;
 const STAMP_ERROR_MS: u64 = SKEW_MS_MAX / 2;
+
+/// Orders the requests for clocks that one process has created.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ClockRequestId(pub(super) u64);
+
+impl ClockRequestId {
+    /// Stands for a reading of the node's own clock, which follows every command that has arrived.
+    pub(super) const MAX: Self = Self(u64::MAX);
+}
 
 /// A reading of one node's two clocks. As a request for a peer's clock, it is opaque to that peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

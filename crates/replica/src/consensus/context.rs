@@ -13,14 +13,14 @@ use freshledger_wire::{ClockStatus, Roster};
 use rand::rngs::StdRng;
 
 use super::Tuning;
-use super::clock::CellClock;
-use super::clock_confirmation::{ClockRequestId, ClockRequests};
+use super::clock::{CellClock, ClockRequestId};
+use super::clock_requests::ClockRequests;
 use super::delays::DelayMeter;
+use super::failure_detector::FailureDetector;
 use super::learners::LearnerPeers;
 use super::moves::Moves;
 use super::outbox::Outbox;
 use super::pacing::Pacer;
-use super::placement::FailureDetector;
 use super::slow_members::SlowMembers;
 use super::traffic::TrafficCounts;
 use super::wal_tracker::WalTracker;

@@ -11,9 +11,9 @@ use freshledger_protocol::{
 use super::clock::ClockReading;
 use super::delays::DelayReport;
 use super::error::FrameError;
-use super::healing::HealthReport;
+use super::failure_detector::Fitness;
+use super::health_report::HealthReport;
 use super::incarnation::IncarnationVector;
-use super::placement::Fitness;
 use super::raft_message::RaftMessage;
 use super::recovery::{RecoveryNonce, ReplicaReport};
 use super::wal_record::RequiredReset;

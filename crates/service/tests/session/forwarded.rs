@@ -1,10 +1,9 @@
 //! A gateway's requests under its clients' credentials.
 
-use freshledger_protocol::call::LogLink;
 use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
-    Command, Credential, CredentialId, CredentialRole, DocumentChange, LeafRead, Nonce, ShardId,
-    ShardMask, Signed, SignedCredential, SigningKey, decode,
+    Command, Credential, CredentialId, CredentialRole, DocumentChange, LeafRead, LogLink, Nonce,
+    ShardId, ShardMask, Signed, SignedCredential, SigningKey, decode,
 };
 use freshledger_service::Action;
 use freshledger_wire::schedule::Class;

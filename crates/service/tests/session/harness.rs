@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::build_heads_tree;
 use freshledger_merkle::log::MemoryTree;
-use freshledger_protocol::call::LogLink;
+use freshledger_protocol::LogLink;
 use freshledger_protocol::wire::{EncodingHints, *};
 use freshledger_protocol::*;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};

@@ -17,13 +17,13 @@ use rand::RngExt;
 
 use super::machine::Machine;
 use crate::application::Sockets;
+use crate::config::PROGRESS_TIMEOUT;
 use crate::environment::Environment;
 use crate::event::{
     ClientAddress, ClientEvent, ClientMessage, ConnectionId, HostEvent, NodeMessage,
 };
 use crate::violation::{build_violation, check_property};
 use crate::virtual_client::VirtualClient;
-use crate::world::PROGRESS_TIMEOUT;
 use crate::{Counter, Violation};
 
 /// What waits for the events of a relayed request.

@@ -15,17 +15,8 @@ use super::shard::ShardRuntime;
 use super::{Host, Hosts};
 use crate::environment::Environment;
 use crate::event::Checkpoint;
+use crate::replayed_shard::ReplayedShard;
 use crate::{CrashKind, Violation};
-
-/// A shard of a stopped disk, after every entry of its WAL.
-pub(crate) struct ReplayedShard {
-    pub(crate) survey: ShardSurvey,
-    pub(crate) checkpoint_position: RaftPosition,
-    /// The entries after the checkpoint.
-    pub(crate) entries: Vec<(CommittedEntry, AppliedEntry)>,
-    pub(crate) log: MemoryLog,
-    machine: StateMachine,
-}
 
 impl ReplayedShard {
     /// Returns the store of the new generation, unless `start` discards it.

@@ -11,13 +11,21 @@ use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{CommittedEntry, RaftIndex, ShardVersion};
 
 use super::Timestamp;
-use super::losses::Loss;
 use super::positions::ShardPositions;
 use super::reference::{Effect, Object};
 use super::send_times::find_conflict_start;
 use super::true_leaf::{LoggedWrite, TrueLeaf};
 use crate::Violation;
 use crate::violation::{build_violation, check_property};
+
+/// The last recovery of a shard.
+pub(super) struct Loss {
+    pub(super) time: Timestamp,
+    /// The size of the log once it has invalidated its index or its filter afterward.
+    pub(super) invalidated_size: Option<u64>,
+    /// The size of the log once it has revoked [`REVOKED_CREDENTIAL`](crate::recoveries::REVOKED_CREDENTIAL) afterward.
+    pub(super) revoked_size: Option<u64>,
+}
 
 static UNWRITTEN_OBJECT: Object = Object {
     status: ObjectStatus::Active,

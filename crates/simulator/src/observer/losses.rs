@@ -5,21 +5,12 @@ use std::time::Duration;
 use freshledger_protocol::{Head, IndexWrite, Leaf, LeafContent, NodeId, WriteBody};
 use freshledger_replica::RaftIndex;
 
-use super::history::ShardHistory;
+use super::history::{Loss, ShardHistory};
 use super::{Observer, Timestamp};
-use crate::host::ReplayedShard;
 use crate::recoveries::REVOKED_CREDENTIAL;
+use crate::replayed_shard::ReplayedShard;
 use crate::violation::check_property;
 use crate::{Counter, Violation};
-
-/// The last recovery of a shard.
-pub(super) struct Loss {
-    time: Timestamp,
-    /// The size of the log once it has invalidated its index or its filter afterward.
-    invalidated_size: Option<u64>,
-    /// The size of the log once it has revoked [`REVOKED_CREDENTIAL`] afterward.
-    revoked_size: Option<u64>,
-}
 
 impl ShardHistory {
     /// Notes that `leaf`, which no client has written, is the next one.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{Epoch, NodeId, TransitionReason};
+use freshledger_protocol::TransitionReason;
 
 use super::policy::Timeouts;
+use crate::consensus::health_report::HealthReport;
 use crate::consensus::tuning::ELECTION_TICKS;
 
 /// A member's answer and its report count for this long after their arrival.
@@ -13,22 +13,6 @@ pub(super) const REPORT_TIMEOUT_TICKS: u64 = 2 * ELECTION_TICKS;
 
 /// This many crashes in quick succession are a loop.
 const CRASH_LOOP_COUNT: u32 = 5;
-
-/// Sent to each peer with each heartbeat, if the manifest is chained.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(in crate::consensus) struct HealthReport {
-    /// It differs from that of the sender's previous process, except by chance.
-    pub(super) process_id: u8,
-    /// The epoch in which the sender signs for every shard.
-    pub(super) active_epoch: Option<Epoch>,
-    /// Whether it has lost data, and not yet completed log recovery.
-    pub(super) is_damaged: bool,
-    pub(super) is_disk_hung: bool,
-    pub(super) is_stopping: bool,
-    /// Acknowledges the members whose last report has `is_stopping`.
-    pub(super) stopping_members: Vec<NodeId>,
-    pub(super) suspicions: Vec<(NodeId, TransitionReason)>,
-}
 
 /// Its durations advance only while the observer runs and reaches a majority.
 #[derive(Debug, Default)]

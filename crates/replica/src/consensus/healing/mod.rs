@@ -16,10 +16,10 @@ use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{Cell, FormatVersion, MovePhase, NodeId, TransitionReason};
 use freshledger_wire::{HealingBlocker, HealingStatus};
 
-pub(super) use self::health::HealthReport;
 use self::health::{MemberHealth, REPORT_TIMEOUT_TICKS};
 use self::policy::{CellView, MemberView, SpareView, Timeouts};
 use super::frame::PeerMessage;
+use super::health_report::HealthReport;
 use super::{Consensus, ReadySpare};
 
 #[derive(Debug, Default)]

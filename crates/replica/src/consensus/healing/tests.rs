@@ -7,9 +7,10 @@ use freshledger_protocol::{
 use freshledger_wire::HealingBlocker::{NoSpare, NoToken, RecoveringMember, TooFewActiveMembers};
 use freshledger_wire::{Decision, HealingBlocker};
 
-use super::health::{HealthReport, MemberHealth};
+use super::health::MemberHealth;
 use super::policy::{CellView, MemberView, SpareView, Timeouts};
 use crate::consensus::Tuning;
+use crate::consensus::health_report::HealthReport;
 
 const NOW_MS: u64 = 1_800_000_000_000;
 const MINUTE_MS: u64 = 60_000;

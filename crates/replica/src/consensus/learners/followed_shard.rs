@@ -3,8 +3,8 @@
 use freshledger_protocol::{Head, NodeId};
 use freshledger_wire::{ReplicaState, ReplicaStatus};
 
-use super::history_check::{HistoryCheck, truncate_root};
-use super::message::Cursor;
+use super::history_check::HistoryCheck;
+use super::message::{Cursor, truncate_root};
 use crate::consensus::log::{LogEntry, MemoryLog};
 use crate::consensus::tuning::RETRY_TICKS;
 use crate::{Output, RaftIndex, ShardVersion};

@@ -21,7 +21,7 @@ use super::message::{
 };
 use super::roster::FollowerHosts;
 use super::source::Sources;
-use super::spare::Spare;
+use super::spare_state::Spare;
 use super::voters::Voters;
 use super::{FollowerHost, HostAction, LearnerMetrics};
 use crate::certification::{DelegateAccess, DelegatedRound, DelegationReply, LogAccess};

@@ -10,20 +10,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Hash, NodeId, ShardMask};
+use freshledger_protocol::{NodeId, ShardMask};
 
-use super::message::LearnerMessage;
+use super::message::{LearnerMessage, RootPrefix, truncate_root};
 use crate::consensus::Consensus;
 
 /// Covers the entries that a learner applies while a voter's message is in flight.
 const ROOT_COUNT_MAX: usize = 512;
-
-/// The start of a log root. Only an accident must be detected, and certificates cover the whole root.
-pub(in crate::consensus) type RootPrefix = [u8; 8];
-
-pub(in crate::consensus) fn truncate_root(log_root: &Hash) -> RootPrefix {
-    *log_root.first_chunk().expect("a hash has 32 bytes")
-}
 
 pub(in crate::consensus) struct HistoryCheck {
     /// The log roots after the last applied entries, in ascending order of index.

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::Hash;
 use freshledger_protocol::{
     Epoch, FormatVersion, Identity, NodeId, ShardId, ShardMask, Signature, Signed, SignedManifest,
     SignedSizes, decode, encode,
 };
 use freshledger_wire::{AvoidedShares, RecoveryReset, SignedLearnerList};
 
-use super::history_check::RootPrefix;
 use crate::Output;
 use crate::certification::{DelegatedRound, DelegationReply};
 use crate::consensus::FrameError;
@@ -239,4 +239,11 @@ impl LearnerOutbox {
             outputs.extend(frames.map(|frame| Output::Send { to, frame }));
         }
     }
+}
+
+/// The start of a log root. Only an accident must be detected, and certificates cover the whole root.
+pub(in crate::consensus) type RootPrefix = [u8; 8];
+
+pub(in crate::consensus) fn truncate_root(log_root: &Hash) -> RootPrefix {
+    *log_root.first_chunk().expect("a hash has 32 bytes")
 }

@@ -8,24 +8,27 @@ mod feed;
 mod followed_shard;
 mod follower;
 mod history_check;
+mod learner_peers;
 mod message;
 mod retirement;
 mod roster;
 mod source;
 mod spare;
 mod spare_pool;
+mod spare_state;
 mod voter_side;
 mod voters;
 
 pub(crate) use self::follower::Follower;
-pub(super) use self::history_check::{HistoryCheck, RootPrefix, truncate_root};
+pub(super) use self::history_check::HistoryCheck;
+pub(super) use self::learner_peers::LearnerPeers;
 pub use self::message::is_learner_frame;
 pub(super) use self::message::{
-    Cursor, LearnerMessage, Seal, SourceReport, Subscription, decode_frame,
+    Cursor, LearnerMessage, RootPrefix, Seal, SourceReport, Subscription, decode_frame,
+    truncate_root,
 };
 pub use self::roster::FollowerHost;
 pub use self::spare_pool::ReadySpare;
-pub(super) use self::voter_side::LearnerPeers;
 
 /// What the runtime must do so that its host can change its role.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -14,39 +14,15 @@ use freshledger_wire::{HostState, MovePlan};
 use super::HostAction;
 use super::follower::Follower;
 use super::message::LearnerMessage;
+use super::spare_state::Spare;
 use crate::consensus::tuning::ELECTION_TICKS;
 use crate::consensus::{FrameError, MembershipError, Startup, StartupError, WalReplay};
-use crate::{Output, ShardVersion, Time};
+use crate::{ShardVersion, Time};
 
 /// A spare syncs a WAL record this often, to find out whether its disk works.
 const DISK_PROBE_TICKS: u64 = 3 * ELECTION_TICKS;
 /// Half of the time after which a voter's disk counts as hung.
 const DISK_TIMEOUT_TICKS: u64 = 13 * ELECTION_TICKS;
-
-pub(super) struct Spare {
-    identity: Signed<Identity>,
-    /// The template for the voter. It holds no checkpoint.
-    startup: Startup,
-    ready_since: Option<Duration>,
-    /// The moving averages of the round trip to the fastest voter, of a probe's sync, and of the wait for
-    /// a CPU in one heartbeat interval.
-    round_trip: Duration,
-    sync_delay: Duration,
-    cpu_wait: Duration,
-    probed_at: Duration,
-    /// The sequence number of the unsynced probe, and its tick.
-    disk_probe: Option<(u64, u64)>,
-    /// The sequence number of a synced probe, which makes all earlier records obsolete.
-    truncation_sequence: Option<u64>,
-    /// The tick from which checkpoints may be requested again.
-    checkpoint_tick: u64,
-}
-
-impl Spare {
-    pub(super) fn poll_truncation(&mut self) -> Option<Output> {
-        self.truncation_sequence.take().map(|sequence| Output::TruncateWal { sequence })
-    }
-}
 
 impl Follower {
     pub(crate) fn new_spare(

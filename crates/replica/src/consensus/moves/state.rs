@@ -9,8 +9,7 @@ use freshledger_protocol::{
 use freshledger_wire::MovePlan;
 
 use super::copying_phase::CopyingWitnesses;
-use crate::consensus::clock::CellClock;
-use crate::consensus::clock_confirmation::ClockRequestId;
+use crate::consensus::clock::{CellClock, ClockRequestId};
 use crate::consensus::learners::{Seal, SourceReport};
 use crate::consensus::lease::ShardLease;
 use crate::consensus::tuning::Tuning;

@@ -4,7 +4,7 @@ use freshledger_protocol::{Command, Epoch, decode, encode};
 
 use super::Replica;
 use super::contention::{Contention, NextEntry};
-use crate::consensus::clock_confirmation::ClockRequestId;
+use crate::consensus::clock::ClockRequestId;
 use crate::consensus::context::Context;
 use crate::consensus::frame::PeerMessage;
 use crate::consensus::log::LogEntry;
