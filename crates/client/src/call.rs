@@ -10,7 +10,8 @@ use freshledger_protocol::{InputError, ShardId};
 use freshledger_wire::schedule::Class;
 use parking_lot::Mutex;
 
-use crate::job::{Inbox, Job, Reply, SendCheck, ShardResults, Step, Work};
+use crate::inbox::{Inbox, Reply, SendCheck};
+use crate::job::{Job, ShardResults, Step, Work};
 use crate::runtime::Runtime;
 use crate::state::ClientState;
 use crate::{CallTrace, Error};

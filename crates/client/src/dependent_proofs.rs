@@ -11,7 +11,7 @@ use freshledger_verifier::{CertifiedAnswer, CertifiedState, ResultSet};
 use freshledger_wire::DEPENDENT_READS_MAX;
 use parking_lot::Mutex;
 
-use crate::api::estimate_record_bytes;
+use crate::record_size::estimate_record_bytes;
 
 pub(crate) struct DependentProofs {
     /// In ascending order of shard, each with the accepted state of that shard. Verification empties it.

@@ -11,7 +11,7 @@ use freshledger_wire::schedule::{Class, EstimateCost, HEAD_COST, ITEM_COST};
 use freshledger_wire::{FollowUpRequest, Forwarded, ForwardedRequest, Request, Response};
 
 use crate::Error;
-use crate::job::Caller;
+use crate::inbox::Caller;
 
 /// The argument of [`Client::relay_request`](crate::Client::relay_request).
 pub struct RelayedRequest {

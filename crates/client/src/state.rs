@@ -16,10 +16,11 @@ use freshledger_wire::{LearnerList, NodeLocation};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::api::{ReceiptTime, RemovedEdges};
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::fork_report_state::{ForkReports, ReportedHeads};
+use crate::receipt_time::ReceiptTime;
+use crate::removed_edges::RemovedEdges;
 use crate::route::RouteChoice;
 use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, HostList, Statistics, Unavailable};

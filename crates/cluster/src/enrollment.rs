@@ -16,10 +16,9 @@ use crate::directory::NODES_DIRECTORY;
 use crate::hosts::validate_hosts;
 use crate::inventory::find_seat;
 use crate::node_files::NewNode;
-use crate::replace::PEER_TIMEOUT;
 use crate::survey::Survey;
 use crate::topology::Placement;
-use crate::wait::wait_until_resolved;
+use crate::wait::{PEER_TIMEOUT, wait_until_resolved};
 use crate::{
     Address, ClusterDirectory, ClusterError, CurrentRole, Host, Launcher, SuccessorOptions,
 };

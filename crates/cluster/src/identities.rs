@@ -19,7 +19,7 @@ use crate::files::{
     sync_parent_directory,
 };
 use crate::inventory::{find_seat, list_unused_ids};
-use crate::replace::PEER_TIMEOUT;
+use crate::wait::PEER_TIMEOUT;
 use crate::{ClusterDirectory, ClusterError};
 
 /// The identities of a new or a renewed host, with the one that it uses.

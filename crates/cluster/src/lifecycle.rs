@@ -14,9 +14,9 @@ use rustix::process::Signal;
 
 use crate::directory::NODES_DIRECTORY;
 use crate::error::WithPath;
+use crate::node_report::require_accepted_credential;
 use crate::ports::probe_address;
 use crate::process::{NodeProcess, is_paused, kill_processes, stop_processes};
-use crate::status::require_accepted_credential;
 use crate::wait::wait_until_resolved;
 use crate::{Address, ClusterDirectory, ClusterError, Launcher, NodeState};
 

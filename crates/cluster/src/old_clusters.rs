@@ -13,7 +13,8 @@ use freshledger_wire::SignedLearnerList;
 use crate::cell_changes::require_chained;
 use crate::directory::NEXT_MANIFEST_FILE;
 use crate::quorum::{install_manifest, list_member_ids};
-use crate::replace::{PEER_TIMEOUT, find_successor};
+use crate::replace::find_successor;
+use crate::wait::PEER_TIMEOUT;
 use crate::{ClusterDirectory, ClusterError, SuccessorOptions};
 
 impl ClusterDirectory {

@@ -27,13 +27,10 @@ use crate::hosts::validate_hosts;
 use crate::inventory::find_seat;
 use crate::lifecycle::require_loopback;
 use crate::node_files::{NewNode, PREDECESSOR_FILE};
-use crate::status::require_accepted_credential;
+use crate::node_report::require_accepted_credential;
 use crate::survey::Survey;
-use crate::wait::wait_until_resolved;
+use crate::wait::{PEER_TIMEOUT, wait_until_resolved};
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, SuccessorOptions};
-
-/// Time for running peers to answer as active. One status request can fail during a brief stall.
-pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ClusterDirectory {
     /// Performs steps 1 and 2 for the member on the host `retired`, and returns its successor. That

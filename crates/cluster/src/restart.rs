@@ -6,7 +6,7 @@ use freshledger_protocol::NodeId;
 use freshledger_wire::Endpoint;
 
 use crate::lifecycle::require_loopback;
-use crate::status::require_accepted_credential;
+use crate::node_report::require_accepted_credential;
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, CurrentRole, Launcher, NodeReport};
 

@@ -20,9 +20,8 @@ use crate::directory::{NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::lifecycle::require_loopback;
 use crate::new_cell::describes_newest_cell;
 use crate::quorum::list_member_ids;
-use crate::replace::PEER_TIMEOUT;
 use crate::survey::Survey;
-use crate::wait::wait_until_resolved;
+use crate::wait::{PEER_TIMEOUT, wait_until_resolved};
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, Topology};
 
 /// How long after the seal a write may be unexpired whose expiry derives from a source cell's time.

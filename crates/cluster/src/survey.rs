@@ -7,7 +7,7 @@ use freshledger_protocol::NodeId;
 use freshledger_wire::Roster;
 
 use crate::inventory::list_hosts;
-use crate::status::require_accepted_credential;
+use crate::node_report::require_accepted_credential;
 use crate::{ClusterDirectory, ClusterError, CurrentRole, Host, NodeReport};
 
 /// What the directory and the answering nodes know together.

@@ -5,6 +5,9 @@ use std::time::{Duration, Instant};
 
 use crate::ClusterError;
 
+/// Time for running peers to answer as active. One status request can fail during a brief stall.
+pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(10);
+
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(2);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(500);
 

@@ -29,6 +29,7 @@ mod node_scrub;
 mod peers;
 mod process;
 mod promotion;
+mod service_ticker;
 mod shard_moves;
 mod shards;
 mod wal_writer;

@@ -23,7 +23,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
-use crate::clients::{BulkProvers, DiskReaders, accept_clients, tick_service};
+use crate::clients::{BulkProvers, DiskReaders, accept_clients};
 use crate::context::NodeContext;
 use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{
@@ -44,6 +44,7 @@ use crate::monitoring::serve_monitoring;
 use crate::node_scrub::NodeScrub;
 use crate::peers::{PeerChannels, PeerDialer, accept_peers, watch_for_links};
 use crate::promotion::{find_unverified_origin, record_verification};
+use crate::service_ticker::tick_service;
 use crate::shard_moves::get_released_shards;
 use crate::shards::{Shards, ShardsConfig};
 use crate::wal_writer::WalWriter;

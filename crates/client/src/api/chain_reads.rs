@@ -11,7 +11,7 @@ use freshledger_protocol::{EntryPosition, Identifier, ObjectKey, Principal, Read
 use freshledger_verifier::{Goals, ProvenRead, Query};
 use itertools::Itertools;
 
-use super::reads::ReadCall;
+use super::read_call::ReadCall;
 use crate::call::{Call, CallContext};
 use crate::job::{CallItem, Work};
 use crate::{Client, Error};

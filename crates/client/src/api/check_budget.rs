@@ -12,19 +12,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use freshledger_planner::{ACCESS_READ_BYTES, HintTable, PlannedCheck, count_record_bytes};
+use freshledger_planner::{ACCESS_READ_BYTES, HintTable, PlannedCheck};
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
 use freshledger_protocol::{Read, Role, ShardId};
-use freshledger_verifier::{Certified, ProvenRead, ReadResult};
+use freshledger_verifier::ProvenRead;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 
 use crate::Client;
 use crate::call::CallContext;
+use crate::record_size::estimate_record_bytes;
 
-/// A result without its entries.
-pub(super) const RESULT_BYTES: usize = size_of::<ReadResult<Certified>>();
 const BATCH_LIMITS: PoolLimits =
     PoolLimits { pending_bytes: 320 << 20, held_bytes: 256 << 20, allowance_bytes: 0 };
 /// The allowance covers a document of unknown size with 16 small ancestors, or 100 memberships.
@@ -343,11 +342,6 @@ impl Drop for BudgetShare<'_> {
     fn drop(&mut self) {
         self.publish_pools(false);
     }
-}
-
-/// Estimates the memory of `record`.
-pub(crate) fn estimate_record_bytes(record: &ProvenRead) -> usize {
-    RESULT_BYTES + count_record_bytes(record)
 }
 
 /// Estimates the memory of `check` between two steps.

@@ -10,9 +10,9 @@ use freshledger_verifier::WriteRequest;
 use futures_util::future::join;
 
 use super::chain_reads::{AncestorHeaders, ChainReader};
-use super::move_guard::{find_deleted_document, find_guarded_move};
-use super::parents::{find_move, list_possible_ancestors};
+use super::parents::list_possible_ancestors;
 use super::write_batches::IndexedRequests;
+use super::write_bodies::{find_deleted_document, find_guarded_move, find_move};
 use super::write_pipeline::{IndexedResult, WritePipeline};
 use super::{Receipt, unwrap_results};
 use crate::{Error, Unavailable};

@@ -9,9 +9,10 @@ use freshledger_verifier::PendingWrite;
 use futures_util::future::{OptionFuture, join, join_all};
 
 use super::departures::WrittenDeparture;
-use super::move_guard::{GuardedMoves, MoveGuard, find_deleted_document, find_guarded_move};
-use super::reverse_index::{KnownSizes, SharedRecords, adds_edge, changes_member};
+use super::move_guard::{GuardedMoves, MoveGuard};
+use super::reverse_index::{KnownSizes, SharedRecords};
 use super::write_base::Base;
+use super::write_bodies::{adds_edge, changes_member, find_deleted_document, find_guarded_move};
 use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
 use crate::Error;
 use crate::backoff::Backoff;

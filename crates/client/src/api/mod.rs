@@ -22,7 +22,9 @@ mod nodes;
 mod pager;
 mod parents;
 mod proofs;
+mod read_call;
 mod reads;
+mod receipt;
 mod relative_expiries;
 mod required_roles;
 mod restore;
@@ -33,29 +35,30 @@ mod stray_ids;
 mod subgroups;
 mod summaries;
 mod target;
+mod write_attempt;
 mod write_base;
 mod write_batches;
+mod write_bodies;
 mod write_conditions;
+mod write_entry;
 mod write_pipeline;
+mod write_queue;
 mod write_retries;
 mod write_times;
 mod writes;
 
-pub(crate) use self::check_budget::estimate_record_bytes;
 pub use backfill::{Backfill, BackfillPosition, GroupPage};
 pub use chain_reads::AncestorHeaders;
 pub use check_budget::{BudgetedClient, CheckBudget};
 pub use listings::ListingStream;
 pub use pager::{ListedDocument, ListedPrincipal, Page, Pager};
 pub use reads::LeafPage;
+pub use receipt::Receipt;
 pub use restore::Restored;
-pub(crate) use reverse_index::RemovedEdges;
 pub use revoke_all::{RevocationSummary, is_fence_principal};
 pub use stray_ids::validate_account_id;
 pub use summaries::ObjectSummary;
 pub use target::TargetStatus;
-pub(crate) use write_times::ReceiptTime;
-pub use writes::Receipt;
 
 /// Returns the results of a batch in which every item has finished.
 fn unwrap_results<T>(results: Vec<Option<T>>) -> Vec<T> {

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::{
-    Assignment, Edge, Identifier, InputError, ObjectKey, ObjectStatus, ShardId, WriteBody,
+    Edge, Identifier, InputError, ObjectKey, ObjectStatus, ShardId, WriteBody,
 };
 use freshledger_verifier::PendingWrite;
 
 use super::chain_reads::{AncestorHeaders, ChainReader, KnownChains};
 use super::departures::Departure;
-use super::parents::find_move;
+use super::write_bodies::find_guarded_move;
 use crate::call::CallContext;
 use crate::shard_growth::RECENT_BASE_AGE;
 use crate::{DeletionPolicy, Error};
@@ -199,24 +199,12 @@ impl CallContext<'_> {
     }
 }
 
-/// Returns the move in `body`, unless the same write deletes its document.
-pub(super) fn find_guarded_move(body: &WriteBody) -> Option<(&Identifier, Option<&Identifier>)> {
-    find_move(body).filter(|_| find_deleted_document(body).is_none())
-}
-
 /// Returns the link in `headers` that the move in `body` replaces.
 fn find_left_link(headers: &AncestorHeaders, body: &WriteBody) -> Option<Edge> {
     let (child, new_parent) = find_guarded_move(body)?;
     let parent = &headers[child].as_ref().ok()?.parent()?.document;
     (new_parent != Some(parent))
         .then(|| Edge::Child { child: child.clone(), parent: parent.clone() })
-}
-
-/// Returns the document that `body` deletes.
-pub(super) fn find_deleted_document(body: &WriteBody) -> Option<&Identifier> {
-    let WriteBody::Document { document, .. } = body else { return None };
-    let is_deletion = |it| matches!(it, Assignment::Status(ObjectStatus::Deleted));
-    body.list_assignments().any(is_deletion).then_some(document)
 }
 
 /// Returns whether `document` was read, and has no parent. No move can then revive it.

@@ -5,14 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::limits::{ANCESTORS_MAX, OLD_ANCESTORS_MAX};
-use freshledger_protocol::{
-    Assignment, FormatVersion, Identifier, InputError, NewParent, ObjectKey, WriteBody,
-};
+use freshledger_protocol::{Assignment, Identifier, InputError, NewParent, ObjectKey, WriteBody};
 use freshledger_verifier::{ProvenRead, WriteRequest};
 use futures_util::future::join;
 
 use super::chain_reads::{AncestorHeaders, ChainReader, KnownChains};
-use super::subgroups::adds_subgroup;
+use super::write_bodies::{adds_subgroup, find_move, needs_hierarchies};
 use super::write_pipeline::WritePipeline;
 use crate::{DeletionPolicy, Error};
 
@@ -120,12 +118,6 @@ impl WritePipeline<'_> {
     }
 }
 
-/// Returns whether `body` changes a subgroup, a restriction or a block.
-pub(super) fn needs_hierarchies(body: &WriteBody) -> bool {
-    matches!(body, WriteBody::Document { .. } | WriteBody::Group { .. })
-        && body.required_version() >= FormatVersion::V5
-}
-
 /// Validates each move among `requests` as if the earlier ones were applied, and gives it its hints.
 /// One that would form a cycle if an earlier one failed is deferred.
 fn validate_moves(requests: &mut [WriteRequest], folders: &AncestorHeaders) -> MoveValidation {
@@ -206,15 +198,6 @@ fn has_only(request: &WriteRequest, is_of_kind: fn(Assignment) -> bool) -> bool 
 
 fn clone_parent(read: &ProvenRead) -> Option<Identifier> {
     Some(read.parent()?.document.clone())
-}
-
-/// Returns the document that `body` moves, and its new parent.
-pub(super) fn find_move(body: &WriteBody) -> Option<(&Identifier, Option<&Identifier>)> {
-    let WriteBody::Document { document, .. } = body else { return None };
-    body.list_assignments().rev().find_map(|assignment| match assignment {
-        Assignment::Parent(parent, _) => Some((document, parent.map(|parent| &parent.document))),
-        _ => None,
-    })
 }
 
 /// Lists `first` and its ancestors. In a cycle, the list has no end.

@@ -12,11 +12,12 @@ use freshledger_protocol::{Identifier, Principal, Read, ShardId};
 use freshledger_verifier::{CertifiedHead, CheckResult, Goals, ProvenRead, SavedHeads};
 use freshledger_wire::schedule::{Class, HEAD_COST, ITEM_COST};
 
-use super::check_budget::{BudgetedClient, CheckBudget, estimate_record_bytes};
+use super::check_budget::{BudgetedClient, CheckBudget};
 use super::checks::CheckCall;
 use super::follow_ups::FollowUps;
 use crate::call::{Call, CallContext};
 use crate::job::{ShardResults, Work};
+use crate::record_size::estimate_record_bytes;
 use crate::{Client, Error, Unavailable};
 
 /// The result of [`Client::restore`].

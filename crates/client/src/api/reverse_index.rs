@@ -5,7 +5,7 @@
 //! was seen before a removal or a confirmation of the edge was sent. Whoever wrote such a record had
 //! chosen its base before, so its addition either precedes that leaf or is rejected (R7).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::OnceLock;
@@ -14,8 +14,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
-    Assignment, Edge, EntryPosition, Identifier, IndexWrite, ObjectKey, Principal, Read, Rejection,
-    ShardId, WriteBody,
+    Edge, EntryPosition, Identifier, IndexWrite, ObjectKey, Principal, Read, Rejection, ShardId,
 };
 use freshledger_verifier::PendingWrite;
 use futures_util::future::{Either, join, join_all, select};
@@ -23,36 +22,10 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::move_guard::find_guarded_move;
+use super::write_bodies::list_edges;
 use super::write_pipeline::WritePipeline;
 use crate::state::ClientState;
 use crate::{Error, Unavailable};
-
-/// A client prunes the records of accounts and children once it has removed this many, so few removals wait for that.
-const PRUNE_BATCH_LENGTH: usize = 256;
-
-/// The removed edges whose records a client has yet to prune.
-#[derive(Default)]
-pub(crate) struct RemovedEdges {
-    /// The version of the manifest under which the sizes were seen. A restore can lower them.
-    manifest_version: u64,
-    /// Each edge, with any size of its record's shard that was seen before its removal was sent.
-    edges: Vec<(Edge, Option<u64>)>,
-    /// Each may have had a parent.
-    deleted_documents: Vec<Identifier>,
-}
-
-impl RemovedEdges {
-    /// Queues the link that `document` had when it was deleted. Returns whether the queue is due.
-    pub(super) fn queue_deletion(&mut self, document: &Identifier) -> bool {
-        self.deleted_documents.push(document.clone());
-        self.is_full()
-    }
-
-    fn is_full(&self) -> bool {
-        self.edges.len() + self.deleted_documents.len() >= PRUNE_BATCH_LENGTH
-    }
-}
 
 /// The edges of one shard's chunk, and the channel for the result of their records.
 type Submission = (Vec<Edge>, oneshot::Sender<Result<(), Error>>);
@@ -105,37 +78,6 @@ impl KnownSizes {
         }
         has_subgroup || queue.is_full()
     }
-}
-
-/// Returns whether `body` may need a reverse record.
-pub(super) fn adds_edge(body: &WriteBody) -> bool {
-    changes_member(body, true) || matches!(find_guarded_move(body), Some((_, Some(_))))
-}
-
-/// Returns whether `body` has a change that adds a member if `is_added`, or else one that removes one.
-pub(super) fn changes_member(body: &WriteBody, is_added: bool) -> bool {
-    let is_selected =
-        |it| matches!(it, Assignment::Entry(_, access) if access.is_some() == is_added);
-    matches!(body, WriteBody::Group { .. }) && body.list_assignments().any(is_selected)
-}
-
-/// Lists the edges whose last change in `body` is an addition if `is_added`, or else a removal. A move
-/// does not name the link that it removes.
-pub(super) fn list_edges(body: &WriteBody, is_added: bool) -> Vec<Edge> {
-    if let Some((child, Some(parent))) = find_guarded_move(body).filter(|_| is_added) {
-        return vec![Edge::Child { child: child.clone(), parent: parent.clone() }];
-    }
-    let WriteBody::Group { group, .. } = body else { return Vec::new() };
-    let mut members = BTreeSet::new();
-    let edges = body.list_assignments().rev().filter_map(|assignment| match assignment {
-        Assignment::Entry(member, access)
-            if members.insert(member) && access.is_some() == is_added =>
-        {
-            Some(Edge::Member { group: group.clone(), member: member.clone() })
-        }
-        _ => None,
-    });
-    edges.collect()
 }
 
 /// Divides `items` into lists that each fit in one write to the shard of their edges' records.

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::limits::{CHECK_PAGE_MAX, GROUP_LEVELS_MAX};
 use freshledger_protocol::{
-    Assignment, Edge, EntryPosition, Identifier, InputError, ObjectKey, Principal, Read, WriteBody,
+    Edge, EntryPosition, Identifier, InputError, ObjectKey, Principal, Read, WriteBody,
 };
 use freshledger_verifier::{ProvenRead, WriteRequest};
 use futures_util::future::join;
 
-use super::reverse_index::list_edges;
+use super::write_bodies::{adds_subgroup, list_edges};
 use super::write_pipeline::WritePipeline;
 use crate::Error;
 use crate::call::CallContext;
@@ -59,12 +59,6 @@ impl Graph {
         let neighbors = self.neighbors.entry(first.clone()).or_default();
         _ = if is_present { neighbors.insert(second.clone()) } else { neighbors.remove(second) };
     }
-}
-
-/// Returns whether `body` makes a group a member of another.
-pub(super) fn adds_subgroup(body: &WriteBody) -> bool {
-    let is_subgroup = |it| matches!(it, Assignment::Entry(Principal::Group(_), Some(_)));
-    matches!(body, WriteBody::Group { .. }) && body.list_assignments().any(is_subgroup)
 }
 
 /// Lists the parent and the subgroup of each edge that `body` adds if `is_added`, or else removes.

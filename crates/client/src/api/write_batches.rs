@@ -7,7 +7,8 @@ use freshledger_verifier::{PendingWrite, WriteRequest};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all, join3};
 
-use super::write_pipeline::{IndexedResult, WritePipeline, is_account_write};
+use super::write_bodies::is_account_write;
+use super::write_pipeline::{IndexedResult, WritePipeline};
 use super::{Receipt, unwrap_results};
 use crate::Error;
 use crate::call::CallContext;

@@ -7,9 +7,9 @@ use freshledger_wire::schedule::Class;
 use futures_util::future::join_all;
 
 use super::Receipt;
-use super::parents::find_move;
-use super::subgroups::adds_subgroup;
-use super::write_pipeline::{IndexedResult, WritePipeline, build_receipt};
+use super::receipt::build_receipt;
+use super::write_bodies::{adds_subgroup, find_move};
+use super::write_pipeline::{IndexedResult, WritePipeline};
 use crate::Error;
 
 impl WritePipeline<'_> {

@@ -1,43 +1,17 @@
 //! The times that limit a write, each by more than one clock.
 
 use std::ops::Range;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::{FormatVersion, MovePhase, ShardId, UnixTime};
-use freshledger_verifier::{AttemptBase, TimeSample, WriteReceipt};
+use freshledger_verifier::{AttemptBase, WriteReceipt};
 
 use super::write_pipeline::{ProofResult, WritePipeline, find_receipt};
 use crate::Unavailable;
 use crate::call::CallContext;
 use crate::clock_reading::ClockReading;
-use crate::job::SendCheck;
-
-/// The timestamp of a leaf whose write was sent and proven within `attempt`.
-#[derive(Clone)]
-pub(crate) struct ReceiptTime {
-    timestamp_ms: u64,
-    attempt: Range<ClockReading>,
-    /// See [`TimeSample::with_leaf_age`].
-    leaf_age: Duration,
-}
-
-impl ReceiptTime {
-    fn to_sample(&self, now: ClockReading) -> TimeSample {
-        let Range { start, end } = self.attempt;
-        let mut sample = TimeSample::new(self.timestamp_ms, start.instant..end.instant);
-        sample.limit_age(now.instant, now.compute_elapsed_min(end));
-        sample.with_leaf_age(self.leaf_age)
-    }
-
-    /// Returns the latest time that the ledger's clock can show at a deadline, which is given on both
-    /// of the host's clocks. The wall clock alone may have been set back since the receipt.
-    fn find_ledger_time(&self, deadline: Instant, wall_deadline: SystemTime) -> Option<u64> {
-        let ClockReading { instant, wall_time } = self.attempt.start;
-        let age =
-            wall_deadline.duration_since(wall_time?).unwrap_or_default().max(deadline - instant);
-        self.timestamp_ms.checked_add(age.as_millis().try_into().ok()?)
-    }
-}
+use crate::inbox::SendCheck;
+use crate::receipt_time::ReceiptTime;
 
 /// The cell whose clock has given an attempt on `shard` its send time or expiry, which counts `until` then.
 #[derive(Clone, Copy)]

@@ -1,29 +1,12 @@
 //! The calls that write.
 
 use freshledger_protocol::{
-    CredentialId, DocumentChange, GroupChange, Identifier, Principal, Role, ShardId, UnixTime,
-    WriteBody,
+    CredentialId, DocumentChange, GroupChange, Identifier, Principal, Role, UnixTime, WriteBody,
 };
 use freshledger_verifier::WriteRequest;
-use serde::Serialize;
 
 use super::write_pipeline::WritePipeline;
-use crate::{Client, Error, TargetStatus};
-
-/// The proven acknowledgement of a write.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-pub struct Receipt {
-    /// The object's shard.
-    pub shard: ShardId,
-    /// The index of the write's leaf. It is the object's new version if `is_changed`.
-    pub leaf_index: u64,
-    /// The size of the certified head that includes the leaf.
-    pub size: u64,
-    /// `false` if the object already was as the write demands.
-    pub is_changed: bool,
-    /// Whether the ledger knew what the write names.
-    pub target: TargetStatus,
-}
+use crate::{Client, Error, Receipt};
 
 impl Client {
     /// Performs one write, given as a [`WriteBody`], a [`WriteRequest`] or a [`Write`](freshledger_protocol::Write).

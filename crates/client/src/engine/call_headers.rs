@@ -1,33 +1,10 @@
 //! The headers with which nodes admit a restore whole, and in the same order in all cells.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-use std::time::Instant;
-
 use freshledger_protocol::ShardMask;
 use freshledger_wire::schedule::CallHeader;
 
 use super::context::Context;
 use crate::job::Job;
-
-/// Derives a call's random rank from its deadline, which all of its jobs share.
-pub(super) struct CallRanks {
-    seed: [u8; 32],
-    origin: Instant,
-    /// Whether a cell has refused the restore. Its other parts then get only spare capacity.
-    pub(super) is_refused: bool,
-}
-
-impl CallRanks {
-    pub(super) fn new(seed: [u8; 32], origin: Instant) -> Self {
-        Self { seed, origin, is_refused: false }
-    }
-
-    fn compute_rank(&self, deadline: Instant) -> u32 {
-        let mut hasher = DefaultHasher::new();
-        (self.seed, deadline - self.origin).hash(&mut hasher);
-        hasher.finish() as u32
-    }
-}
 
 /// Returns the header for the cell of `shards`, if `job` begins a restore. The cell's jobs that are
 /// sent with it have `known_cost`.

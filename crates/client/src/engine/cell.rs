@@ -17,12 +17,12 @@ use smallvec::SmallVec;
 use super::call_headers::build_call_header;
 use super::context::{Action, Context};
 use super::gateway_bypass::{Bypass, leave_gateway};
-use super::gateway_failover::Switches;
+use super::gateway_switches::Switches;
 use super::hedge_policy::HedgePolicy;
 use super::pool::Pool;
 use super::probe_results::Probes;
 use super::queue::{Batch, JobQueue};
-use super::relays::Relays;
+use super::relay_queue::Relays;
 use super::requests::{SentRequest, SentRequests};
 use super::timers::Timer;
 use super::tuning::{

@@ -9,7 +9,7 @@ use freshledger_protocol::{NodeId, UnixTime};
 use freshledger_wire::schedule::CallHeader;
 use rand::rngs::SmallRng;
 
-use super::call_headers::CallRanks;
+use super::call_ranks::CallRanks;
 use super::timers::{Timer, TimerTable};
 use crate::job::Job;
 use crate::state::ClientState;

@@ -24,7 +24,8 @@ use super::timers::Timer;
 use super::tuning::BACKGROUND_TIMEOUT;
 use crate::Unavailable;
 use crate::dependent_proofs::DependentProofs;
-use crate::job::{Inbox, Job, Reply, ShardResults, Work};
+use crate::inbox::{Inbox, Reply};
+use crate::job::{Job, ShardResults, Work};
 use crate::state::ClientState;
 
 /// A certified response. Its verification is the client's main cost, and may run on any thread.

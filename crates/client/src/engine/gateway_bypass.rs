@@ -10,9 +10,7 @@ use std::time::Instant;
 use freshledger_protocol::{ObjectKey, ShardId, ShardMask};
 use freshledger_wire::schedule::Class;
 
-use super::cell::CellClient;
 use super::context::Context;
-use super::queue::JobQueue;
 use super::tuning::{BYPASS_PROBE_INTERVAL, GATEWAY_REFUSAL_COUNT_MAX, SILENCE_BACKOFF};
 use crate::job::{CallItem, Job, Work};
 
@@ -63,6 +61,25 @@ impl Bypass {
         is_new
     }
 
+    /// Returns a job for a head of each bypassed cell, if that is due.
+    pub(super) fn take_due_probes(&mut self, context: &Context) -> Vec<Job> {
+        let (mut shards, now, mut jobs) = (self.shards, context.now, Vec::new());
+        if shards.is_empty() || self.probe_at.is_some_and(|time| now < time) {
+            return jobs;
+        }
+        self.probe_at = Some(now + BYPASS_PROBE_INTERVAL);
+        while let Some(shard) = shards.iter().next() {
+            shards = shards - get_cell_shards(context, shard) - shard.into();
+            let work = Work::for_unawaited_head(shard);
+            let mut job = Job::new(shard, Class::Read, now + SILENCE_BACKOFF.initial / 2, work)
+                .with_route(false);
+            // Its delay is no reason to leave the gateway.
+            job.failure_count = GATEWAY_REFUSAL_COUNT_MAX;
+            jobs.push(job);
+        }
+        jobs
+    }
+
     /// Takes `jobs` that a gateway could not get certified for a long time. Removes those that have also
     /// failed before, or all while a cell is suspected.
     pub(super) fn take_refused_jobs(&mut self, context: &mut Context, jobs: &mut Vec<Job>) {
@@ -83,41 +100,5 @@ pub(super) fn leave_gateway(context: &mut Context, job: Job) {
     match &job.work {
         Work::Check(_, reply) => context.wakers.extend(reply.send_result(Arc::default())),
         _ => context.moved_jobs.push(job.with_route(true)),
-    }
-}
-
-impl CellClient {
-    /// Ends the bypass of this cell if `gateway` is connected to the only member that the client can reach.
-    /// A node has one connection, so the cell's own pool would never get any.
-    pub(super) fn return_jobs_to_gateway(&mut self, context: &mut Context, gateway: &mut Self) {
-        let is_member = |node| self.pool.find_member(node).is_some();
-        if !gateway.pool.list_connected_nodes().any(is_member) || !self.pool.is_unreachable(context)
-        {
-            return;
-        }
-        self.pool.stop_connector(context);
-        gateway.bypass.shards = gateway.bypass.shards - self.shards;
-        for job in Vec::from_iter(self.queues.0.iter_mut().flat_map(JobQueue::take_jobs)) {
-            context.moved_jobs.push(job.with_route(false));
-        }
-    }
-
-    /// Asks the gateway for a head of each bypassed cell, if that is due. It sets no timer, so only a
-    /// client in use does so.
-    pub(super) fn probe_bypassed_cells(&mut self, context: &mut Context) {
-        let (mut shards, now) = (self.bypass.shards, context.now);
-        if shards.is_empty() || self.bypass.probe_at.is_some_and(|time| now < time) {
-            return;
-        }
-        self.bypass.probe_at = Some(now + BYPASS_PROBE_INTERVAL);
-        while let Some(shard) = shards.iter().next() {
-            shards = shards - get_cell_shards(context, shard) - shard.into();
-            let work = Work::for_unawaited_head(shard);
-            let mut job = Job::new(shard, Class::Read, now + SILENCE_BACKOFF.initial / 2, work)
-                .with_route(false);
-            // Its delay is no reason to leave the gateway.
-            job.failure_count = GATEWAY_REFUSAL_COUNT_MAX;
-            self.queues[Class::Read].push(job);
-        }
     }
 }

@@ -1,17 +1,15 @@
-//! Sends batches of jobs to a gateway as calls, and matches the parts of its answers with their jobs.
+//! Turns a batch of jobs into a call to a gateway.
 
 use std::sync::Arc;
 
-use freshledger_protocol::call::{Call, CallKind, CallPart, CheckItem};
+use freshledger_protocol::call::{Call, CallKind, CheckItem};
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
-use freshledger_protocol::{NodeId, Nonce, ShardId, ShardMask};
+use freshledger_protocol::{Nonce, ShardId, ShardMask};
 use freshledger_verifier::{CertifiedState, PendingCall};
 use parking_lot::Mutex;
 
-use super::cell::CellClient;
 use super::context::Context;
 use super::queue::Batch;
-use super::requests::SentRequest;
 use crate::job::{CallItem, Work};
 
 /// A call, as long as any of its parts is being verified.
@@ -80,29 +78,4 @@ pub(super) fn build_call(
         },
     };
     (call, Arc::new(SentCall { pending, checks, states: Mutex::default() }))
-}
-
-impl CellClient {
-    /// Retries the jobs that `part` refuses, and returns the request with those that it decides.
-    pub(super) fn take_decided_jobs(
-        &mut self,
-        context: &mut Context,
-        node: NodeId,
-        id: u64,
-        part: &mut CallPart,
-    ) -> Option<SentRequest> {
-        let decided = self.requests.take_items(node, id, &mut part.decided)?;
-        for (mut indexes, refusal) in std::mem::take(&mut part.refused) {
-            let refused = self.requests.take_items(node, id, &mut indexes);
-            if let Some(request) = refused.filter(|request| !request.jobs.is_empty()) {
-                self.handle_item_refusal(context, request, refusal);
-            }
-        }
-        if !decided.jobs.is_empty() {
-            self.pool.record_answer(node, ShardId(0));
-            self.record_latency(context.now, id, &decided, false);
-            self.requests.release_stalled_requests(context.now, node, id, decided.class);
-        }
-        Some(decided)
-    }
 }

@@ -5,7 +5,7 @@
 //! growing intervals, and never make the other items wait.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use freshledger_protocol::NodeId;
 use freshledger_protocol::wire::Refusal;
@@ -14,21 +14,14 @@ use freshledger_wire::schedule::Class;
 use super::cell::CellClient;
 use super::context::Context;
 use super::gateway_bypass::leave_gateway;
+use super::queue::JobQueue;
 use super::requests::SentRequest;
 use super::timers::Timer;
 use super::tuning::{
-    AVOIDANCE_DURATION, GATEWAY_OVERLOAD_BACKOFF, GATEWAY_REFUSAL_COUNT_MAX, GATEWAY_RETRY_BACKOFF,
-    GATEWAY_SWITCH_BACKOFF, HEDGE_COST, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
+    GATEWAY_OVERLOAD_BACKOFF, GATEWAY_REFUSAL_COUNT_MAX, GATEWAY_RETRY_BACKOFF, HEDGE_COST,
+    SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
 };
 use crate::{Error, Unavailable};
-
-/// The recent switches between a client's two gateways.
-#[derive(Default)]
-pub(super) struct Switches {
-    count: u32,
-    /// The earliest time of the next one.
-    next_at: Option<Instant>,
-}
 
 impl CellClient {
     pub(super) fn watch_gateways(&mut self, context: &mut Context) {
@@ -128,19 +121,35 @@ impl CellClient {
         }
     }
 
+    /// Ends the bypass of this cell if `gateway` is connected to the only member that the client can reach.
+    /// A node has one connection, so the cell's own pool would never get any.
+    pub(super) fn return_jobs_to_gateway(&mut self, context: &mut Context, gateway: &mut Self) {
+        let is_member = |node| self.pool.find_member(node).is_some();
+        if !gateway.pool.list_connected_nodes().any(is_member) || !self.pool.is_unreachable(context)
+        {
+            return;
+        }
+        self.pool.stop_connector(context);
+        gateway.bypass.shards = gateway.bypass.shards - self.shards;
+        for job in Vec::from_iter(self.queues.0.iter_mut().flat_map(JobQueue::take_jobs)) {
+            context.moved_jobs.push(job.with_route(false));
+        }
+    }
+
+    /// Asks the gateway for a head of each bypassed cell, if that is due. It sets no timer, so only a
+    /// client in use does so.
+    pub(super) fn probe_bypassed_cells(&mut self, context: &mut Context) {
+        for job in self.bypass.take_due_probes(context) {
+            self.queues[Class::Read].push(job);
+        }
+    }
+
     /// Prefers the spare to `node`, or opens one. Returns whether it has switched.
     fn switch_gateway(&mut self, context: &mut Context, node: NodeId) -> bool {
-        let Switches { count, next_at } = &mut self.switches;
-        if next_at.is_some_and(|time| !context.has_reached(Timer::Hedge, time))
-            || !self.pool.leave_gateway(context, node)
-        {
-            return false;
+        let has_switched = self.switches.is_due(context) && self.pool.leave_gateway(context, node);
+        if has_switched {
+            self.switches.record_switch(context);
         }
-        if next_at.is_some_and(|time| context.now >= time + AVOIDANCE_DURATION) {
-            *count = 0;
-        }
-        let delay: Duration = GATEWAY_SWITCH_BACKOFF.compute_delay(*count, &mut context.rng);
-        (*count, *next_at) = (*count + 1, Some(context.now + delay));
-        true
+        has_switched
     }
 }

@@ -5,6 +5,7 @@
 
 mod call_headers;
 mod call_queue;
+mod call_ranks;
 mod cell;
 mod connection;
 mod connector;
@@ -13,7 +14,9 @@ mod delivery;
 mod gateway_bypass;
 mod gateway_calls;
 mod gateway_failover;
+mod gateway_parts;
 mod gateway_routes;
+mod gateway_switches;
 mod hedge_policy;
 mod hedges;
 mod node_choice;
@@ -23,6 +26,7 @@ mod pool;
 mod probe_results;
 mod probes;
 mod queue;
+mod relay_queue;
 mod relays;
 mod requests;
 mod restore;
@@ -44,8 +48,8 @@ use freshledger_wire::{Endpoint, Greeting, Response, ResponseFrame};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use self::call_headers::CallRanks;
 use self::call_queue::{CallQueue, start_jobs};
+use self::call_ranks::CallRanks;
 use self::cell::CellClient;
 use self::connection::Health;
 use self::connection::Ping;

@@ -2,29 +2,16 @@
 //!
 //! They wait for neither credit nor a batch, because a gateway bounds its own rounds.
 
-use std::collections::VecDeque;
-
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, Nonce, ShardMask};
+use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_wire::{FULL_CELL_REASON, Response};
 
 use super::cell::CellClient;
 use super::context::Context;
 use super::queue::Batch;
 use super::requests::list_named_shards;
-use crate::job::{Job, Work};
+use crate::job::Work;
 use crate::relay::{Relay, RelayEvent};
-
-/// Exceeds the rounds of one cell that a gateway has open.
-const RECENT_NONCE_COUNT_MAX: usize = 256;
-
-#[derive(Default)]
-pub(super) struct Relays {
-    /// They wait only while the cell has no connection.
-    pub(super) jobs: Vec<Job>,
-    /// The node that got each nonce, the newest first.
-    recent_nonces: VecDeque<(Nonce, NodeId)>,
-}
 
 impl CellClient {
     pub(super) fn send_relays(&mut self, context: &mut Context) {
@@ -36,10 +23,8 @@ impl CellClient {
                 continue;
             }
             let follow_up_nonce = relay.find_follow_up().map(|request| request.nonce);
-            let mut recent_nonces = self.relays.recent_nonces.iter();
             let node = follow_up_nonce
-                .and_then(|nonce| recent_nonces.find(|(other, _)| *other == nonce))
-                .map(|(_, node)| *node)
+                .and_then(|nonce| self.relays.find_nonce_node(nonce))
                 .filter(|node| self.pool.find_connection(*node).is_some())
                 .or_else(|| self.pool.route_without_delay(context, relay.unanswered_shards));
             let Some(node) = node else {
@@ -52,8 +37,7 @@ impl CellClient {
                 continue;
             };
             if let Some(request) = relay.find_certified() {
-                self.relays.recent_nonces.truncate(RECENT_NONCE_COUNT_MAX - 1);
-                self.relays.recent_nonces.push_front((request.nonce, node));
+                self.relays.record_nonce(request.nonce, node);
             }
             let (class, mut batch) = (job.class, Batch::default());
             batch.add_job(job);

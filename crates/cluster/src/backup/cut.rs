@@ -23,9 +23,8 @@ use freshledger_proof::log::{Frontier, hash_leaf};
 use freshledger_protocol::{Leaf, ObjectStatus, PublicKey, ShardId, ShardMask, decode, encode};
 
 use super::head_fetcher::{HeadFetcher, StaleShards};
-use super::narrowings::{find_move, is_inherited};
+use super::narrowings::{find_move, find_status, is_inherited};
 use super::store::{COMPLETE_HEADS_OBJECT, LogPrefix, OBJECT_BYTES_MAX};
-use super::untrashes::find_status;
 use super::{BackupStore, map_in_parallel};
 use crate::ClusterError;
 

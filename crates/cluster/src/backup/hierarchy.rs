@@ -10,8 +10,7 @@ use std::collections::{HashMap, HashSet};
 use freshledger_protocol::{Head, Identifier, Leaf, ObjectStatus, WriteBody, decode};
 
 use super::map_in_parallel;
-use super::narrowings::{ConcurrentMove, find_change, find_move};
-use super::untrashes::find_status;
+use super::narrowings::{ConcurrentMove, find_change, find_move, find_status};
 use super::verification::VerifiedBackup;
 use crate::ClusterError;
 

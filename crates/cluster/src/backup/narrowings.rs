@@ -132,3 +132,12 @@ fn intersect_access(left: Access, right: Access) -> Access {
     let expires_at = left.expires_at.into_iter().chain(right.expires_at).min();
     Access { role: left.role.min(right.role), expires_at }
 }
+
+/// Returns the document of `leaf`, and the status that it gets.
+pub(super) fn find_status(leaf: &Leaf) -> Option<(&Identifier, ObjectStatus)> {
+    let body @ WriteBody::Document { document, .. } = find_change(leaf)? else { return None };
+    body.list_assignments().rev().find_map(|assignment| match assignment {
+        Assignment::Status(status) => Some((document, status)),
+        _ => None,
+    })
+}

@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use freshledger_protocol::{Assignment, Identifier, Leaf, ObjectStatus, WriteBody, decode};
+use freshledger_protocol::{Leaf, ObjectStatus, WriteBody, decode};
 
 use super::BackupStore;
-use super::narrowings::{ConcurrentMove, find_change, find_move};
+use super::narrowings::{ConcurrentMove, find_change, find_move, find_status};
 use super::verification::VerifiedShard;
 use crate::ClusterError;
 
@@ -19,15 +19,6 @@ struct Candidate {
     /// An import also sets the status of documents that are not in the trash.
     was_trashed: Option<bool>,
     last_move: Option<ConcurrentMove>,
-}
-
-/// Returns the document of `leaf`, and the status that it gets.
-pub(super) fn find_status(leaf: &Leaf) -> Option<(&Identifier, ObjectStatus)> {
-    let body @ WriteBody::Document { document, .. } = find_change(leaf)? else { return None };
-    body.list_assignments().rev().find_map(|assignment| match assignment {
-        Assignment::Status(status) => Some((document, status)),
-        _ => None,
-    })
 }
 
 impl BackupStore {

@@ -8,7 +8,8 @@ use freshledger_protocol::wire::{CertifiedResponse, EncodingHints, Refusal, Shar
 use freshledger_protocol::{Head, ShardMask};
 use std::sync::Arc;
 
-use super::item::{Evidence, Item};
+use super::item::Item;
+use super::progress::Evidence;
 use super::round::CheckRound;
 use super::{Lane, Rounds};
 use crate::CallId;

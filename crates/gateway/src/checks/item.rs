@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 
 use freshledger_planner::{ACCESS_READ_BYTES, count_record_bytes, list_proof_reads};
-use freshledger_protocol::wire::CheckDigests;
+use freshledger_protocol::wire::{CheckDigests, Refusal};
 use freshledger_protocol::{Read, ShardId, ShardMask, UnixTime};
 use freshledger_verifier::{Conclusion, Query, evaluate_check};
 
 use super::listing::PageSearch;
+use super::progress::{Evidence, Progress, list_shards};
 use super::results::RoundResults;
 use crate::CallId;
 use crate::tuning::NARROW_READ_COUNT_MAX;
@@ -32,26 +33,6 @@ pub(super) struct Item {
     pub(super) had_early_read: bool,
 }
 
-/// What the results of a round mean for an item.
-pub(super) enum Progress {
-    /// It lacks its reads from this index on.
-    Missing(usize),
-    /// Its client can decide it from this.
-    Decided(Evidence),
-    /// A record is newer than its anchor, so its reads may not have held at one instant.
-    Early(Evidence),
-}
-
-/// What a client is sent for an item.
-#[derive(Default)]
-pub(super) struct Evidence {
-    /// Each is covered by a read of the item.
-    pub(super) reads: Vec<Read>,
-    /// The shards of `reads`, or that of the head.
-    pub(super) shards: ShardMask,
-    pub(super) anchored_shards: ShardMask,
-}
-
 impl Item {
     pub(super) fn new(call: CallId, index: u32, subject: Subject, shard_count: u8) -> Self {
         let (reads, shards) = match &subject {
@@ -68,6 +49,12 @@ impl Item {
             Subject::Head(shard) => (Vec::new(), (*shard).into()),
         };
         Self { call, index, subject, reads, shards, attempt_count: 0, had_early_read: false }
+    }
+
+    /// Returns the only item of a `call` for the encoded request `page`.
+    pub(super) fn for_listing(call: CallId, page: &[u8], shard_count: u8) -> Result<Self, Refusal> {
+        let search = PageSearch::decode_request(page, shard_count)?;
+        Ok(Self::new(call, 0, Subject::Listing(Box::new(search)), shard_count))
     }
 
     /// Returns the digests of a check that has an account.
@@ -138,8 +125,4 @@ impl Item {
             anchored_shards,
         })
     }
-}
-
-pub(super) fn list_shards(reads: &[Read], shard_count: u8) -> ShardMask {
-    reads.iter().map(|read| read.object().compute_shard(shard_count)).collect()
 }

@@ -10,9 +10,8 @@ use freshledger_listing::{
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Read, UnixTime, decode};
 
-use super::item::{Evidence, Item, Progress, Subject, list_shards};
+use super::progress::{Evidence, Progress, list_shards};
 use super::results::RoundResults;
-use crate::CallId;
 use crate::tuning::{LISTING_READ_COUNT_MAX, LISTING_STEP_COUNT_MAX};
 
 pub(super) struct PageSearch {
@@ -20,18 +19,18 @@ pub(super) struct PageSearch {
     step_count: u32,
 }
 
-/// Decodes and validates the request of `page`.
-pub(super) fn build_item(call: CallId, page: &[u8], shard_count: u8) -> Result<Item, Refusal> {
-    let request = decode(page).ok().filter(|request: &PageRequest| {
-        (1..=GATEWAY_ITEM_COUNT_MAX).contains(&request.limit)
-            && request.position.is_well_formed(shard_count)
-    });
-    let request = request.ok_or(Refusal::Invalid("the listing's page is malformed".to_owned()))?;
-    let subject = Subject::Listing(Box::new(PageSearch { request, step_count: 0 }));
-    Ok(Item::new(call, 0, subject, shard_count))
-}
-
 impl PageSearch {
+    /// Decodes and validates the request of `page`.
+    pub(super) fn decode_request(page: &[u8], shard_count: u8) -> Result<Self, Refusal> {
+        let request = decode(page).ok().filter(|request: &PageRequest| {
+            (1..=GATEWAY_ITEM_COUNT_MAX).contains(&request.limit)
+                && request.position.is_well_formed(shard_count)
+        });
+        let request =
+            request.ok_or(Refusal::Invalid("the listing's page is malformed".to_owned()))?;
+        Ok(Self { request, step_count: 0 })
+    }
+
     /// Lists the reads that depend on no record. There is at least one, because a round needs a shard.
     pub(super) fn list_first_reads(&self) -> Vec<Read> {
         match evaluate_listing::<()>(&self.request, UnixTime::default(), |_| None) {

@@ -10,6 +10,7 @@ mod hints;
 mod instants;
 mod item;
 mod listing;
+mod progress;
 mod results;
 mod round;
 
@@ -128,7 +129,7 @@ impl Checks {
         (call, class): (CallId, Class),
         page: &[u8],
     ) {
-        match listing::build_item(call, page, context.get_shard_count()) {
+        match Item::for_listing(call, page, context.get_shard_count()) {
             Ok(item) => self.lanes[class].queue.push_back(item),
             Err(refusal) => context.downstream.refuse_call(call, refusal),
         }

@@ -10,7 +10,8 @@ use freshledger_wire::{FollowUpRequest, Forwarded, ForwardedRequest, Response};
 
 use super::Lane;
 use super::hints::AncestorHints;
-use super::item::{Evidence, Item, Progress, Subject, list_shards};
+use super::item::{Item, Subject};
+use super::progress::{Evidence, Progress, list_shards};
 use super::results::RoundResults;
 use crate::context::Context;
 use crate::links::RoundLinks;

@@ -69,7 +69,7 @@ impl DiskReaders {
     }
 
     /// Returns how long the oldest task of each class has waited for a thread.
-    pub(super) fn handle_tick(&self, now: Instant) -> PerClass<Duration> {
+    pub(crate) fn handle_tick(&self, now: Instant) -> PerClass<Duration> {
         let tick_count = self.remaining_tick_count.load(Relaxed);
         self.remaining_tick_count.store(tick_count.saturating_sub(1), Relaxed);
         PerClass(Class::ALL.map(|class| {

@@ -13,10 +13,8 @@ mod segment_counts;
 mod wire_versions;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use freshledger_protocol::PublicKey;
-use freshledger_service::SERVICE_TICK_INTERVAL;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
@@ -27,11 +25,7 @@ pub(crate) use self::disk_readers::DiskReaders;
 pub(crate) use self::host::{ClientHost, ConnectionBackend};
 pub(crate) use self::pauses::PauseDetector;
 pub(crate) use self::segment_counts::read_segment_counts;
-use crate::context::NodeContext;
 use crate::listener::{EvictionQueue, accept_connection};
-
-/// Background reads slow down once a read for a client has waited this long for a thread.
-const DISK_CONTENTION_DELAY: Duration = Duration::from_millis(10);
 
 pub(crate) async fn accept_clients(
     context: Arc<impl ClientHost>,
@@ -71,29 +65,5 @@ pub(crate) async fn accept_clients(
             context.deliver_notifications();
             drop(permit);
         });
-    }
-}
-
-/// Passes the time, and the TCP counters of this network namespace, to the service.
-pub(crate) async fn tick_service(context: Arc<NodeContext>) {
-    if let Err(error) = read_segment_counts() {
-        tracing::warn!(%error, "cannot read the TCP counters, so the window ignores packet loss");
-    }
-    let mut known = Default::default();
-    loop {
-        let due_at = Instant::now() + SERVICE_TICK_INTERVAL;
-        tokio::time::sleep_until(due_at.into()).await;
-        context.service.handle_wakeup_delay(due_at.elapsed());
-        context.update_gateway(&mut known);
-        context.pauses.lock().handle_tick(Instant::now());
-        let disk_delays = context.disk_readers.handle_tick(Instant::now());
-        context.service.handle_disk_delays(disk_delays);
-        let load = context.service.get_load();
-        context.shards.set_clients_waiting(
-            load.waiting_count + load.waiting_call_count > 0
-                || disk_delays.0.iter().any(|delay| *delay > DISK_CONTENTION_DELAY),
-        );
-        context.service.handle_tick(Instant::now(), read_segment_counts().unwrap_or_default());
-        context.deliver_notifications();
     }
 }

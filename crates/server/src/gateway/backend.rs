@@ -6,18 +6,25 @@ use std::time::{Duration, Instant};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{ChainLink, CredentialRole, FormatVersion, ShardId, SignedCredential};
 use freshledger_replica::RequestHandle;
-use freshledger_service::{Action, Answer, AnswerJob, Backend, ChainFollower, Query, StageTimes};
+use freshledger_service::{
+    Action, Answer, AnswerJob, Backend, ChainFollower, Query, Service, StageTimes,
+};
+use freshledger_transport::NodeTls;
 use freshledger_wire::schedule::Class;
-use freshledger_wire::{NodeStatus, RELEASE, Response, StatusDetails};
+use freshledger_wire::{Greeting, NodeStatus, RELEASE, Response, StatusDetails};
+use tokio::sync::watch;
 
-use super::dedicated::GatewayContext;
-use crate::clients::{Caller, ConnectionBackend, Credentials};
+use super::GatewayHandle;
+use super::context::GatewayContext;
+use crate::clients::{Caller, ClientHost, ConnectionBackend, Credentials};
+use crate::events::CompletionSender;
+use crate::metrics::Metrics;
 
 pub(crate) struct GatewayBackend {
-    pub(super) context: Arc<GatewayContext>,
-    pub(super) credentials: Arc<Credentials>,
-    pub(super) caller: Caller,
-    pub(super) credential: SignedCredential,
+    context: Arc<GatewayContext>,
+    credentials: Arc<Credentials>,
+    caller: Caller,
+    credential: SignedCredential,
 }
 
 impl GatewayBackend {
@@ -101,5 +108,43 @@ impl ConnectionBackend for GatewayBackend {
             }
             _ => Err(Refusal::Invalid("this node is only a gateway; ask a voter".to_owned())),
         }
+    }
+}
+
+impl ClientHost for GatewayContext {
+    type Backend = GatewayBackend;
+
+    fn get_tls(&self) -> &NodeTls {
+        &self.tls
+    }
+
+    fn get_service(&self) -> &Arc<Service<CompletionSender>> {
+        &self.service
+    }
+
+    fn get_metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+
+    fn get_format_version(&self) -> &watch::Sender<FormatVersion> {
+        &self.format_version
+    }
+
+    fn get_gateway(&self) -> &GatewayHandle {
+        &self.gateway
+    }
+
+    fn build_greeting(&self) -> Greeting {
+        self.gateway.extend_greeting(Greeting::default())
+    }
+
+    fn create_backend(
+        self: &Arc<Self>,
+        _: CompletionSender,
+        credentials: Arc<Credentials>,
+        caller: Caller,
+        credential: SignedCredential,
+    ) -> GatewayBackend {
+        GatewayBackend { context: Arc::clone(self), credentials, caller, credential }
     }
 }

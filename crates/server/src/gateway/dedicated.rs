@@ -14,10 +14,10 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use freshledger_client::{HOSTS_FILE, HostList};
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{FormatVersion, NodeId, ShardMask, SignedCredential, SignedManifest};
+use freshledger_protocol::{FormatVersion, ShardMask, SignedManifest};
 use freshledger_service::{SERVICE_TICK_INTERVAL, Service, ServiceConfig};
-use freshledger_transport::{NodeTls, TextFile};
-use freshledger_wire::{Greeting, Request, Response};
+use freshledger_transport::TextFile;
+use freshledger_wire::{Request, Response};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
@@ -25,12 +25,9 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
-use super::backend::GatewayBackend;
+use super::context::GatewayContext;
 use super::{GatewayHandle, register_statistics};
-use crate::clients::{
-    Caller, ClientHost, Credentials, PauseDetector, accept_clients, read_segment_counts,
-};
-use crate::events::CompletionSender;
+use crate::clients::{ClientHost, accept_clients, read_segment_counts};
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::monitoring::{encode_metrics, register_load, serve_routes};
@@ -42,56 +39,6 @@ const RESERVED_FILE_COUNT: u64 = 512;
 /// A worker takes about half of the CPU time of a call, and TLS and the encodings the rest.
 const THREADS_PER_WORKER: usize = 2;
 const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
-
-pub(crate) struct GatewayContext {
-    pub(super) node: NodeId,
-    pub(super) gateway: GatewayHandle,
-    pub(super) pauses: Mutex<PauseDetector>,
-    pub(super) metrics: Metrics,
-    tls: NodeTls,
-    service: Arc<Service<CompletionSender>>,
-    format_version: watch::Sender<FormatVersion>,
-    /// Whether the last answer of a cell has listed this gateway.
-    pub(super) is_enrolled: AtomicBool,
-}
-
-impl ClientHost for GatewayContext {
-    type Backend = GatewayBackend;
-
-    fn get_tls(&self) -> &NodeTls {
-        &self.tls
-    }
-
-    fn get_service(&self) -> &Arc<Service<CompletionSender>> {
-        &self.service
-    }
-
-    fn get_metrics(&self) -> &Metrics {
-        &self.metrics
-    }
-
-    fn get_format_version(&self) -> &watch::Sender<FormatVersion> {
-        &self.format_version
-    }
-
-    fn get_gateway(&self) -> &GatewayHandle {
-        &self.gateway
-    }
-
-    fn build_greeting(&self) -> Greeting {
-        self.gateway.extend_greeting(Greeting::default())
-    }
-
-    fn create_backend(
-        self: &Arc<Self>,
-        _: CompletionSender,
-        credentials: Arc<Credentials>,
-        caller: Caller,
-        credential: SignedCredential,
-    ) -> GatewayBackend {
-        GatewayBackend { context: Arc::clone(self), credentials, caller, credential }
-    }
-}
 
 /// Serves until SIGTERM or SIGINT.
 pub(crate) fn run_gateway(config: NodeConfig, metrics: Metrics) -> Result<(), NodeError> {

@@ -1,6 +1,7 @@
 //! Connects a [`Gateway`] to the sessions of its clients, and to the cells.
 
 mod backend;
+mod context;
 mod dedicated;
 mod metrics;
 mod worker;

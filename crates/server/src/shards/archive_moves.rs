@@ -13,9 +13,11 @@ use freshledger_storage::archive::Archive;
 use freshledger_transport::{FileAccess, write_file_atomically};
 use tokio::runtime::Handle;
 
-use super::node_archive::GENERATION_PREFIX;
 use super::{ArchiveSettings, StorageSettings};
 use crate::compute_archive_digest;
+
+/// `cluster restore` appends a component with this prefix to the configured directory.
+pub(super) const GENERATION_PREFIX: &str = "generation-";
 
 /// Holds the digest of the location, so that a copy at the new location means nothing.
 const MARKER_OBJECT: &str = "moved";

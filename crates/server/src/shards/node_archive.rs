@@ -35,14 +35,12 @@ use freshledger_storage::log::list_archived_segments;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::archive_moves::ArchiveLocation;
+use super::archive_moves::{ArchiveLocation, GENERATION_PREFIX};
 use super::mount_tables::MountTables;
 use super::shard::Shard;
 use super::{ArchiveSettings, ShardsConfig};
 
 const DEFAULT_DIRECTORY: &str = "archive";
-/// `cluster restore` appends a component with this prefix to the configured directory.
-pub(super) const GENERATION_PREFIX: &str = "generation-";
 const IDENTITY_FILE: &str = "archive-identity";
 const WATERMARKS_FILE: &str = "archive-watermarks";
 

@@ -11,7 +11,7 @@ use super::running_check::{CheckState, ReadTag, RunningCheck};
 use super::shared_results::SharedResults;
 use crate::Error;
 use crate::api::check_budget::{AvoidedCells, BudgetShare, CheckBudget};
-use crate::api::reads::ReadCall;
+use crate::api::read_call::ReadCall;
 use crate::call::CallContext;
 
 /// Checks whose steps run together. A stalled shard fails only the checks that need it, but delays

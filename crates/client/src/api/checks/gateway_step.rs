@@ -12,9 +12,10 @@ use freshledger_verifier::{CheckDriver, CheckStep, ResultSet};
 use super::CheckCall;
 use super::running_check::RunningCheck;
 use crate::Unavailable;
-use crate::api::check_budget::{ReadCharge, estimate_record_bytes};
+use crate::api::check_budget::ReadCharge;
 use crate::call::{Call, CallContext};
 use crate::job::{CallItem, Job, Work};
+use crate::record_size::estimate_record_bytes;
 
 /// A larger call is submitted in chunks of this many checks, so that other calls can get between them.
 const CHUNK_CHECK_COUNT: usize = 512;

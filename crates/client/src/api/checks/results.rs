@@ -6,10 +6,11 @@ use freshledger_verifier::{CheckResult, ProvenRead};
 
 use super::CheckCall;
 use super::running_check::{CheckState, ReadTag};
-use crate::api::check_budget::{estimate_check_bytes, estimate_record_bytes};
-use crate::api::reads::JobTags;
+use crate::api::check_budget::estimate_check_bytes;
+use crate::api::read_call::JobTags;
 use crate::call::CallContext;
 use crate::job::ShardResults;
+use crate::record_size::estimate_record_bytes;
 use crate::route::is_in_hierarchy;
 use crate::{Error, Unavailable};
 

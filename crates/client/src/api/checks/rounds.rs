@@ -15,9 +15,9 @@ use smallvec::smallvec;
 use super::CheckCall;
 use super::hinted_reads::HintedReads;
 use super::running_check::{CheckState, ReadTag};
-use crate::api::check_budget::RESULT_BYTES;
-use crate::api::reads::JobTags;
+use crate::api::read_call::JobTags;
 use crate::job::Work;
+use crate::record_size::RESULT_BYTES;
 
 /// The reads of the document and of the account.
 const FIRST_STEP_READS_MAX: usize = 2;

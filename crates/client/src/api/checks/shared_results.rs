@@ -12,8 +12,9 @@ use freshledger_verifier::{ProvenRead, ResultSet};
 use itertools::Itertools;
 
 use super::running_check::CheckState;
-use crate::api::check_budget::{BudgetShare, estimate_record_bytes};
+use crate::api::check_budget::BudgetShare;
 use crate::dependent_proofs::DependentProofs;
+use crate::record_size::estimate_record_bytes;
 
 /// Exceeds the records of the largest check. All results are dropped when they reach it.
 const SHARED_BYTES_MAX: usize = 8 << 20;

@@ -1,0 +1,252 @@
+//! Sends one shard's writes in chunks. The verifier's [`PendingWrite`] decides on each attempt.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::ShardId;
+use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, SHARD_WRITES_MAX};
+use freshledger_verifier::{PendingWrite, WriteDecision, WriteProof};
+use freshledger_wire::schedule::Class;
+use futures_util::future::join_all;
+
+use super::Receipt;
+use super::hierarchy_steps::{HierarchySteps, Preparation};
+use super::move_guard::MoveGuard;
+use super::receipt::build_receipt;
+use super::required_roles::CHUNK_CHECK_COUNT_MAX;
+use super::reverse_index::SharedRecords;
+use super::write_base::Base;
+use super::write_conditions::ConditionResults;
+use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
+use crate::Error;
+use crate::backoff::Backoff;
+use crate::shard_growth::RECENT_BASE_AGE;
+
+/// A first rejection usually means only that the cached base was old, so it causes no backoff.
+const IMMEDIATE_REISSUE_COUNT: u32 = 1;
+/// Bounds the backoff before jitter. `journal/write-contention.md` has the measurements.
+const REISSUE_DELAY_MAX: Duration = Duration::from_secs(1);
+/// A chunk ends with the write that reaches this size. Even the largest then fits in one request.
+const CHUNK_BYTES: usize = 192 << 10;
+
+impl WritePipeline<'_> {
+    pub(super) async fn write_to_shards(
+        self,
+        writes: impl IntoIterator<Item = (ShardId, PendingWrite)>,
+    ) -> Vec<IndexedResult> {
+        let mut queues: BTreeMap<ShardId, VecDeque<PendingWrite>> = BTreeMap::new();
+        writes
+            .into_iter()
+            .for_each(|(shard, write)| queues.entry(shard).or_default().push_back(write));
+        let shared = SharedRecords::default();
+        let shards =
+            queues.into_iter().map(|(shard, queue)| self.write_queue(shard, queue, &shared));
+        let results = join_all(shards).await.into_iter().flatten().collect();
+        self.prune_if_due(&shared).await;
+        results
+    }
+
+    pub(super) async fn write_to_shard(
+        self,
+        shard: ShardId,
+        queue: VecDeque<PendingWrite>,
+    ) -> Vec<IndexedResult> {
+        let shared = SharedRecords::default();
+        let results = self.write_queue(shard, queue, &shared).await;
+        self.prune_if_due(&shared).await;
+        results
+    }
+
+    async fn prune_if_due(self, shared: &SharedRecords) {
+        if let Some(&shard) = shared.prune_shard.get() {
+            Box::pin(self.prune_removed_edges(shard)).await;
+        }
+    }
+
+    /// Sends `queue` one chunk at a time, so that each chunk gets a recent base.
+    async fn write_queue(
+        mut self,
+        shard: ShardId,
+        mut queue: VecDeque<PendingWrite>,
+        shared: &SharedRecords,
+    ) -> Vec<IndexedResult> {
+        let count_max = (self.context.state.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
+        order_chunks(&mut queue, count_max);
+        let mut results = Vec::with_capacity(queue.len());
+        // Consecutive chunks with a recent base of which every write must be reissued.
+        let mut rejection_count = 0;
+        let mut expired_at = None;
+        let mut base_age_max = self.context.compute_first_base_age_max(shard, queue.len());
+        let ledger_deadline_ms = self.find_ledger_deadline(shard);
+        let [first_reading, mut received_at] = [self.read_clocks(); 2];
+        let move_guard = MoveGuard::new(self.client.get_deletion_policy(), self.known_chains);
+        let mut steps = HierarchySteps::new(shard, move_guard, shared);
+        while !queue.is_empty() {
+            let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
+            let (sender, result_count) = (self.with_class_of(&chunk), results.len());
+            let (started_at, cell_index) =
+                (self.read_clocks(), self.context.state.get_cell_index(shard));
+            if chunk.iter().any(PendingWrite::is_fixed_reissue) {
+                results.extend(Box::pin(sender.remove_repeated_reissues(&mut chunk)).await);
+            }
+            let (base, errors) =
+                sender.prepare_chunk(shard, &mut chunk, &mut queue, &mut steps, base_age_max).await;
+            results.extend(errors.into_iter().map(|(index, error)| (index, Err(error))));
+            let Some(base) = base else { continue };
+            let sent = sender.send_chunk(shard, &mut chunk, base, received_at).await;
+            let (proofs, is_base_recent) =
+                sent.unwrap_or_else(|error| (vec![Err(error); chunk.len()], false));
+            received_at = self.read_clocks();
+            let attempt = started_at.instant..received_at.instant;
+            self.record_receipt_time(shard, cell_index, &proofs, started_at..received_at);
+            // Without an expiry, only attempts in quick succession get past an object's narrowings.
+            let counts_rejection = match rejection_count < IMMEDIATE_REISSUE_COUNT {
+                true => is_base_recent,
+                false => has_unexpired_attempt(&chunk, &proofs),
+            };
+            for (mut pending, proof) in chunk.into_iter().zip(proofs).rev() {
+                if matches!(proof, Err(Error::OutcomeUnknown(_))) {
+                    expired_at = expired_at.max(pending.expired_at());
+                }
+                steps.record_proof(sender, &pending, &proof);
+                let receipt = find_receipt(&proof);
+                match decide_write(shard, &mut pending, proof, attempt.clone()) {
+                    Some(result) => results.push((pending.index(), result)),
+                    None => {
+                        self.limit_deadline(ledger_deadline_ms, receipt, attempt.end);
+                        queue.push_front(pending);
+                    }
+                }
+            }
+            let is_rejected = results.len() == result_count;
+            if steps.needs_finish() {
+                results.extend(Box::pin(steps.finish_attempt(sender, &mut queue)).await);
+            }
+            rejection_count =
+                if is_rejected { rejection_count + u32::from(counts_rejection) } else { 0 };
+            self.context.has_started = is_rejected;
+            // However slow a rejection was, a fetch would take as long to return a newer head.
+            let rejection_latency = is_rejected.then(|| attempt.end - attempt.start);
+            base_age_max = RECENT_BASE_AGE + rejection_latency.unwrap_or_default();
+            if rejection_count > IMMEDIATE_REISSUE_COUNT {
+                // A head from before the backoff would be rejected for any write during it.
+                base_age_max = Duration::ZERO;
+                self.context
+                    .runtime
+                    .sleep_until(self.compute_reissue_time(attempt.start, rejection_count))
+                    .await;
+            }
+        }
+        // No write of this call may follow a narrowing that begins after the call has returned.
+        if let Some(expired_at) = expired_at {
+            let runtime = self.context.runtime;
+            first_reading.sleep_until(runtime, expired_at, CANCELED_WRITE_VALIDITY_MAX).await;
+        }
+        results
+    }
+
+    /// Keeps the writes of `chunk` that may be attempted now, and returns their base unless none is left.
+    /// Each other write gets an error, or returns to `queue`.
+    async fn prepare_chunk(
+        self,
+        shard: ShardId,
+        chunk: &mut Vec<PendingWrite>,
+        queue: &mut VecDeque<PendingWrite>,
+        steps: &mut HierarchySteps<'_>,
+        base_age_max: Duration,
+    ) -> (Option<Base>, Vec<(usize, Error)>) {
+        let ConditionResults { mut errors, fresh_size } =
+            self.context.prove_conditions(chunk).await;
+        if chunk.iter().any(|pending| pending.get_required_role().is_some()) {
+            let is_only_work =
+                queue.is_empty() && chunk.iter().all(|it| it.get_required_role().is_some());
+            let checker = if is_only_work { self } else { self.with_context(self.halve_timeout()) };
+            errors.extend(Box::pin(checker.prove_roles(shard, chunk)).await);
+        }
+        let base = if steps.is_needed(chunk) {
+            let is_only_write = chunk.len() + queue.len() == 1;
+            let build_sender =
+                || if is_only_write { self } else { self.with_context(self.halve_timeout()) };
+            let preparation = steps.prepare_attempt(build_sender, chunk, fresh_size, base_age_max);
+            let Preparation { base, refusals, deferred_writes } = Box::pin(preparation).await;
+            errors.extend(refusals);
+            deferred_writes.into_iter().rev().for_each(|pending| queue.push_front(pending));
+            base
+        } else {
+            self.context.choose_base(shard, chunk, fresh_size, base_age_max).await
+        };
+        if let Err(error) = &base {
+            errors.extend(chunk.drain(..).map(|pending| (pending.index(), error.clone())));
+        }
+        steps.record_attempt(self, chunk);
+        (base.ok().filter(|_| !chunk.is_empty()), errors)
+    }
+
+    /// The delay starts at the latency of the attempt since `started_at`, because conflicts grow with
+    /// it. It takes at most half of the remaining time, so that the write can still succeed.
+    fn compute_reissue_time(self, started_at: Instant, rejection_count: u32) -> Instant {
+        let now = self.context.runtime.get_time();
+        let backoff = Backoff { initial: now - started_at, maximum: REISSUE_DELAY_MAX };
+        let delay = backoff.compute_delay(
+            rejection_count - IMMEDIATE_REISSUE_COUNT - 1,
+            &mut self.create_generator(),
+        );
+        now + delay.min((self.context.deadline - now) / 2)
+    }
+
+    fn with_class_of(self, chunk: &[PendingWrite]) -> Self {
+        let is_narrowing = chunk.iter().all(|pending| pending.body().is_only_narrowing());
+        let class = if is_narrowing { Class::Narrowing } else { Class::Write };
+        self.with_context(self.context.with_class(class))
+    }
+}
+
+/// Returns the result of `pending`, or `None` if it is to be reissued.
+fn decide_write(
+    shard: ShardId,
+    pending: &mut PendingWrite,
+    proof: ProofResult,
+    attempt: Range<Instant>,
+) -> Option<Result<Receipt, Error>> {
+    match proof.map(|proof| pending.handle_proof(proof, attempt)) {
+        Ok(WriteDecision::Applied { receipt, size }) => {
+            Some(Ok(build_receipt(shard, size, receipt, pending.body())))
+        }
+        Ok(WriteDecision::Rejected(cause)) => Some(Err(Error::Rejected(cause))),
+        Ok(WriteDecision::Reissue) => None,
+        Err(error) => Some(Err(error)),
+    }
+}
+
+fn has_unexpired_attempt(chunk: &[PendingWrite], proofs: &[ProofResult]) -> bool {
+    chunk.iter().any(PendingWrite::has_expiry) && !proofs.iter().all(has_expired)
+}
+
+/// Returns whether the write of `proof` was ordered without an expiry that counted.
+fn has_expired(proof: &ProofResult) -> bool {
+    matches!(proof, Ok(WriteProof::Logged { receipt, .. })
+        if !receipt.is_unexpired())
+}
+
+/// Keeps a refused grant from delaying the narrowings of later chunks. A caller that chooses every
+/// base decides the order itself.
+fn order_chunks(queue: &mut VecDeque<PendingWrite>, count_max: usize) {
+    if queue.len() > 1
+        && queue.iter().any(PendingWrite::needs_base)
+        && count_chunk_writes(queue, count_max) < queue.len()
+    {
+        PendingWrite::order_narrowings_first(queue);
+    }
+}
+
+/// Returns the length of the next chunk.
+fn count_chunk_writes(queue: &VecDeque<PendingWrite>, count_max: usize) -> usize {
+    let (mut chunk_bytes, mut check_count) = (0, 0);
+    PendingWrite::count_independent(queue.iter().take(count_max).take_while(|pending| {
+        let has_capacity = chunk_bytes < CHUNK_BYTES && check_count < CHUNK_CHECK_COUNT_MAX;
+        check_count += usize::from(pending.get_required_role().is_some());
+        chunk_bytes += borsh::object_length(pending.body()).expect("every length fits in a u32");
+        has_capacity
+    }))
+}
