@@ -139,6 +139,7 @@ class Host:
             start_archive(daemon, node, program, listen_ip, self.options.log_directory)
         for node in self.archives:
             wait_for_archive(node)
+        self.wait_for_hosts("archiving")
         voters = [server for server in self.servers if server.node.role == "voter"]
         for server in voters:
             server.install_files(self.options.directory / f"cluster/nodes/{server.node.id}")
