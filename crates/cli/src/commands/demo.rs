@@ -8,8 +8,11 @@ use anyhow::{bail, ensure};
 use freshledger_client::{
     CheckResult, Client, ClientConfig, ClientOptions, Decision, Error, SavedCheck,
 };
-use freshledger_cluster::{InitOptions, TemporaryCluster};
-use freshledger_protocol::{Identifier, NodeId, Nonce, Principal, Role};
+use freshledger_cluster::{
+    CellReport, HostOptions, InitOptions, ReplacementReport, TemporaryCluster,
+};
+use freshledger_protocol::limits::CELL_SIZE;
+use freshledger_protocol::{HostRole, Identifier, NodeId, Nonce, Principal, Role};
 use freshledger_verifier::verify_file;
 
 use super::check::describe_decision;
@@ -20,6 +23,9 @@ use crate::values::parse_document;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The step without a majority lasts this long.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Reached only by a defect or on a badly overloaded machine.
+const HEALING_TIMEOUT: Duration = Duration::from_secs(180);
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Demo {
     cluster: TemporaryCluster,
@@ -46,6 +52,8 @@ pub(crate) fn run_demo(is_json: bool) -> anyhow::Result<Report> {
         demo.revoke_access(&writer).await?;
         let (restored, nonce) = demo.restore_app_server(&app_config).await?;
         demo.replay_proof(&old_proof, nonce)?;
+        demo.add_spares()?;
+        demo.lose_zone(&restored).await?;
         demo.remove_majority(&restored).await
     })?;
     drop(demo);
@@ -122,13 +130,57 @@ impl Demo {
         print_result(&format!("for the new nonce: rejected: {error}"), start)
     }
 
-    async fn remove_majority(&self, client: &Client) -> anyhow::Result<()> {
-        print_line("\n6. Kill zone a, nodes 1 and 2. The other three are a majority.")?;
+    fn add_spares(&self) -> anyhow::Result<()> {
+        print_line("\n6. Start 2 spares, which copy the data and follow the log.")?;
+        for zone in ["b", "c"] {
+            let start = Instant::now();
+            let role = HostRole::Spare(Some(0));
+            let options = HostOptions { zone: Some(zone.to_owned()), ..HostOptions::new(role) };
+            let spare = self.cluster.add_host(&options, HEALING_TIMEOUT)?.id;
+            self.cluster.start_hosts(&[spare], self.cluster.launcher(), HEALING_TIMEOUT)?;
+            print_result(&format!("node {spare} in zone {zone} is ready"), start)?;
+        }
+        Ok(())
+    }
+
+    async fn lose_zone(&self, client: &Client) -> anyhow::Result<()> {
+        print_line("\n7. Kill zone a, nodes 1 and 2. The other three are a majority.")?;
+        let start = Instant::now();
         self.cluster.kill_nodes(&[NodeId(1), NodeId(2)])?;
         self.check_revocation(client).await?;
 
-        print_line("\n7. Kill node 3. Without a majority, no answer can be proven fresh.")?;
-        self.cluster.kill_node(NodeId(3))?;
+        print_line("\n8. Wait. The cell replaces silent voters by itself, without an operator.")?;
+        let cell = self.wait_until_healed().await?;
+        for ReplacementReport { retired, successor, epoch, .. } in &cell.replacements {
+            print_line(&format!("   epoch {epoch}: node {successor} replaced node {retired}"))?;
+        }
+        print_result(&format!("{} voters are active again", cell.active_replica_count), start)?;
+
+        print_line("\n9. Kill nodes 3 and 4. Every answer now needs both former spares to sign.")?;
+        self.cluster.kill_nodes(&[NodeId(3), NodeId(4)])?;
+        self.check_revocation(client).await
+    }
+
+    /// Only reads the nodes' status.
+    async fn wait_until_healed(&self) -> anyhow::Result<CellReport> {
+        let start = Instant::now();
+        loop {
+            let cell = self.cluster.get_status()?.cells.swap_remove(0);
+            if cell.active_replica_count == CELL_SIZE {
+                return Ok(cell);
+            }
+            ensure!(
+                start.elapsed() < HEALING_TIMEOUT,
+                "{} voters are active after {HEALING_TIMEOUT:?}; expected {CELL_SIZE}",
+                cell.active_replica_count
+            );
+            tokio::time::sleep(STATUS_INTERVAL).await;
+        }
+    }
+
+    async fn remove_majority(&self, client: &Client) -> anyhow::Result<()> {
+        print_line("\n10. Kill node 5. Without a majority, no answer can be proven fresh.")?;
+        self.cluster.kill_node(NodeId(5))?;
         let Self { user, revoked_document, .. } = self;
         let start = Instant::now();
         match client.with_timeout(REFUSAL_TIMEOUT).check(revoked_document, user).await {
@@ -137,8 +189,8 @@ impl Demo {
         }
         print_result(&format!("check {revoked_document} {user}: refused, unavailable"), start)?;
 
-        print_line("\n8. Restart node 3.")?;
-        self.cluster.start_node(NodeId(3))?;
+        print_line("\n11. Restart node 5.")?;
+        self.cluster.start_node(NodeId(5))?;
         self.check_revocation(client).await
     }
 

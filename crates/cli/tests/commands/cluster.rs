@@ -289,6 +289,9 @@ fn demo_shows_each_case_and_cleans_up() {
     for expected in ["allowed as editor", ": denied", ": deleted", "rejected", "unavailable"] {
         assert!(stdout.contains(expected), "expected {expected:?} in {stdout}");
     }
+    for expected in ["replaced node 1", "replaced node 2", "5 voters are active again"] {
+        assert!(stdout.contains(expected), "expected {expected:?} in {stdout}");
+    }
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
