@@ -13,6 +13,9 @@ use crate::support::{TestCluster, wait_until};
 /// A poisoned lock still excludes them.
 static PORT_LOCK: Mutex<()> = Mutex::new(());
 
+/// Issues certificates that outlast the tests, and the identities that a host lacks.
+pub(crate) const RENEW_CERTIFICATES: &str = "cluster renew-certificates --dir . --validity 100y";
+
 /// A directory of fixtures, relative to this crate.
 pub(crate) struct Fixtures(pub(crate) &'static str);
 
@@ -39,6 +42,7 @@ impl Fixtures {
         if let Ok(name) = std::env::var("FRESHLEDGER_NEW_FIXTURE") {
             let path = self.get_directory().join(format!("{name}.tar.xz"));
             assert!(!path.exists(), "{path:?} exists, and a fixture is never replaced");
+            fs::create_dir_all(self.get_directory()).unwrap();
             // Level 9 has the largest dictionary, which lets the nodes' equal files share their bytes.
             fs::write(path, liblzma::encode_all(File::open(&file).unwrap(), 9).unwrap()).unwrap();
         }
@@ -49,19 +53,26 @@ impl Fixtures {
     }
 }
 
-/// Starts a cluster on the fixtures' ports, with certificates that outlast the tests.
-pub(crate) fn start_cluster(options: InitOptions) -> TestCluster {
+/// Creates a cluster on the fixtures' ports, with certificates that outlast the tests.
+pub(crate) fn create_cluster(options: InitOptions) -> TestCluster {
     let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports());
     let options = InitOptions { base_port: ports.base_port(), ..options };
     ClusterDirectory::init(directory.path(), options).unwrap();
     let cluster = TestCluster::adopt(directory, ports);
-    cluster.run_command("cluster renew-certificates --dir . --validity 100y").expect_code(0);
+    cluster.run_command(RENEW_CERTIFICATES).expect_code(0);
+    cluster
+}
+
+pub(crate) fn start_cluster(options: InitOptions) -> TestCluster {
+    let cluster = create_cluster(options);
     cluster.start_stopped_nodes().unwrap();
     cluster
 }
 
 /// Writes the directory of a stopped cluster to `path`, without logs and `excluded_patterns`.
 pub(crate) fn pack_cluster(cluster: &TestCluster, path: &Path, excluded_patterns: &[&str]) {
+    // Added hosts and successors begin with certificates of the default validity.
+    cluster.run_command(RENEW_CERTIFICATES).expect_code(0);
     let excludes = String::from_iter(excluded_patterns.iter().map(|it| format!("--exclude={it} ")));
     let options = "--create --numeric-owner --owner=0 --group=0 --exclude=node.log";
     run_tar(&format!("{options} {excludes}--file"), path, cluster.path());

@@ -41,7 +41,7 @@ fn heal_behind_directory() -> TestCluster {
 }
 
 /// Returns the first status in which cell 0 has a ready spare. A stall of 1 s suspends its readiness.
-fn wait_for_ready_spare(cluster: &TestCluster) -> Value {
+pub(crate) fn wait_for_ready_spare(cluster: &TestCluster) -> Value {
     let mut status = Value::Null;
     wait_until(|| {
         status = cluster.read_status();
@@ -50,7 +50,7 @@ fn wait_for_ready_spare(cluster: &TestCluster) -> Value {
     status
 }
 
-fn summarize_replacements(status: &Value) -> Vec<Value> {
+pub(crate) fn summarize_replacements(status: &Value) -> Vec<Value> {
     let replacements = status["cells"][0]["replacements"].as_array().unwrap().iter();
     replacements.map(|it| json!([it["retired"], it["successor"], it["reason"]])).collect()
 }

@@ -92,6 +92,8 @@ mod serving_members;
 mod slow_node;
 mod storage;
 mod stored_formats;
+mod stored_hierarchies;
+mod stored_memberships;
 mod stored_recoveries;
 mod stray_ids;
 mod support;

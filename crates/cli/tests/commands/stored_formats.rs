@@ -19,6 +19,10 @@ use crate::listing_indexes::count_indexed_grants;
 use crate::raw_connection::{NODE, RawConnection, fetch_node_metric};
 use crate::reconcile_principals::count_leaf_reads;
 use crate::storage::{get_archived_path, get_data_directory};
+use crate::stored_hierarchies::{
+    check_hierarchy, check_saved_hierarchy_files, has_hierarchy, write_folders_and_members,
+    write_hierarchy,
+};
 use crate::support::{TestCluster, wait_until};
 
 const FIXTURES: Fixtures = Fixtures("tests/fixtures");
@@ -76,6 +80,10 @@ fn check_fixture(cluster: TestCluster) {
     check_node(NODE);
     let arguments = format!("verify proof.json --json --nonce {}", cluster.read_file("nonce"));
     assert_eq!(cluster.run_command(&arguments).expect_json(0)["role"], "editor");
+    if has_hierarchy(&cluster) {
+        check_hierarchy(&cluster, "reader.toml");
+        check_saved_hierarchy_files(&cluster);
+    }
     cluster.run_script("audit; audit --state audit");
     cluster.run_json("heads --config clients/leaked/client.toml").expect_error(2, "revoked");
     // The import must find the revocation in the stored log, or it would restore the grant.
@@ -153,6 +161,8 @@ fn write_fixture(path: &Path) {
         settings: STORAGE_SETTINGS.parse().unwrap(),
         ..InitOptions::default()
     });
+    write_folders_and_members(&cluster);
+    write_hierarchy(&cluster);
     write_records(&cluster);
     cluster.run_script(BACKUP_COMMAND);
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -173,6 +183,7 @@ fn write_fixture(path: &Path) {
     cluster.run_script("revoke plan user:alice; delete obsolete; delete-account user:dave");
     cluster
         .run_script("suspend-account user:tom; resume-account user:tom; suspend-account user:una");
+    cluster.run_script("set-parent annex chapter --no-inherit; block page user:carol");
     cluster.write_file(
         EXPECTATIONS_FILE,
         serde_json::to_vec_pretty(&record_results(&cluster)).unwrap(),
@@ -249,6 +260,10 @@ fn record_results(cluster: &TestCluster) -> Vec<Expectation> {
         ("check page user:sam", 1),
         ("check page user:tom", 0),
         ("check page user:una", 1),
+        ("check page user:carol", 1),
+        ("check annex user:bob", 1),
+        ("acl page", 0),
+        ("history annex", 0),
         ("history page", 0),
         ("history loose", 0),
         ("history plan", 0),
