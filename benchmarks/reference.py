@@ -62,6 +62,7 @@ SCENARIOS = {
     "instant": Scenario(arrival_seconds=0, has_floor=True),
     "instant-alone": Scenario(arrival_seconds=0, check_rate=0, write_rate=0, has_floor=True),
     "no-writes": Scenario(client_count=4_000, arrival_seconds=10, write_rate=0),
+    "no-checks": Scenario(check_rate=0),
     "cold": Scenario(is_cold=True),
     # The control for the fleet's latencies: one restore for each load machine.
     "fleet": Scenario(client_count=0, arrival_seconds=5),
@@ -179,7 +180,7 @@ class Host:
         self.start_nodes(servers)
 
     def start_nodes(self, servers: list[Server], is_vouched: bool = False) -> float:
-        """Returns when the last node became ready. A first start with a zone down needs vouchers."""
+        """Returns when the last node became ready. A first start in an outage needs vouchers."""
         self.wait_for_hosts("stopped")
         for server in servers:
             server.start_processes(self.programs)
@@ -331,7 +332,7 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def main() -> None:
+def main(host_class: type[Host] = Host) -> None:
     options = parse_options()
     if options.command == "init":
         deployment = Deployment(
@@ -343,7 +344,7 @@ def main() -> None:
         program = options.programs / "freshledger"
         deployment.create_files(options.directory, program, options.runtime_root)
         return
-    host = Host(options)
+    host = host_class(options)
     for step_index, step in enumerate(options.steps):
         host.run_step(step_index, step)
     # The other hosts still receive the response to their last barrier.
