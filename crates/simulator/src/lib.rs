@@ -79,7 +79,7 @@ pub use host::GatewayForgery;
 pub use learners::FIRST_LEARNER_SEED;
 pub use membership::FIRST_MEMBERSHIP_SEED;
 pub use moves::FIRST_MOVE_SEED;
-pub use observer::CANCELLATION_DELAY_MAX;
+pub use observer::{CANCELLATION_DELAY_MAX, ListingQuery};
 pub use random_run::{GATEWAY_SEED_BIT, PACING_SEED_BIT, run_seed};
 pub use recovery_run::FIRST_RECOVERY_SEED;
 pub use statistics::{Counter, Statistics};

@@ -176,6 +176,12 @@ pub enum Counter {
     SuspensionDenial,
     /// A membership query was answered.
     MembershipAnswer,
+    /// A listing reached its last page.
+    CompleteListing,
+    /// Such a listing had to have an item.
+    RequiredItem,
+    /// It had an item whose access changed meanwhile.
+    ChangedItem,
     /// A client refused a move.
     RefusedMove,
     /// A client sent a write with an actor.

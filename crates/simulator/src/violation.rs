@@ -35,6 +35,12 @@ pub enum Property {
     /// No write with a required role is ordered over 650 ms after its actor lost that role, or takes effect
     /// after a block or a revocation of all grants has taken it and returned.
     RequiredRole,
+    /// Each item of a listing held during it. An access held at one instant, with its highest role.
+    ValidItem,
+    /// No item of a listing repeats.
+    UniqueItem,
+    /// A listing has every item whose access path was unchanged from its first page to its last.
+    CompleteListing,
     /// A write holds the actor that its caller stated.
     Actor,
     /// Results agree with one sequential history that respects real time.

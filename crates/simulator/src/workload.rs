@@ -13,7 +13,7 @@ pub(crate) const DOCUMENT_COUNT: u32 = 3;
 pub(crate) const USER_COUNT: u32 = 2;
 pub(crate) const GROUP_COUNT: u32 = 2;
 
-fn build_identifier(number: u32) -> Identifier {
+pub(crate) fn build_identifier(number: u32) -> Identifier {
     Identifier::parse("id", number.to_string()).expect("a number is a valid identifier")
 }
 

@@ -13,9 +13,11 @@ use freshledger_wire::filter_changes::FilterChange;
 use futures_util::future::AbortHandle;
 use rand::RngExt;
 
+use super::listing::{ListingOutput, run_listing};
 use crate::environment::Environment;
 use crate::observer::{
-    CallEnd, CheckTimes, Observer, Timestamp, find_new_parent, find_new_subgroup, remove_hints,
+    CallEnd, CheckTimes, ListingQuery, Observer, Timestamp, find_new_parent, find_new_subgroup,
+    remove_hints,
 };
 use crate::violation::{build_violation, check_property};
 use crate::{CallId, Violation};
@@ -31,6 +33,8 @@ pub enum Call {
     IsMember(Identifier, Principal),
     /// A head of every shard, and these checks.
     Restore(Vec<(Identifier, Principal)>),
+    /// All pages of a listing, each with at most this many items.
+    List(ListingQuery, u32),
     /// Independent reads.
     Read(Vec<Read>),
     /// Independent writes. The client chooses their ids and bases, and reissues them.
@@ -130,6 +134,8 @@ pub enum CallResult {
     Decided(Decision),
     /// The decisions of a restore's checks, in order.
     Restored(Vec<Decision>),
+    /// A listing has ended after this many items.
+    Listed(usize),
     /// The proven outcomes, in the call's order.
     Written(Vec<Outcome>),
     /// A write named a link by its listed hash, and the link had no grant.
@@ -146,6 +152,7 @@ pub(super) enum CallOutput {
     Check(Identifier, Principal, Result<CheckResult, Error>),
     Membership(Identifier, Principal, Result<bool, Error>),
     Restore(Vec<(Identifier, Principal)>, Restored),
+    Listing(ListingQuery, ListingOutput),
     Reads(Vec<Read>, Vec<Result<ProvenRead, Error>>),
     Writes(Vec<WriteBody>, Vec<Result<Receipt, Error>>),
     RevokeAll(Revocation, Result<(), Error>),
@@ -199,6 +206,10 @@ impl LiveCall {
                 Call::Restore(checks) => {
                     let restored = client.restore(&checks).await;
                     CallOutput::Restore(checks, restored)
+                }
+                Call::List(query, limit) => {
+                    let output = run_listing(&client.with_deadline(deadline), &query, limit).await;
+                    CallOutput::Listing(query, output)
                 }
                 Call::Read(reads) => {
                     let results = client.read_many(&reads).await;
@@ -362,6 +373,9 @@ impl LiveCall {
             CallOutput::Restore(checks, restored) => {
                 return self.check_restore(environment, checks, restored);
             }
+            CallOutput::Listing(query, output) => {
+                return check_listing(observer, times, &query, output);
+            }
             CallOutput::Reads(reads, results) => {
                 for (read, result) in reads.iter().zip(results) {
                     let Ok(proven) = result.map_err(|error| errors.push(error)) else { continue };
@@ -400,6 +414,24 @@ async fn upgrade_cluster(client: &Client) -> Result<(), Error> {
         while backfill.run_step().await? {}
     }
     Ok(())
+}
+
+fn check_listing(
+    observer: &mut Observer,
+    times: CheckTimes,
+    query: &ListingQuery,
+    ListingOutput { items, result }: ListingOutput,
+) -> Result<CallResult, Violation> {
+    observer.check_listing(times, query, &items, result.is_ok())?;
+    match result {
+        Ok(()) => Ok(CallResult::Listed(items.len())),
+        Err(Error::InvalidInput(error))
+            if error.field == "page_token" && observer.may_begin_backfill() =>
+        {
+            Ok(CallResult::Unknown)
+        }
+        Err(error) => check_error(&error).map(|()| CallResult::Unknown),
+    }
 }
 
 /// Checks that the injected faults explain `error`.

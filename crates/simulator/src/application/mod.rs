@@ -4,6 +4,7 @@
 //! application runs one client process for each such set, and refuses its other connections.
 
 mod call;
+mod listing;
 mod process;
 mod sockets;
 

@@ -161,6 +161,35 @@ impl Observer {
         Ok(())
     }
 
+    /// Returns whether `grant` gave `principal` access to `document` at one instant of a call.
+    pub(super) fn has_had_grant(
+        &self,
+        times: CheckTimes,
+        document: &Identifier,
+        principal: &Principal,
+        grant: &DecidingGrant,
+    ) -> bool {
+        self.iter_snapshots(times.started_at).any(|snapshot| {
+            let chain = snapshot.build_chain(document);
+            chain.find_status() == Some(ObjectStatus::Active)
+                && snapshot.has_grant(&chain, principal, grant)
+                && self.is_unexpired(times, snapshot.time, grant.expires_at)
+        })
+    }
+
+    /// Returns whether an unexpired path led from `group` to `account` at one instant of a call.
+    pub(super) fn has_had_member(
+        &self,
+        times: CheckTimes,
+        group: &Identifier,
+        account: &Principal,
+    ) -> bool {
+        self.iter_snapshots(times.started_at).any(|snapshot| {
+            let mut expiries = snapshot.list_path_expiries(group, account, &[]).into_iter();
+            expiries.any(|it| self.is_unexpired(times, snapshot.time, it))
+        })
+    }
+
     /// Checks the answer `is_member` to a query of `principal`'s membership of `group`.
     pub(crate) fn check_membership(
         &mut self,

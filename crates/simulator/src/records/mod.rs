@@ -4,6 +4,7 @@ mod check_races;
 mod guarded_writes;
 mod hierarchies;
 mod late_writes;
+mod listings;
 mod objects;
 
 use std::time::Duration;
@@ -14,6 +15,8 @@ pub use guarded_writes::{RoleLoss, run_guarded_write};
 pub(crate) use hierarchies::HierarchyGenerator;
 pub use hierarchies::{HIERARCHY_SEED_BIT, ROLE_SEED_BIT};
 pub use late_writes::{LateWrite, run_late_write};
+pub(crate) use listings::ListingGenerator;
+pub use listings::{LISTING_SEED_BIT, run_listing_races};
 use rand::RngExt;
 
 use self::objects::Objects;
