@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -71,22 +72,35 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def create_cluster(node_count=5, shard_count=64):
-    """Yield a cluster that has never started. pytest shows its nodes' logs after a failure."""
-    with (
-        reserve_ports(node_count * PORTS_PER_NODE) as base_port,
-        tempfile.TemporaryDirectory(prefix="freshledger-") as parent,
-    ):
-        directory = Path(parent) / "cluster"
+def initialize_cluster(directory: Path, node_count: int, shard_count: int) -> Iterator[Cluster]:
+    """Yield a new cluster in `directory`. Then stop it, and remove its runtime directories."""
+    with reserve_ports(node_count * PORTS_PER_NODE) as base_port:
         options = ("--nodes", node_count, "--shards", shard_count, "--base-port", base_port)
         run_program("cluster", "init", "--dir", directory, *options)
+        config = tomllib.loads((directory / "nodes/1/node.toml").read_text())
+        # The prefix holds the cluster's random id. Later nodes and restored copies share it.
+        prefix = Path(config["runtime_directory"].removesuffix("1"))
         try:
             yield Cluster(directory)
         finally:
             for path in sorted(directory.glob("nodes/*/node.log")):
                 for line in path.read_text(errors="replace").splitlines()[-PRINTED_LOG_LINE_COUNT:]:
                     print(f"node {path.parent.name}: {line}")
-            run_program("cluster", "down", "--dir", directory)
+            try:
+                run_program("cluster", "down", "--dir", directory)
+            finally:
+                for path in prefix.parent.glob(f"{prefix.name}*"):
+                    shutil.rmtree(path, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def create_cluster(node_count=5, shard_count=64):
+    """Yield a cluster that has never started. pytest shows its nodes' logs after a failure."""
+    with (
+        tempfile.TemporaryDirectory(prefix="freshledger-") as parent,
+        initialize_cluster(Path(parent) / "cluster", node_count, shard_count) as cluster,
+    ):
+        yield cluster
 
 
 @contextlib.contextmanager

@@ -6,24 +6,20 @@ import shutil
 import pytest
 
 from cluster_operator import FIRST_CELL, Operator
-from local_cluster import PORTS_PER_NODE, Cluster, reserve_ports, run_program
+from local_cluster import initialize_cluster
 from test_move_recoveries import assert_unavailable, wait_for_state
 from test_recoveries import reboot_on_disks
 
 
 @contextlib.contextmanager
-def initialize_cluster(directory):
-    with reserve_ports(5 * PORTS_PER_NODE) as base_port:
-        run_program("cluster", "init", "--dir", directory, "--shards", 1, "--base-port", base_port)
-        try:
-            yield Operator(Cluster(directory), shard_count=1)
-        finally:
-            run_program("cluster", "down", "--dir", directory)
+def initialize_operator(directory):
+    with initialize_cluster(directory, node_count=5, shard_count=1) as cluster:
+        yield Operator(cluster, shard_count=1)
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_formatted_data_that_is_copied_again_certifies_nothing(tmp_path, is_restored):
-    with initialize_cluster(tmp_path / "cluster") as operator:
+    with initialize_operator(tmp_path / "cluster") as operator:
         node_ids = list(FIRST_CELL)
         if is_restored:
             operator.run_command("cluster", "up")
@@ -53,7 +49,7 @@ def test_formatted_data_that_is_copied_again_certifies_nothing(tmp_path, is_rest
 
 
 def test_host_directory_reveals_formatted_data_on_a_new_volume(tmp_path):
-    with initialize_cluster(tmp_path / "cluster") as operator:
+    with initialize_operator(tmp_path / "cluster") as operator:
         operator.copy_disks("formatted", FIRST_CELL)
         operator.start_nodes(FIRST_CELL, FRESHLEDGER_HOST_DIRECTORY=str(tmp_path))
         wait_for_state(operator, FIRST_CELL, "active")
@@ -65,7 +61,7 @@ def test_host_directory_reveals_formatted_data_on_a_new_volume(tmp_path):
 
 
 def test_nodes_that_were_started_before_their_formatted_data_arrived_found_the_cluster(tmp_path):
-    with initialize_cluster(tmp_path / "cluster") as operator:
+    with initialize_operator(tmp_path / "cluster") as operator:
         for node_id in FIRST_CELL:
             path = operator.get_node_path(node_id, "data")
             path.rename(path.with_name("formatted"))

@@ -4,13 +4,13 @@ import shutil
 
 from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, start_operator
 from known_issue import expect_result, known_issue
-from test_formatted_data import initialize_cluster
+from test_formatted_data import initialize_operator
 from test_recoveries import reboot_on_disks
 
 
 @known_issue
 def test_formatted_data_certifies_nothing_on_reinstalled_hosts(tmp_path):
-    with initialize_cluster(tmp_path / "cluster") as operator:
+    with initialize_operator(tmp_path / "cluster") as operator:
         operator.copy_disks("formatted", FIRST_CELL)
         operator.run_command("cluster", "up")
         operator.cluster.run_client("grant", "plan", "user:bob", "editor")
