@@ -12,7 +12,7 @@ use freshledger_wire::LearnerList;
 use rand::RngExt;
 
 use crate::deployment::{build_credential, build_manifest, sign_manifest};
-use crate::event::{ConnectionId, Event, HostEvent, NodeMessage};
+use crate::event::{ConnectionId, Event, HostEvent, MembershipView, NodeMessage};
 use crate::network::{MESSAGE_DELAY_MAX, Network, RETRANSMISSION_DELAY_MAX, Stream};
 use crate::observer::Observer;
 use crate::random::Random;
@@ -38,6 +38,8 @@ pub(crate) struct Environment {
     pub(crate) has_lost_history: bool,
     /// For each voter, when each other voter sent the newest of its frames that has arrived.
     pub(crate) voter_send_times: BTreeMap<NodeId, BTreeMap<NodeId, Duration>>,
+    /// As of each node's last flush, if its manifest is chained.
+    pub(crate) membership_views: BTreeMap<NodeId, MembershipView>,
     /// The nodes that have ever run a lying coordinator.
     pub(crate) forging_nodes: BTreeSet<NodeId>,
     /// The connections on which a gateway has lied.
@@ -64,6 +66,7 @@ impl Environment {
             observer,
             has_lost_history: false,
             voter_send_times: BTreeMap::new(),
+            membership_views: BTreeMap::new(),
             forging_nodes: BTreeSet::new(),
             forged_connections: BTreeSet::new(),
             events: BTreeMap::new(),
@@ -170,7 +173,8 @@ impl Environment {
     }
 
     pub(crate) fn send_frame(&mut self, from: NodeId, to: NodeId, frame: Vec<u8>) {
-        let event = Event::Host(to, HostEvent::Frame { from, frame, sent_at: self.now });
+        let (sent_at, sender_view) = (self.now, self.membership_views.get(&from).cloned());
+        let event = Event::Host(to, HostEvent::Frame { from, frame, sent_at, sender_view });
         if let Some(event) = self.network.route_frame(from, to, event) {
             self.send_message(event);
         }

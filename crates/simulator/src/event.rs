@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use freshledger_protocol::{HeadEvidence, NodeId, ShardId, ShardMask, SignedManifest};
+use freshledger_protocol::{
+    ChainPosition, HeadEvidence, NodeId, ShardId, ShardMask, SignedManifest,
+};
 use freshledger_replica::{RaftIndex, RequestHandle, ShardVersion};
 use freshledger_service::{AnswerJob, BatchId, Query};
 use freshledger_verifier::TrustedManifest;
@@ -19,11 +21,20 @@ pub(crate) enum Event {
     Fault(Fault),
 }
 
+/// What a process under a chained manifest knows of the membership.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct MembershipView {
+    pub(crate) position: ChainPosition,
+    /// `None` for an empty spare.
+    pub(crate) cell_index: Option<usize>,
+}
+
 pub(crate) enum HostEvent {
     Frame {
         from: NodeId,
         frame: Vec<u8>,
         sent_at: Duration,
+        sender_view: Option<MembershipView>,
     },
     PeerDisconnected(NodeId),
     Message(ConnectionId, ClientMessage),

@@ -208,6 +208,8 @@ pub enum Counter {
     RevokeAll,
     /// A client rejected a replayed response.
     RejectedReplay,
+    /// A node refused the frame of a peer with another view of the membership.
+    RefusedFrame,
     /// A node refused shards of a request.
     Refusal,
 }

@@ -70,6 +70,8 @@ pub enum Property {
     Activation,
     /// An unaltered response verifies.
     ValidResponse,
+    /// A node refuses a peer's frame only if the two differ in their chain of members, or in their cell.
+    ValidFrame,
     /// Requests end in bounded time, and a healed majority serves.
     Progress,
     /// No assertion of the production code fails.
