@@ -44,3 +44,26 @@ def test_agent_fences_each_rollback_but_not_the_current_disks():
             operator.run_command("cluster", "up")
             require_fork()
             wait_until(operator.list_fenced_shards)
+
+
+def test_one_agent_reports_a_second_rollback_after_its_first() -> None:
+    with start_operator(node_count=10) as operator:
+        accesses = [ACCESS | {"document": operator.find_document(shard)} for shard in (0, 1)]
+        cells = [operator.list_members(cell) for cell in (0, 1)]
+        for access in accesses:
+            operator.cluster.run_client("grant", *access.values(), "editor")
+        operator.save_disks("old", cells[0] + cells[1])
+        with start_agent(operator.create_client().config_path, timeout="60s") as agent:
+            for access in accesses:
+                agent.post("/v1/revoke", **access)
+
+            def roll_back_cell(cell: int) -> None:
+                operator.install_disks("old", cells[cell])
+                operator.start_nodes(cells[cell])
+                access = accesses[cell] | {"principal": "anyone"}
+                response = agent.send_request("POST", "/v1/check", access)
+                assert response.body["error"] == "verification_failed"
+                wait_until(lambda: operator.list_fenced_shards() == list(range(cell + 1)))
+
+            roll_back_cell(0)
+            roll_back_cell(1)

@@ -55,3 +55,22 @@ def test_lost_move_out_of_a_deleted_folder_does_not_delete_the_document() -> Non
         operator.recover_from_lost_disks([6, 7], [8, 9, 10])
         result = operator.create_client().run_client("check", document, "user:bob", exit_codes=(1,))
         expect_result(result.get("ancestor") == folder, right=False, known=True)
+
+
+@known_issue
+def test_source_that_is_recovered_from_an_old_directory_does_not_serve_a_moved_shard() -> None:
+    with start_operator() as operator:
+        document, old_client = operator.find_document(1), operator.create_client()
+        paths = [operator.get_node_path(it, "manifest") for it in FIRST_CELL]
+        first_manifest = paths[0].read_bytes()
+        operator.cluster.run_client("grant", document, "user:bob", "editor")
+        stop_current_nodes(operator, [1, 2], document)
+        operator.run_command("cluster", "add-cell")
+        operator.cluster.run_client("revoke", document, "user:bob")
+        operator.stop_nodes(operator.list_members(1))
+        operator.lose_disks([3, 4, 5])
+        for path in [*paths, operator.directory / "manifest"]:
+            path.write_bytes(first_manifest)
+        operator.recover_cell(0)
+        result = old_client.run_client("check", document, "user:bob", exit_codes=ANY_EXIT_CODE)
+        expect_result(result.get("decision") == "allowed", right=False, known=True)

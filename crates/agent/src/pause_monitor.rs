@@ -64,12 +64,50 @@ impl PauseMonitor {
     }
 
     fn record_tick(&self) {
+        self.record_tick_by(|| (Instant::now(), SystemTime::now()));
+    }
+
+    /// Calls `read_clocks` under the lock, so that the ticks are in order.
+    fn record_tick_by(&self, read_clocks: impl FnOnce() -> (Instant, SystemTime)) {
         let mut last_tick = self.last_tick.lock();
-        let (now, wall_time) = (Instant::now(), SystemTime::now());
+        let (now, wall_time) = read_clocks();
         let (last, last_wall_time) = std::mem::replace(&mut *last_tick, (now, wall_time));
         let wall_interval = wall_time.duration_since(last_wall_time).unwrap_or_default();
         if wall_interval.max(now - last) >= PAUSE_MIN {
             self.count.send_modify(|count| count.0 += 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_second_without_a_tick_on_either_clock_is_a_pause() {
+        let mut times = (Instant::now(), SystemTime::now());
+        let monitor =
+            PauseMonitor { last_tick: Mutex::new(times), count: watch::Sender::default() };
+        let tick_ms = TICK_INTERVAL.as_millis() as u64;
+        let idle_ticks = std::iter::repeat_n((tick_ms, tick_ms, 0), 1_000);
+        let gaps = [(999, 999, 0), (1_000, 0, 1), (0, 1_000, 2), (9 * tick_ms, 9 * tick_ms, 2)];
+        for (monotonic_ms, wall_ms, expected_count) in idle_ticks.chain(gaps) {
+            times.0 += Duration::from_millis(monotonic_ms);
+            times.1 += Duration::from_millis(wall_ms);
+            monitor.record_tick_by(|| times);
+            assert_eq!(monitor.count.borrow().0, expected_count, "{monotonic_ms} and {wall_ms} ms");
+        }
+    }
+
+    #[test]
+    fn monitor_keeps_ticking_without_any_request() {
+        let (monitor, deadline) = (PauseMonitor::start(), Instant::now() + Duration::from_secs(50));
+        for _ in 0..2 * PAUSE_MIN.div_duration_f32(TICK_INTERVAL) as u32 {
+            let last_tick = *monitor.last_tick.lock();
+            while *monitor.last_tick.lock() == last_tick {
+                assert!(Instant::now() < deadline, "the monitor has stopped ticking");
+                std::thread::sleep(TICK_INTERVAL / 10);
+            }
         }
     }
 }

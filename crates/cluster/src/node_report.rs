@@ -360,14 +360,8 @@ mod tests {
     use super::*;
     use crate::InitOptions;
 
-    #[test]
-    fn answer_from_before_a_promotion_shows_no_active_voter() {
-        let directory = tempfile::tempdir().unwrap();
-        let cluster = ClusterDirectory::init(directory.path(), InitOptions::default()).unwrap();
-        let mut manifest = Manifest::clone(&cluster.load_manifest().unwrap());
-        let (host, first_id) = (cluster.list_nodes(&manifest).unwrap().remove(0), NodeId(1));
-        let member_id = NodeId(first_id.0 + IDENTITY_ID_STEP);
-        manifest.cells[0].members[0].id = member_id;
+    /// Returns the answer of a host in `state` whose only replica is active.
+    fn build_status(manifest: &Manifest, node: NodeId, state: HostState) -> NodeStatus {
         let replica = ReplicaStatus {
             shard: ShardId(0),
             state: ReplicaState::Active,
@@ -377,26 +371,57 @@ mod tests {
             size: 0,
             unapplied_entry_count: 0,
         };
+        let host_status = HostStatus { state, cell: Some(0), identity_count: 1 };
+        NodeStatus {
+            node,
+            incarnation: u64::from(!state.is_spare()),
+            manifest_version: manifest.version,
+            waiting_for: Vec::new(),
+            missing_segment_count: 0,
+            replicas: vec![replica],
+            details: StatusDetails { host: Some(host_status), ..StatusDetails::default() },
+        }
+    }
+
+    #[test]
+    fn answer_from_before_a_promotion_shows_no_active_voter() {
+        let directory = tempfile::tempdir().unwrap();
+        let cluster = ClusterDirectory::init(directory.path(), InitOptions::default()).unwrap();
+        let mut manifest = Manifest::clone(&cluster.load_manifest().unwrap());
+        let (host, first_id) = (cluster.list_nodes(&manifest).unwrap().remove(0), NodeId(1));
+        let member_id = NodeId(first_id.0 + IDENTITY_ID_STEP);
+        manifest.cells[0].members[0].id = member_id;
         for (node, state, expected) in [
             (member_id, HostState::Voter, NodeState::Active),
             (member_id, HostState::Ready, NodeState::Recovering),
             (first_id, HostState::Voter, NodeState::Recovering),
         ] {
-            let host_status = HostStatus { state, cell: Some(0), identity_count: 1 };
-            let status = NodeStatus {
-                node,
-                incarnation: u64::from(!state.is_spare()),
-                manifest_version: manifest.version,
-                waiting_for: Vec::new(),
-                missing_segment_count: 0,
-                replicas: vec![replica.clone()],
-                details: StatusDetails { host: Some(host_status), ..StatusDetails::default() },
-            };
-            let answer = Some(Ok(status));
+            let answer = Some(Ok(build_status(&manifest, node, state)));
             let report =
                 cluster.build_report(&manifest, &HostList::default(), &host, answer).unwrap();
             assert_eq!(report.state, expected, "node {node} as {state}");
             assert_eq!(count_active(&report.replicas), usize::from(expected == NodeState::Active));
+        }
+    }
+
+    /// `cluster add-spare` and `cluster up` wait until this holds.
+    #[test]
+    fn spare_whose_replicas_are_active_is_not_ready_while_it_copies() {
+        let directory = tempfile::tempdir().unwrap();
+        let cluster = ClusterDirectory::init(directory.path(), InitOptions::default()).unwrap();
+        let manifest = cluster.load_manifest().unwrap();
+        let host = cluster.list_nodes(&manifest).unwrap().remove(0);
+        let host = Host { id: NodeId(6), role: CurrentRole::Spare, ..host };
+        for (state, expected) in [
+            (HostState::Copying, false),
+            (HostState::Voter, false),
+            (HostState::Retired, false),
+            (HostState::Ready, true),
+        ] {
+            let answer = Some(Ok(build_status(&manifest, host.id, state)));
+            let report =
+                cluster.build_report(&manifest, &HostList::default(), &host, answer).unwrap();
+            assert_eq!(report.is_ready(), expected, "{state}");
         }
     }
 }

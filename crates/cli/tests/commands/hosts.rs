@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use freshledger_client::{Client, ClientConfig, ClientOptions, load_cursor};
-use freshledger_cluster::{InitOptions, PortReservation};
+use freshledger_cluster::{ClusterError, InitOptions, PortReservation};
 use freshledger_protocol::{Identifier, NodeId, Principal};
 use freshledger_transport::TextFile;
 use serde_json::{Value, json};
@@ -88,6 +89,18 @@ fn spares_and_gateways_are_added_and_removed() {
     fs::remove_file(cluster.path().join("hosts")).unwrap();
     assert_eq!(cluster.run_successfully("cluster add-gateway --dir .")["id"], 9);
     cluster.run_script("audit");
+}
+
+#[test]
+fn start_of_a_spare_does_not_end_before_it_can_copy_its_cell() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("cluster add-spare --dir . --cell 0");
+    let (voters, spares) = ([1, 2, 3, 4, 5].map(NodeId), [NodeId(6)]);
+    cluster.kill_nodes(&[&voters[..], &spares].concat()).unwrap();
+    let result = cluster.start_hosts(&spares, cluster.launcher(), Duration::from_secs(3));
+    assert!(matches!(result, Err(ClusterError::Timeout { .. })), "{result:?}");
+    cluster.start_stopped_nodes().unwrap();
+    wait_for_ready_spare(&cluster);
 }
 
 #[test]
@@ -191,7 +204,7 @@ fn retired_voter_never_looks_stopped_while_it_becomes_a_spare() {
         let waiter = scope.spawn(|| wait_for_ready_spare(&cluster));
         while !waiter.is_finished() {
             assert_eq!(cluster.find_pid(host).unwrap(), pid);
-            std::thread::sleep(std::time::Duration::from_micros(200));
+            std::thread::sleep(Duration::from_micros(200));
         }
     });
 }

@@ -1,9 +1,14 @@
 //! The marks that precede a deletion in a cluster that still serves clients of release 0.3.0.
 
+use std::time::Duration;
+
 use freshledger_protocol::account_filter::{FilterStage, Fingerprint};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{FormatVersion, ObjectKey, ShardId, WriteBody};
 use freshledger_replica::state_machine::Bucket;
 use freshledger_wire::filter_changes::FilterChange;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::ancestor_hints::find_user;
 use crate::harness::{Harness, Received, TIMEOUT_MS};
@@ -144,4 +149,65 @@ fn deletion_marks_every_shard_until_format_5_and_then_adds_one_leaf() {
             assert_eq!(stored.as_deref(), is_marked.then_some(&value[..]), "{version:?}");
         }
     }
+}
+
+/// Answers, delays, drops or refuses one of the requests that have arrived, or lets time pass. A request
+/// that is lost with its connection may still apply later, from `lost_requests`.
+fn run_random_step(harness: &mut Harness, rng: &mut StdRng, lost_requests: &mut Vec<Received>) {
+    harness.requests.retain(|request| harness.connections.contains_key(&request.node));
+    let index = rng.random_range(0..harness.requests.len().max(1));
+    let Some(request) = harness.requests.remove(index) else {
+        return harness.advance_ms(rng.random_range(1..500));
+    };
+    match rng.random_range(0..12) {
+        0 => harness.send_refusal(&request, Refusal::NoQuorum),
+        1 | 2 => {
+            harness.reset_connection(request.node);
+            lost_requests.push(request);
+        }
+        3 => {
+            harness.requests.push_back(request);
+            harness.advance_ms(rng.random_range(1..3_000));
+        }
+        _ => harness.send_answer(&request),
+    }
+    if !lost_requests.is_empty() && rng.random_ratio(1, 4) {
+        let request = lost_requests.swap_remove(rng.random_range(0..lost_requests.len()));
+        harness.ledger.handle_request(&request.request, &mut [0; _]);
+    }
+}
+
+/// A client of release 0.3.0 takes an account for active if any one complete filter lacks its mark.
+#[test]
+fn no_random_fault_lets_a_deletion_or_a_suspension_precede_its_marks() {
+    let (account, mut applied_count) = (ObjectKey::for_account(&find_user()), 0);
+    for seed in 0..300 {
+        let (mut rng, mut lost_requests) = (StdRng::seed_from_u64(seed), Vec::new());
+        let mut harness = start_harness(FilterStage::Marking);
+        let (activation_step, mut results) = (rng.random_range(0..6), Vec::new());
+        for step in 0..60 {
+            // An activation marks the accounts that are disabled by then.
+            if step == activation_step && has_header(&harness, &account) {
+                break;
+            } else if step == activation_step {
+                raise_stages(&mut harness, FilterStage::Complete);
+            }
+            if step == 0 || rng.random_ratio(1, 15) {
+                let build_body = [WriteBody::DeleteAccount, WriteBody::SuspendAccount];
+                let body = build_body[rng.random_range(0..2)](find_user());
+                let timeout = Duration::from_millis(rng.random_range(100..10_000));
+                results.push(harness.start_call(async move |client| {
+                    client.with_timeout(timeout).write(body).await
+                }));
+            }
+            run_random_step(&mut harness, &mut rng, &mut lost_requests);
+            if step >= activation_step && has_header(&harness, &account) {
+                let mark_count = count_marks(&harness, &account);
+                assert_eq!(mark_count, usize::from(SHARD_COUNT), "seed {seed}, step {step}");
+                applied_count += 1;
+                break;
+            }
+        }
+    }
+    assert!(applied_count >= 100, "applied_count is {applied_count}");
 }

@@ -16,7 +16,7 @@ const ROUND_READS_MAX: usize = 257 * 258;
 /// Returns a client whose document 0 is granted to `group_count` groups. The users with an even
 /// number below 10,000 are in the first.
 fn build_harness(group_count: usize) -> Harness {
-    // In format 5, a check beside many groups reads the reverse records instead, which this ledger lacks.
+    // In format 5, a check beside many groups reads the reverse records instead.
     build_harness_in_format(
         group_count,
         if group_count > 16 { FormatVersion::V4 } else { FormatVersion::V5 },
@@ -28,6 +28,9 @@ fn build_harness_in_format(group_count: usize, format_version: FormatVersion) ->
     harness.ledger = harness.ledger.to_empty(format_version);
     for start in (0..10_000).step_by(1_000) {
         let users = (start..start + 1_000).step_by(2).map(build_user);
+        if format_version >= FormatVersion::V5 && group_count > 16 {
+            add_reverse_records(&mut harness, users.clone());
+        }
         let changes = users.map(GroupChange::Add).collect();
         harness.ledger.write(WriteBody::Group { group: build_id(0), changes });
     }
@@ -40,6 +43,15 @@ fn build_harness_in_format(group_count: usize, format_version: FormatVersion) ->
         answer_round(&mut harness);
     }
     harness
+}
+
+/// Records that `members` are about to join group 0.
+fn add_reverse_records(harness: &mut Harness, members: impl Iterator<Item = Principal>) {
+    let edges = members.map(|member| Edge::Member { group: build_id(0), member });
+    for (shard, edges) in edges.into_group_map_by(|edge| edge.compute_reverse_shard(3)) {
+        let write = IndexWrite::AddReverse { shard, edges, is_permanent: false };
+        harness.ledger.write(WriteBody::Index(Box::new(write)));
+    }
 }
 
 /// Starts checks of document 0, each for another user, so that no two reads are equal.
@@ -90,6 +102,47 @@ fn batch_of_256_checks_takes_one_round_for_each_step() {
     assert_eq!(run_batch(256, 256), [(256, 0), (0, 65_536)]);
 }
 
+/// Verifies the decisions of a batch beside 256 groups in format 5, and returns each round's numbers of
+/// reads: of the document, of reverse records, and of groups.
+fn run_upward_batch(check_count: usize) -> Vec<[usize; 3]> {
+    let mut harness = build_harness_in_format(256, FormatVersion::V5);
+    let (result, mut rounds) = (start_batch(&mut harness, check_count), Vec::new());
+    while let reads @ [_, ..] = &answer_round(&mut harness)[..] {
+        rounds.push(count_upward_reads(reads));
+    }
+    let decisions = result.take().unwrap().into_iter().map(|result| result.unwrap().decision);
+    assert!(decisions.eq([ALLOWED, Decision::Denied].into_iter().cycle().take(check_count)));
+    rounds
+}
+
+fn count_upward_reads(reads: &[Read]) -> [usize; 3] {
+    let kinds: [fn(&&Read) -> bool; 3] = [
+        |read| matches!(read, Read::Access { .. }),
+        |read| matches!(read, Read::Reverse { .. }),
+        |read| read.object().kind == ObjectKind::Group && !matches!(read, Read::Reverse { .. }),
+    ];
+    kinds.map(|is_counted| reads.iter().filter(is_counted).count())
+}
+
+#[test]
+fn upward_batch_with_256_group_grants_bounds_its_reads_and_its_unfinished_checks() {
+    let rounds = run_upward_batch(1_100);
+    for round @ [document_count, ..] in &rounds {
+        // Each unfinished check has one read in a round, and every other check ends a round earlier.
+        let unfinished_count: usize = round.iter().sum();
+        assert!(*document_count <= 256 && unfinished_count <= 256 * 5 / 2, "{round:?}");
+    }
+    let totals = [0, 1, 2].map(|kind| rounds.iter().map(|round| round[kind]).sum::<usize>());
+    // Group 0 has reverse records too.
+    assert_eq!(totals, [1_100, 1_101, 550], "no read is repeated");
+    assert!(rounds.len() <= 8, "{rounds:?}");
+}
+
+#[test]
+fn upward_batch_of_256_checks_takes_one_round_for_each_step() {
+    assert_eq!(run_upward_batch(256), [[256, 0, 0], [0, 256, 0], [0, 1, 128]]);
+}
+
 #[test]
 fn large_batch_with_few_group_grants_takes_one_more_round() {
     assert_eq!(run_batch(2, 1_024), [(1_024, 0), (0, 2_048)]);
@@ -108,8 +161,17 @@ fn create_children(harness: &mut Harness, count: usize) -> Vec<Identifier> {
 
 #[test]
 fn batch_reads_a_shared_folder_and_its_memberships_once() {
+    assert_shared_reads(FormatVersion::V4, 256, 0);
+}
+
+#[test]
+fn upward_batch_reads_a_shared_folder_and_its_memberships_once() {
+    assert_shared_reads(FormatVersion::V5, 1, 2);
+}
+
+fn assert_shared_reads(format_version: FormatVersion, entry_count: usize, reverse_count: usize) {
     for (document_count, budget) in [(200, None), (3_000, Some(CheckBudget::default()))] {
-        let mut harness = build_harness(256);
+        let mut harness = build_harness_in_format(256, format_version);
         let documents = create_children(&mut harness, document_count);
         let checks = Vec::from_iter(documents.into_iter().map(|id| (id, build_user(0))));
         // With these heads, no read precedes a move.
@@ -124,7 +186,8 @@ fn batch_reads_a_shared_folder_and_its_memberships_once() {
         let count_reads =
             |is_counted: fn(&&Read) -> bool| rounds.iter().flatten().filter(is_counted).count();
         assert_eq!(count_reads(|read| matches!(read, Read::Access { .. })), document_count + 1);
-        assert_eq!(count_reads(|read| matches!(read, Read::Entry { .. })), 256);
+        assert_eq!(count_reads(|read| matches!(read, Read::Entry { .. })), entry_count);
+        assert_eq!(count_reads(|read| matches!(read, Read::Reverse { .. })), reverse_count);
     }
 }
 

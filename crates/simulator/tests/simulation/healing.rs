@@ -325,6 +325,25 @@ fn a_client_and_a_member_that_missed_a_hundred_replacements_follow_the_chain() -
 }
 
 #[test]
+fn a_client_with_an_old_manifest_follows_the_links_in_its_first_request() -> ScriptResult {
+    for coordinator in [3, 4, 5] {
+        let mut world = start_with_spares(2)?;
+        for (retired, spare) in [(1, 6), (2, 7)] {
+            assert!(world.commit_change(
+                0,
+                &world.build_replacement(retired, spare),
+                5 * SECOND
+            )?);
+            world.wait_until("five active members", |world| is_healed(world, retired as usize))?;
+        }
+        world.run_for(SECOND)?;
+        assert_eq!(run_check(&mut world, &[coordinator])?, ALLOWED);
+        assert_eq!(world.get_client_statistics(READER).request_count, 1, "node {coordinator}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_new_generation_recovers_a_healed_cell_that_has_lost_three_disks() -> ScriptResult {
     let mut world = start_with_spares(2)?;
     crash_nodes(&mut world, &[5])?;
