@@ -19,7 +19,7 @@ use crate::curve::{Point, PointTable, compress_points};
 /// A table costs about 25 ordinary verifications, so a client that only restores builds none.
 const USE_COUNT_MIN: u32 = 32;
 /// The tables of one process, of 530 KB each. Further keys are verified without one.
-const TABLE_COUNT_MAX: usize = 32;
+const TABLE_COUNT_MAX: usize = 64;
 
 const SCALAR_BYTES: usize = 32;
 
