@@ -70,6 +70,8 @@ pub(crate) struct Downstream {
     refusals: BTreeMap<CallId, Vec<(Vec<u32>, Refusal)>>,
     pub(crate) deliveries: VecDeque<Delivery>,
     pub(crate) refused_item_count: u64,
+    /// The sum over `calls`.
+    pub(crate) open_item_count: usize,
 }
 
 impl Downstream {
@@ -90,12 +92,14 @@ impl Downstream {
             open_items: vec![true; call.kind.count_items()],
             open_item_count: call.kind.count_items(),
         };
+        self.open_item_count += open_call.open_item_count;
         self.calls.insert(*id, Box::new(open_call));
     }
 
     pub(crate) fn remove_connection(&mut self, connection: ConnectionId, calls: &[CallId]) {
         self.connections.remove(&connection);
-        calls.iter().for_each(|call| _ = self.calls.remove(call));
+        let calls = calls.iter().filter_map(|call| self.calls.remove(call));
+        self.open_item_count -= calls.map(|call| call.open_item_count).sum::<usize>();
     }
 
     pub(crate) fn count_calls(&self) -> usize {
@@ -122,8 +126,9 @@ impl Downstream {
         let refused = part.refused.iter().flat_map(|(indexes, _)| indexes);
         self.refused_item_count += refused.clone().count() as u64;
         for &index in part.decided.iter().chain(refused) {
-            call.open_item_count -=
-                usize::from(std::mem::take(&mut call.open_items[index as usize]));
+            let count = usize::from(std::mem::take(&mut call.open_items[index as usize]));
+            call.open_item_count -= count;
+            self.open_item_count -= count;
         }
         let byte_count = borsh::object_length(&part).expect("every length fits in a u32");
         self.deliveries.push_back(Delivery {

@@ -136,6 +136,7 @@ impl Gateway {
         Statistics {
             refused_item_count: downstream.refused_item_count,
             open_call_count: downstream.count_calls(),
+            open_item_count: downstream.open_item_count,
             silent_cell_count: upstream.cells.iter().filter(|cell| cell.is_silent).count(),
             ..*statistics
         }

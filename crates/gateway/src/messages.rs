@@ -127,6 +127,8 @@ pub struct Statistics {
     pub invalid_response_count: u64,
     /// The calls that are open.
     pub open_call_count: usize,
+    /// Their items that have not ended.
+    pub open_item_count: usize,
     /// The bytes that the rounds of checks hold or have reserved.
     pub round_bytes: usize,
     /// The cells whose last requests have failed for their silence.
@@ -146,6 +148,7 @@ impl Sum for Statistics {
             read_count: total.read_count + part.read_count,
             invalid_response_count: total.invalid_response_count + part.invalid_response_count,
             open_call_count: total.open_call_count + part.open_call_count,
+            open_item_count: total.open_item_count + part.open_item_count,
             round_bytes: total.round_bytes + part.round_bytes,
             silent_cell_count: total.silent_cell_count.max(part.silent_cell_count),
         })

@@ -21,6 +21,11 @@ pub(crate) const MINIMUM_SAMPLE_COUNT: u32 = 1_024;
 pub(crate) const SPACING_FACTOR: u32 = 6;
 /// The longest such spacing.
 pub(crate) const SPACING_MAX: Duration = Duration::from_millis(120);
+/// Each request of a round with several calls delays its lane's next round by this long. A request costs
+/// its two ends as much CPU time as several checks, and a round in a hierarchy sends about 80.
+pub(crate) const REQUEST_INTERVAL: Duration = Duration::from_micros(600);
+/// The longest such delay.
+pub(crate) const REQUEST_DELAY_MAX: Duration = Duration::from_millis(40);
 /// Only a round of this many calls suggests that a wait would gather more.
 pub(crate) const SPACED_CALL_COUNT_MIN: usize = 4;
 /// With this many checks for each cell, the requests are a small part of a round's cost, and it does not wait.
@@ -60,6 +65,8 @@ pub(crate) const UNSENT_BYTES_MAX: usize = 4 << 20;
 pub(crate) const UNSENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// The checks in one part.
 pub(crate) const PART_ITEM_COUNT_MAX: usize = 512;
+/// A call gets this many decided checks without waiting for its others, and verifies them meanwhile.
+pub(crate) const EARLY_ITEM_COUNT_MIN: usize = 384;
 /// What a read reserves until its proof has arrived.
 pub(crate) const READ_BYTES: usize = 1 << 10;
 /// The bytes that all rounds may hold of one cell. Items that need more are refused.
@@ -73,6 +80,10 @@ pub(crate) const NARROW_READ_COUNT_MAX: usize = 64;
 pub(crate) const ROUND_GRANT_COUNT_MAX: usize = 64 << 10;
 /// The time after which a client may repeat an item that was refused for those limits.
 pub(crate) const OVERLOAD_RETRY_MS: u32 = 100;
+/// The ended rounds whose allocations are kept for later ones.
+pub(crate) const REUSED_ROUND_COUNT_MAX: usize = 4;
+/// A round whose trees and results took more bytes frees them.
+pub(crate) const REUSED_BYTES_MAX: usize = 16 << 20;
 
 /// The reads that a gateway finds for one page of a listing. Its client finds any others.
 pub(crate) const LISTING_READ_COUNT_MAX: usize = 8_192;

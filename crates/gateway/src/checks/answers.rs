@@ -14,11 +14,11 @@ use super::round::CheckRound;
 use super::{Lane, Rounds};
 use crate::CallId;
 use crate::context::Context;
-use crate::tuning::{PART_ITEM_COUNT_MAX, UNSENT_TIMEOUT};
+use crate::tuning::{EARLY_ITEM_COUNT_MIN, PART_ITEM_COUNT_MAX, UNSENT_TIMEOUT};
 use crate::upstream::Certification;
 
 impl CheckRound {
-    /// Answers the calls that have decided items, and whose other items wait for late requests.
+    /// Answers the calls that have many decided items, or whose other items wait for late requests.
     pub(super) fn send_answers(
         &mut self,
         context: &mut Context,
@@ -28,7 +28,9 @@ impl CheckRound {
         let late_shards = self.list_late_shards(context.now);
         for member_index in 0..self.members.len() {
             let member = &self.members[member_index];
-            if member.reading.iter().any(|(_, awaited)| (*awaited & late_shards).is_empty()) {
+            if member.decided.len() < EARLY_ITEM_COUNT_MIN
+                && member.reading.iter().any(|(_, awaited)| (*awaited & late_shards).is_empty())
+            {
                 continue;
             }
             while !self.members[member_index].decided.is_empty() {
@@ -41,9 +43,10 @@ impl CheckRound {
                     }
                     break;
                 }
-                let items = member
-                    .decided
-                    .split_off(member.decided.len().saturating_sub(PART_ITEM_COUNT_MAX));
+                // The checks of a part share hashes, so no part is much smaller than the others.
+                let item_count = member.decided.len();
+                let part_length = item_count.div_ceil(item_count.div_ceil(PART_ITEM_COUNT_MAX));
+                let items = member.decided.split_off(item_count - part_length);
                 member.blocked_since = None;
                 for item in self.send_part(context, others, member_index, items) {
                     lane.retry_item(context, item, &Refusal::Lagging);

@@ -26,11 +26,13 @@ use freshledger_wire::schedule::{Class, PerClass};
 
 use self::hints::AncestorHints;
 use self::item::{Item, Subject};
+use self::results::RoundBuffers;
 use self::round::CheckRound;
 use crate::context::{Context, is_transient};
 use crate::tuning::{
     ACTIVE_ROUND_COUNT_MAX, ATTEMPT_COUNT_MAX, IMMEDIATE_ATTEMPT_COUNT, LATE_REQUEST_COUNT_MAX,
-    ROUND_ITEM_COUNT_MAX, SPACED_CALL_COUNT_MIN, UNSPACED_ITEM_COUNT_PER_CELL,
+    REQUEST_DELAY_MAX, REQUEST_INTERVAL, REUSED_ROUND_COUNT_MAX, ROUND_ITEM_COUNT_MAX,
+    SPACED_CALL_COUNT_MIN, UNSPACED_ITEM_COUNT_PER_CELL,
 };
 use crate::upstream::LatencyEstimate;
 use crate::{CallId, RequestId};
@@ -45,9 +47,17 @@ struct Lane {
     latency: LatencyEstimate,
     /// Until then, only a long queue starts a round.
     spaced_until: Option<Instant>,
+    /// Likewise. It limits the rate of the requests.
+    throttled_until: Option<Instant>,
 }
 
 impl Lane {
+    /// Delays the next round for one request that is sent at `now`.
+    fn charge_request(&mut self, now: Instant) {
+        let start = self.throttled_until.map_or(now, |time| time.max(now));
+        self.throttled_until = Some((start + REQUEST_INTERVAL).min(now + REQUEST_DELAY_MAX));
+    }
+
     /// Lets `item` join a later round.
     fn repeat_item(&mut self, context: &mut Context, item: Item) {
         context.statistics.repeated_item_count += 1;
@@ -105,6 +115,8 @@ pub(crate) struct Checks {
     lanes: PerClass<Lane>,
     rounds: Rounds,
     hints: AncestorHints,
+    /// Those of ended rounds. A fresh allocation of their size takes a page fault for each 4 KiB.
+    free_buffers: Vec<RoundBuffers>,
 }
 
 impl Checks {
@@ -199,6 +211,8 @@ impl Checks {
             round.send_answers(context, lane, &mut self.rounds);
             if !round.release_memory(context) {
                 self.rounds.insert(id, round);
+            } else if self.free_buffers.len() < REUSED_ROUND_COUNT_MAX {
+                self.free_buffers.extend(round.results.into_buffers());
             }
         }
         Class::ALL.into_iter().for_each(|class| self.start_rounds(context, class));
@@ -226,14 +240,16 @@ impl Checks {
         let active = Vec::from_iter(rounds.filter_map(|round| round.find_pacing_time(context.now)));
         let is_long = lane.queue.len()
             >= UNSPACED_ITEM_COUNT_PER_CELL * context.upstream.manifest.cells.len();
+        let start_at = lane.spaced_until.max(lane.throttled_until);
         let mut may_start = !lane.queue.is_empty()
-            && (is_long || lane.spaced_until.is_none_or(|time| context.has_reached(time)))
+            && (is_long || start_at.is_none_or(|time| context.has_reached(time)))
             && active.len() < ACTIVE_ROUND_COUNT_MAX
             && active.iter().all(|time| context.has_reached(*time));
         while std::mem::take(&mut may_start) || lane.queue.len() >= ROUND_ITEM_COUNT_MAX {
             let items = lane.take_items(context);
             if !items.is_empty() {
-                let mut round = CheckRound::start(context, class, lane, items);
+                let buffers = self.free_buffers.pop().unwrap_or_default();
+                let mut round = CheckRound::start(context, class, lane, items, buffers);
                 lane.spaced_until = (round.members.len() >= SPACED_CALL_COUNT_MIN)
                     .then(|| context.now + lane.latency.compute_spacing());
                 if !round.release_memory(context) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use freshledger_merkle::state::PartialTree;
+use freshledger_merkle::state::{PartialTrees, ProvenRecords, TreeId};
 use freshledger_planner::count_record_bytes;
 use freshledger_proof::log::Frontier;
 use freshledger_protocol::call::ShardProof;
@@ -17,7 +17,7 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 
 use super::instants::{RoundInstant, RoundStart};
 use crate::downstream::ShardSizes;
-use crate::tuning::ROUND_GRANT_COUNT_MAX;
+use crate::tuning::{REUSED_BYTES_MAX, ROUND_GRANT_COUNT_MAX};
 use crate::upstream::Certification;
 
 /// The groups of a result with more entries are hashed once, instead of in each evaluation.
@@ -28,7 +28,7 @@ pub(super) struct CertifiedShard {
     pub(super) head: Head,
     pub(super) certification: Arc<Certification>,
     pub(super) frontier: Option<Arc<Frontier>>,
-    tree: PartialTree,
+    tree: TreeId,
 }
 
 #[derive(Default)]
@@ -58,7 +58,15 @@ impl Slot {
     }
 }
 
+/// The large allocations of a round, which a later one reuses.
+#[derive(Default)]
+pub(super) struct RoundBuffers {
+    slots: Vec<Slot>,
+    trees: PartialTrees,
+}
+
 pub(super) struct RoundResults {
+    trees: PartialTrees,
     shards: Vec<RoundShard>,
     /// Equal reads share a slot, and are sent once.
     slots: Vec<Slot>,
@@ -76,11 +84,19 @@ pub(super) struct RoundResults {
 }
 
 impl RoundResults {
-    pub(super) fn new(shard_count: u8, anchor_sizes: ShardSizes, read_count: usize) -> Self {
+    pub(super) fn new(
+        shard_count: u8,
+        anchor_sizes: ShardSizes,
+        read_count: usize,
+        buffers: RoundBuffers,
+    ) -> Self {
+        let RoundBuffers { mut slots, trees } = buffers;
+        slots.reserve(read_count);
         Self {
+            trees,
             start: Arc::new(RoundStart::new(anchor_sizes)),
             shards: (0..shard_count).map(|_| RoundShard::default()).collect(),
-            slots: Vec::with_capacity(read_count),
+            slots,
             indexes: HashTable::with_capacity(read_count),
             hasher: DefaultHashBuilder::default(),
             grant_count: 0,
@@ -88,6 +104,16 @@ impl RoundResults {
             certified_shards: ShardMask::EMPTY,
             signers_time: UnixTime::default(),
         }
+    }
+
+    /// Returns its emptied buffers, unless they are too large to keep.
+    pub(super) fn into_buffers(self) -> Option<RoundBuffers> {
+        let Self { mut slots, mut trees, .. } = self;
+        (size_of_val(&slots[..]) + trees.count_bytes() <= REUSED_BYTES_MAX).then(|| {
+            slots.clear();
+            trees.clear();
+            RoundBuffers { slots, trees }
+        })
     }
 
     pub(super) fn get_shard_count(&self) -> u8 {
@@ -160,32 +186,51 @@ impl RoundResults {
 
     pub(super) fn add_head(&mut self, answer: &ShardAnswer, certification: Arc<Certification>) {
         let (head, frontier) = (answer.head, answer.hints.frontier.clone());
-        let tree = PartialTree::new(head.state_root);
+        let tree = self.trees.add_tree(head.state_root);
         self.shards[head.shard.index()].certified =
             Some(CertifiedShard { head, certification, frontier, tree });
         self.certified_shards.insert(head.shard);
     }
 
-    /// Takes the `proof` of the reads that were sent to `shard`. Returns their number and the bytes that
-    /// they now take, or `None` if it is invalid.
-    pub(super) fn add_proof(&mut self, shard: ShardId, proof: &[u8]) -> Option<(usize, usize)> {
-        let RoundShard { certified, sent_reads, slot_indexes, .. } =
-            &mut self.shards[shard.index()];
-        let (CertifiedShard { head, tree, .. }, reads) =
-            (certified.as_mut()?, std::mem::take(sent_reads));
-        if reads.is_empty() {
-            return Some((0, 0));
+    /// Takes the `proofs` of the reads that were sent to their distinct shards. Returns the number of those
+    /// reads and the bytes that they now take, or `None` if any proof is invalid.
+    pub(super) fn add_proofs(&mut self, proofs: &[(ShardId, Vec<u8>)]) -> Option<(usize, usize)> {
+        let (mut queries, mut parts) = (Vec::new(), Vec::with_capacity(proofs.len()));
+        for (shard, proof) in proofs {
+            let RoundShard { certified, sent_reads, .. } = &mut self.shards[shard.index()];
+            let (tree, reads, start) =
+                (certified.as_ref()?.tree, std::mem::take(sent_reads), queries.len());
+            queries.reserve(2 * reads.len());
+            let ends = Vec::from_iter(reads.iter().map(|read| {
+                read.append_queries(&mut queries);
+                queries.len() - start
+            }));
+            if !reads.is_empty() {
+                parts.push((*shard, reads, ends, (tree, start..queries.len(), &proof[..])));
+            }
         }
-        let (mut queries, mut ends) =
-            (Vec::with_capacity(2 * reads.len()), Vec::with_capacity(reads.len()));
-        for read in &reads {
-            read.append_queries(&mut queries);
-            ends.push(queries.len());
+        let tree_proofs = parts.iter().map(|(.., it)| (it.0, &queries[it.1.clone()], it.2));
+        let previous_bytes = self.trees.count_bytes();
+        let records = self.trees.insert_proofs(&Vec::from_iter(tree_proofs)).ok()?;
+        let (mut read_count, mut byte_count) = (0, self.trees.count_bytes() - previous_bytes);
+        for ((shard, reads, ends, (.., proof)), records) in parts.iter().zip(&records) {
+            read_count += reads.len();
+            byte_count += proof.len() + self.add_results(*shard, reads, ends, records)?;
         }
-        let previous_bytes = tree.count_allocated_bytes();
-        let records = tree.insert_proof(&queries, proof).ok()?;
-        let (mut start, mut result_bytes) = (0, proof.len());
-        for (read, end) in reads.iter().zip(ends) {
+        Some((read_count, byte_count))
+    }
+
+    /// Decodes the `records` of `reads`, whose queries end at `ends`. Returns the bytes of the results.
+    fn add_results(
+        &mut self,
+        shard: ShardId,
+        reads: &[Read],
+        ends: &[usize],
+        records: &ProvenRecords,
+    ) -> Option<usize> {
+        let RoundShard { certified, slot_indexes, .. } = &mut self.shards[shard.index()];
+        let (head, mut start, mut result_bytes) = (&certified.as_ref()?.head, 0, 0);
+        for (read, &end) in reads.iter().zip(ends) {
             let mut own = (std::mem::replace(&mut start, end)..end).map(|index| &records[index]);
             let own = [own.next(), own.next()].map(Option::unwrap_or_default);
             let instant = RoundInstant::new(head, &self.start);
@@ -198,7 +243,7 @@ impl RoundResults {
             result_bytes += size_of::<Slot>() + count_record_bytes(&result);
             self.slots[slot_indexes.pop_front()? as usize] = Slot::Proven(result);
         }
-        Some((reads.len(), tree.count_allocated_bytes() - previous_bytes + result_bytes))
+        Some(result_bytes)
     }
 
     /// Proves `reads` of `shard`, whose records the round must have.
@@ -206,7 +251,7 @@ impl RoundResults {
         let mut queries = Vec::with_capacity(2 * reads.len());
         reads.iter().for_each(|read| read.append_queries(&mut queries));
         let (state_proof, state_proof_parts) =
-            self.find_shard(shard)?.tree.prove_with_parts(&queries)?;
+            self.trees.prove_with_parts(self.find_shard(shard)?.tree, &queries)?;
         let hints = EncodingHints { state_proof_parts, ..EncodingHints::default() };
         Some(ShardProof { shard, reads, state_proof, hints })
     }

@@ -12,13 +12,13 @@ use super::Lane;
 use super::hints::AncestorHints;
 use super::item::{Item, Subject};
 use super::progress::{Evidence, Progress, list_shards};
-use super::results::RoundResults;
+use super::results::{RoundBuffers, RoundResults};
 use crate::context::Context;
 use crate::links::RoundLinks;
 use crate::round_tree::RoundTree;
 use crate::tuning::{
     CELL_BYTES_MAX, NARROW_READ_COUNT_MAX, OVERLOAD_RETRY_MS, PACED_STEP_COUNT, READ_BYTES,
-    REQUEST_READ_COUNT_MAX, ROUND_BYTES_MAX, ROUND_INTERVAL_PER_CELL,
+    REQUEST_READ_COUNT_MAX, ROUND_BYTES_MAX, ROUND_INTERVAL_PER_CELL, SPACED_CALL_COUNT_MIN,
 };
 use crate::upstream::{LatencyEstimate, SentRequest};
 use crate::{CallId, ConnectionId, RequestId};
@@ -75,6 +75,7 @@ impl CheckRound {
         class: Class,
         lane: &mut Lane,
         items: Vec<Item>,
+        buffers: RoundBuffers,
     ) -> Box<Self> {
         let mut calls = Vec::from_iter(items.iter().map(|item| item.call));
         calls.dedup();
@@ -97,6 +98,7 @@ impl CheckRound {
                 context.get_shard_count(),
                 tree.anchor_sizes,
                 5 * items.len(),
+                buffers,
             ),
             tree,
             links: RoundLinks::default(),
@@ -275,7 +277,7 @@ impl CheckRound {
     }
 
     /// Sends each cell the reads of its shards that have no unanswered request.
-    fn send_requests(&mut self, context: &mut Context, lane: &Lane) {
+    fn send_requests(&mut self, context: &mut Context, lane: &mut Lane) {
         let ready = self.results.unsent_shards - self.list_unanswered_shards() - self.failed_shards;
         let manifest = context.upstream.manifest.clone();
         for (cell_index, cell) in manifest.cells.iter().enumerate() {
@@ -296,7 +298,7 @@ impl CheckRound {
     fn send_request(
         &mut self,
         context: &mut Context,
-        lane: &Lane,
+        lane: &mut Lane,
         cell_index: usize,
         shards: ShardMask,
     ) {
@@ -324,6 +326,9 @@ impl CheckRound {
         };
         self.opened_shards = self.opened_shards | shards;
         self.request_count += 1;
+        if self.members.len() >= SPACED_CALL_COUNT_MIN {
+            lane.charge_request(context.now);
+        }
         let (index, sent_at) = (self.request_count, context.now);
         let late_at = sent_at + lane.latency.compute_timeout();
         context.has_reached(late_at);
@@ -380,12 +385,15 @@ impl CheckRound {
             Response::StateProofs(proofs, _) => proofs,
             _ => return Some(()),
         };
-        for (shard, proof) in proofs {
-            self.requests[position].unanswered_shards.contains(shard).then_some(())?;
-            let (read_count, byte_count) = self.results.add_proof(shard, &proof)?;
-            self.charge_bytes(context, shard, read_count * READ_BYTES, byte_count);
-            self.requests[position].unanswered_shards.remove(shard);
+        let mut unanswered_shards = self.requests[position].unanswered_shards;
+        for (shard, _) in &proofs {
+            unanswered_shards.contains(*shard).then(|| unanswered_shards.remove(*shard))?;
         }
+        let (read_count, byte_count) = self.results.add_proofs(&proofs)?;
+        if let Some(&(shard, _)) = proofs.first() {
+            self.charge_bytes(context, shard, read_count * READ_BYTES, byte_count);
+        }
+        self.requests[position].unanswered_shards = unanswered_shards;
         self.has_input = true;
         if self.requests[position].unanswered_shards.is_empty() {
             latency.record_latency(context.now - self.requests.swap_remove(position).sent_at);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshledger_merkle::LogNodes;
-use freshledger_merkle::state::PartialTree;
+use freshledger_merkle::state::PartialTrees;
 use freshledger_proof::log;
 use freshledger_proof::state::Query;
 use freshledger_protocol::call::CallPart;
@@ -232,10 +232,10 @@ fn list_queries(reads: &[Read]) -> Vec<Query> {
 /// `None` if `answer` is invalid.
 fn split_answer(items: &[(usize, Item)], answer: ShardAnswer) -> Option<Vec<ShardAnswer>> {
     let head = answer.head;
-    let (mut state, queries) =
-        (PartialTree::new(head.state_root), list_queries(&merge_reads(items)));
+    let (mut states, queries) = (PartialTrees::default(), list_queries(&merge_reads(items)));
+    let tree = states.add_tree(head.state_root);
     if !queries.is_empty() {
-        state.insert_proof(&queries, &answer.state_proof).ok()?;
+        states.insert_proofs(&[(tree, &queries, &answer.state_proof)]).ok()?;
     }
     let leaves = answer.leaves.iter().map(|(index, leaf)| (*index, log::hash_leaf(leaf)));
     let leaves = Vec::from_iter(leaves);
@@ -255,7 +255,8 @@ fn split_answer(items: &[(usize, Item)], answer: ShardAnswer) -> Option<Vec<Shar
         own.hints.frontier.clone_from(&answer.hints.frontier);
         let queries = list_queries(&request.reads);
         if !queries.is_empty() {
-            (own.state_proof, own.hints.state_proof_parts) = state.prove_with_parts(&queries)?;
+            (own.state_proof, own.hints.state_proof_parts) =
+                states.prove_with_parts(tree, &queries)?;
         }
         own.write_leaf_indexes.extend(write_leaf_indexes.by_ref().take(request.writes.len()));
         let mut indexes = Vec::from_iter(own.write_leaf_indexes.iter().flatten().copied());

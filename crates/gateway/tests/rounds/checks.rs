@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshledger_gateway::{CallId, ConnectionId};
 use freshledger_protocol::{
     DocumentChange, GroupChange, Identifier, NewParent, ObjectKey, Principal, Role, WriteBody,
 };
@@ -225,4 +226,45 @@ fn wide_checks_are_returned_without_records_once_a_round_has_read_too_many_grant
     let outcomes = harness.run_checks(2, &checks);
     assert_eq!(outcomes[0], VIEWER);
     assert!(outcomes[1..].iter().all(|outcome| *outcome == Outcome::WithoutRecords));
+}
+
+#[test]
+fn rounds_of_several_calls_limit_the_rate_of_requests() {
+    let (mut harness, user) = (Harness::new(), find_user(0, 0));
+    let document = add_hierarchy(&mut harness, &user);
+    // Each interval of 250 us has four calls, and the cells answer at once.
+    for index in 0..1_600 {
+        harness.start_checks(index % 16, &[(&document, &user)]);
+        if index % 4 == 3 {
+            harness.run_for(Duration::from_micros(250), |_| true);
+        }
+    }
+    let request_count = harness.gateway.get_statistics().request_count;
+    assert!((150..=175).contains(&request_count), "{request_count} requests in 100 ms");
+    assert_eq!(harness.finish_call(1_599), [VIEWER]);
+    // The calls of a single caller never wait.
+    for _ in 0..100 {
+        let call = harness.start_checks(0, &[(&document, &user)]);
+        harness.run_for(Duration::ZERO, |_| true);
+        assert_eq!(harness.calls[call].outcomes, [Some(VIEWER)]);
+    }
+}
+
+#[test]
+fn large_call_gets_its_decided_checks_while_others_need_further_steps() {
+    let (mut harness, user) = (Harness::new(), find_user(0, 0));
+    let (nested, flat) = (add_hierarchy(&mut harness, &user), find_document(0, 9));
+    let checks = [vec![(&flat, &user); 600], vec![(&nested, &user)]].concat();
+    let call = harness.start_checks(1, &checks);
+    harness.flush();
+    assert_eq!(harness.gateway.get_statistics().open_item_count, 601);
+    harness.answer_requests(|_| true);
+    let part_lengths = harness.calls[call].parts.iter().map(|part| part.decided.len());
+    assert_eq!(Vec::from_iter(part_lengths), [300, 300]);
+    assert_eq!(harness.gateway.get_statistics().open_item_count, 1);
+    assert_eq!(harness.finish_call(call), [vec![DENIED; 600], vec![VIEWER]].concat());
+
+    let call = harness.start_checks(1, &checks);
+    harness.gateway.handle_disconnect(ConnectionId(1), &[CallId(call as u64)]);
+    assert_eq!(harness.gateway.get_statistics().open_item_count, 0);
 }

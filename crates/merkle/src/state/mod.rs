@@ -36,7 +36,7 @@ pub use page::{PAGE_BYTES, PageFormat};
 pub use page_handle::{
     DirtyBytes, PageAccess, PageError, PageHandle, PageLocation, PageSource, PageSummary,
 };
-pub use partial::PartialTree;
+pub use partial::{PartialTrees, TreeId};
 pub use persistence::PageDiff;
 pub use prefetch::{prefetch_paths, prefetch_records};
 pub use queued_read::QueuedRead;

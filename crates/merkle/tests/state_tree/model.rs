@@ -1,7 +1,7 @@
 //! Random batches of changes, applied to the tree and to a `BTreeMap`.
 
 use freshledger_merkle::state::{
-    EMPTY_ROOT, Editor, KEY_MAX, KEY_MIN, Key, PageAccess, PartialTree, Query, StateTree,
+    EMPTY_ROOT, Editor, KEY_MAX, KEY_MIN, Key, PageAccess, PartialTrees, Query, StateTree,
     VALUE_BYTES_MAX, increment_key, prefetch_paths, verify_proof,
 };
 use proptest::collection::vec;
@@ -179,23 +179,29 @@ proptest! {
         }
         let tree = editor.finish();
         let prove = |queries: &[Query]| tree.prove_with_parts(queries, PageAccess::Load).unwrap();
-        let mut partial_tree = PartialTree::new(tree.root());
+        let mut partial_trees = PartialTrees::default();
+        let [id, other_id] = [(); 2].map(|()| partial_trees.add_tree(tree.root()));
         for queries in &query_sets {
             let (proof, _) = prove(queries);
             let mut altered_proof = [&proof[..], &[0]].concat();
             altered_proof[proof.len() / 2] ^= 1;
             altered_proof.truncate(proof.len().max(1));
-            prop_assert!(partial_tree.insert_proof(queries, &altered_proof).is_err());
-            let expected = verify_proof(&tree.root(), queries, &proof);
-            prop_assert_eq!(partial_tree.insert_proof(queries, &proof), expected);
+            let (valid, altered) = ((other_id, &queries[..], &proof[..]), (id, &queries[..], &altered_proof[..]));
+            let byte_count = partial_trees.count_bytes();
+            for proofs in [&[altered][..], &[valid, altered], &[altered, valid]] {
+                prop_assert!(partial_trees.insert_proofs(proofs).is_err());
+            }
+            prop_assert_eq!(partial_trees.count_bytes(), byte_count);
+            let expected = verify_proof(&tree.root(), queries, &proof).map(|it| vec![it; 2]);
+            prop_assert_eq!(partial_trees.insert_proofs(&[valid, (id, queries, &proof)]), expected);
         }
         let queries = query_sets.concat();
         for mask in 0..1_u32 << queries.len() {
             let indexes = (0..queries.len()).filter(|index| mask >> index & 1 == 1);
             let subset = Vec::from_iter(indexes.map(|index| queries[index]));
-            prop_assert_eq!(partial_tree.prove_with_parts(&subset), Some(prove(&subset)));
+            prop_assert_eq!(partial_trees.prove_with_parts(id, &subset), Some(prove(&subset)));
         }
-        if let Some(proof) = partial_tree.prove_with_parts(&[other_query]) {
+        if let Some(proof) = partial_trees.prove_with_parts(id, &[other_query]) {
             prop_assert_eq!(proof, prove(&[other_query]));
         }
     }
@@ -270,10 +276,32 @@ fn increment_key_carries_and_stops_at_the_highest_key() {
 fn partial_tree_has_no_proof_of_an_unexpanded_path() {
     let tree = build_tree(&make_documents(300, 4));
     let (known, unknown) = (make_check_queries(0, 1), make_check_queries(1, 1));
-    let mut partial_tree = PartialTree::new(tree.root());
-    partial_tree.insert_proof(&known, &tree.prove(&known, PageAccess::Load).unwrap()).unwrap();
-    assert!(partial_tree.prove_with_parts(&known).is_some());
-    assert_eq!(partial_tree.prove_with_parts(&unknown), None);
-    partial_tree.reset(tree.root());
-    assert_eq!(partial_tree.prove_with_parts(&known), None);
+    let mut partial_trees = PartialTrees::default();
+    let [id, other_id] = [(); 2].map(|()| partial_trees.add_tree(tree.root()));
+    let proof = tree.prove(&known, PageAccess::Load).unwrap();
+    partial_trees.insert_proofs(&[(id, &known, &proof)]).unwrap();
+    assert!(partial_trees.prove_with_parts(id, &known).is_some());
+    assert_eq!(partial_trees.prove_with_parts(id, &unknown), None);
+    assert_eq!(partial_trees.prove_with_parts(other_id, &known), None);
+    partial_trees.clear();
+    let id = partial_trees.add_tree(tree.root());
+    assert_eq!(partial_trees.prove_with_parts(id, &known), None);
+}
+
+#[test]
+fn partial_trees_reject_every_altered_byte_among_proofs_that_fill_the_hash_lanes() {
+    let records = make_documents(400, 4);
+    let tree = build_tree(&records);
+    let queries = Vec::from_iter(records.keys().step_by(67).map(|key| Query::for_key(*key)));
+    let expected = tree.prove_with_parts(&queries, PageAccess::Load).unwrap();
+    let mut partial_trees = PartialTrees::default();
+    let [id, other_id] = [(); 2].map(|()| partial_trees.add_tree(tree.root()));
+    let valid = (other_id, &queries[..], &expected.0[..]);
+    for index in 0..expected.0.len() {
+        let mut proof = expected.0.clone();
+        proof[index] ^= 1 << (index % 8);
+        assert!(partial_trees.insert_proofs(&[valid, (id, &queries, &proof)]).is_err(), "{index}");
+    }
+    partial_trees.insert_proofs(&[valid, (id, &queries, &expected.0)]).unwrap();
+    assert_eq!(partial_trees.prove_with_parts(id, &queries).as_ref(), Some(&expected));
 }

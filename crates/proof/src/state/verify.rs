@@ -45,30 +45,39 @@ impl<'a> Index<usize> for ProvenRecords<'a> {
     }
 }
 
-/// Receives the nodes that a proof expands, each after its children, before the root is compared.
+/// Receives the nodes of a proof, each after its children.
 pub trait NodeVisitor {
-    /// Identifies a visited node. The default stands for a subtree of which the proof has only the hash.
-    type NodeId: Copy + Default;
+    /// Stands for a visited subtree.
+    type Node: Copy;
+
+    /// Visits a subtree of which the proof has only the hash.
+    fn visit_hash(&mut self, hash: &Hash) -> Self::Node;
 
     /// Visits a record, which need not match a query.
-    fn visit_leaf(&mut self, key: &Key, value: &[u8]) -> Self::NodeId;
+    fn visit_leaf(&mut self, key: &Key, value: &[u8]) -> Self::Node;
 
     /// Visits the branch whose prefix is the first `bit_count` bits of `key`.
-    fn visit_branch(
-        &mut self,
-        key: &Key,
-        bit_count: u16,
-        child_hashes: &[Hash; 2],
-        children: [Self::NodeId; 2],
-    ) -> Self::NodeId;
+    fn visit_branch(&mut self, key: &Key, bit_count: u16, children: &[Self::Node; 2])
+    -> Self::Node;
 }
 
-impl NodeVisitor for () {
-    type NodeId = ();
+struct NodeHasher;
 
-    fn visit_leaf(&mut self, _: &Key, _: &[u8]) {}
+impl NodeVisitor for NodeHasher {
+    type Node = Hash;
 
-    fn visit_branch(&mut self, _: &Key, _: u16, _: &[Hash; 2], _: [(); 2]) {}
+    fn visit_hash(&mut self, hash: &Hash) -> Hash {
+        *hash
+    }
+
+    fn visit_leaf(&mut self, key: &Key, value: &[u8]) -> Hash {
+        hash_leaf(key, value)
+    }
+
+    #[inline]
+    fn visit_branch(&mut self, key: &Key, bit_count: u16, children: &[Hash; 2]) -> Hash {
+        hash_branch_of_key(key, bit_count, children)
+    }
 }
 
 /// Verifies that `proof` answers `queries` in the tree whose hash is `root`.
@@ -80,35 +89,25 @@ pub fn verify_proof<'a>(
     queries: &[Query],
     proof: &'a [u8],
 ) -> Result<ProvenRecords<'a>, ProofError> {
-    visit_proof(root, queries, proof, &mut ()).map(|(records, ())| records)
-}
-
-/// Like [`verify_proof`], and also returns the root's id from `visitor`.
-pub fn visit_proof<'a, V: NodeVisitor>(
-    root: &Hash,
-    queries: &[Query],
-    proof: &'a [u8],
-    visitor: &mut V,
-) -> Result<(ProvenRecords<'a>, V::NodeId), ProofError> {
-    let ((computed_root, root_id), records) = read_proof(queries, proof, visitor)?;
+    let (computed_root, records) = visit_proof(queries, proof, &mut NodeHasher)?;
     if computed_root != *root {
         return Err(ProofError::RootMismatch);
     }
-    Ok((records, root_id))
+    Ok(records)
 }
 
 /// Returns the only root against which `proof` answers `queries`.
 pub fn compute_proof_root(queries: &[Query], proof: &[u8]) -> Result<Hash, ProofError> {
-    read_proof(queries, proof, &mut ()).map(|((root, ()), _)| root)
+    visit_proof(queries, proof, &mut NodeHasher).map(|(root, _)| root)
 }
 
-type HashedNode<V> = (Hash, <V as NodeVisitor>::NodeId);
-
-fn read_proof<'a, V: NodeVisitor>(
+/// Parses `proof`, and returns its root with its records. They are proven only once the caller has
+/// compared the hash of that root.
+pub fn visit_proof<'a, V: NodeVisitor>(
     queries: &[Query],
     proof: &'a [u8],
     visitor: &mut V,
-) -> Result<(HashedNode<V>, ProvenRecords<'a>), ProofError> {
+) -> Result<(V::Node, ProvenRecords<'a>), ProofError> {
     let (tracker, active) = QueryTracker::new(queries);
     let mut verifier = Verifier {
         tracker,
@@ -119,7 +118,7 @@ fn read_proof<'a, V: NodeVisitor>(
         records: Vec::with_capacity(queries.len()),
     };
     let root = match proof {
-        [] => (EMPTY_ROOT, V::NodeId::default()),
+        [] => verifier.visitor.visit_hash(&EMPTY_ROOT),
         _ => verifier.read_subtree(0, active)?,
     };
     let Verifier { tracker, reader, records, .. } = verifier;
@@ -140,13 +139,9 @@ struct Verifier<'a, 'q, V> {
 
 impl<'a, V: NodeVisitor> Verifier<'a, '_, V> {
     /// Reads the subtree at a position of `depth` bits.
-    fn read_subtree(
-        &mut self,
-        mut depth: u16,
-        active: ActiveSet,
-    ) -> Result<HashedNode<V>, ProofError> {
+    fn read_subtree(&mut self, mut depth: u16, active: ActiveSet) -> Result<V::Node, ProofError> {
         if active.is_empty() {
-            return Ok((*self.reader.read_array()?, V::NodeId::default()));
+            return Ok(self.visitor.visit_hash(self.reader.read_array()?));
         }
         let (path, sibling_count) = (self.tracker.find_common_path(active), self.siblings.len());
         let mut node = loop {
@@ -156,7 +151,7 @@ impl<'a, V: NodeVisitor> Verifier<'a, '_, V> {
                     if self.tracker.match_leaf(active, &self.key) {
                         self.records.push(Record { key: self.key, value });
                     }
-                    break (hash_leaf(&self.key, value), self.visitor.visit_leaf(&self.key, value));
+                    break self.visitor.visit_leaf(&self.key, value);
                 }
             };
             if !path.passes_branch(depth, &self.key, bit_count) {
@@ -168,10 +163,9 @@ impl<'a, V: NodeVisitor> Verifier<'a, '_, V> {
         };
         for index in (sibling_count..self.siblings.len()).rev() {
             let (bit_count, sibling) = self.siblings[index];
-            let (mut child_hashes, mut children) = ([*sibling; 2], [V::NodeId::default(); 2]);
-            let side = get_bit(&self.key, bit_count);
-            (child_hashes[side], children[side]) = node;
-            node = self.finish_branch(bit_count, &child_hashes, children);
+            let mut children = [self.visitor.visit_hash(sibling); 2];
+            children[get_bit(&self.key, bit_count)] = node;
+            node = self.visitor.visit_branch(&self.key, bit_count, &children);
         }
         self.siblings.truncate(sibling_count);
         Ok(node)
@@ -182,7 +176,7 @@ impl<'a, V: NodeVisitor> Verifier<'a, '_, V> {
         depth: u16,
         bit_count: u16,
         mut active: ActiveSet,
-    ) -> Result<HashedNode<V>, ProofError> {
+    ) -> Result<V::Node, ProofError> {
         if bit_count > depth {
             active = self.tracker.enter_prefix(active, &Prefix::new(&self.key, bit_count));
         }
@@ -191,19 +185,7 @@ impl<'a, V: NodeVisitor> Verifier<'a, '_, V> {
             set_bit(&mut self.key, bit_count, side);
             self.read_subtree(bit_count + 1, child_active)
         };
-        let (left, right) = (read_child(0)?, read_child(1)?);
-        Ok(self.finish_branch(bit_count, &[left.0, right.0], [left.1, right.1]))
-    }
-
-    /// Hashes and visits the branch whose prefix is the first `bit_count` bits of `self.key`.
-    #[inline]
-    fn finish_branch(
-        &mut self,
-        bit_count: u16,
-        child_hashes: &[Hash; 2],
-        children: [V::NodeId; 2],
-    ) -> HashedNode<V> {
-        let id = self.visitor.visit_branch(&self.key, bit_count, child_hashes, children);
-        (hash_branch_of_key(&self.key, bit_count, child_hashes), id)
+        let children = [read_child(0)?, read_child(1)?];
+        Ok(self.visitor.visit_branch(&self.key, bit_count, &children))
     }
 }
