@@ -90,6 +90,8 @@ struct SessionDriver<'a, Host: ClientHost> {
     completions: mpsc::UnboundedReceiver<Completion>,
     /// Whether the socket has not accepted all frames. Nothing is read or proven meanwhile.
     is_blocked: bool,
+    /// The gateway's worker, once it has been sent a call.
+    worker_index: Option<usize>,
 }
 
 impl<Host: ClientHost> SessionDriver<'_, Host> {
@@ -173,7 +175,9 @@ impl<Host: ClientHost> SessionDriver<'_, Host> {
                 Action::ReadDisk(..) | Action::ProveBulk(..) => {
                     backend.start_shard_work(action, None)
                 }
-                Action::Call(call) => self.host.get_gateway().submit_call(call, completions),
+                Action::Call(call) => {
+                    self.host.get_gateway().submit_call(&mut self.worker_index, call, completions)
+                }
                 Action::Query(handle, query) => drop(tokio::spawn(async move {
                     let result = backend.answer_query(query).await;
                     let response = result
@@ -194,8 +198,8 @@ impl<Host: ClientHost> SessionDriver<'_, Host> {
 impl<Host: ClientHost> Drop for SessionDriver<'_, Host> {
     fn drop(&mut self) {
         self.session.list_handles().for_each(|handle| self.backend.cancel_request(handle));
-        if let Some(calls) = self.session.list_open_calls() {
-            self.host.get_gateway().close_connection(calls);
+        if let Some((index, calls)) = self.worker_index.zip(self.session.list_open_calls()) {
+            self.host.get_gateway().close_connection(index, calls);
         }
     }
 }
@@ -244,6 +248,7 @@ impl Connection {
             encoder: ResponseEncoder::for_prover(),
             completions,
             is_blocked: false,
+            worker_index: None,
         };
         if let Some(call) = call {
             driver.session.adopt_call(Instant::now(), call);

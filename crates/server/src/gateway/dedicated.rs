@@ -36,8 +36,8 @@ use crate::{NodeConfig, NodeError};
 
 /// File descriptors that clients cannot take: two connections to each cell, and those of the metrics.
 const RESERVED_FILE_COUNT: u64 = 512;
-/// A worker takes about half of the CPU time of a call, and TLS and the encodings the rest.
-const THREADS_PER_WORKER: usize = 2;
+/// A worker takes about two thirds of the CPU time of a call, and TLS and the encodings the rest.
+const WORKERS_PER_4_THREADS: usize = 3;
 const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Serves until SIGTERM or SIGINT.
@@ -45,7 +45,8 @@ pub(crate) fn run_gateway(config: NodeConfig, metrics: Metrics) -> Result<(), No
     let tls = load_tls(&config)?;
     let thread_count = config.clients.thread_count.map_or_else(available_parallelism, Ok)?.get();
     let manifest = SignedManifest::load(&config.manifest_file)?;
-    let gateway = GatewayHandle::new(&config, &manifest, &tls, thread_count / THREADS_PER_WORKER)?;
+    let worker_count = thread_count * WORKERS_PER_4_THREADS / 4;
+    let gateway = GatewayHandle::new(&config, &manifest, &tls, worker_count)?;
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
     let required = 2 * RESERVED_FILE_COUNT;
     if limit < required {

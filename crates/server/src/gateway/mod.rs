@@ -30,6 +30,9 @@ use crate::events::CompletionSender;
 
 /// How long a relayed query may take.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Workers whose open items differ by less count as equally busy, so that a few stalled calls divert no
+/// connection.
+const LOAD_UNIT_ITEM_COUNT: usize = 128;
 
 /// The way to a node's gateway. It connects to a cell only when a call needs that cell.
 pub(crate) struct GatewayHandle {
@@ -71,18 +74,33 @@ impl GatewayHandle {
         self.workers.iter().for_each(|worker| worker.spawn_task(self.list_clients()));
     }
 
-    fn get_worker(&self, connection: ConnectionId) -> &Worker {
+    /// Returns the index of the worker with the fewest open items, for a new `connection`.
+    fn select_worker(&self, connection: ConnectionId) -> usize {
         // Requests take ids too, so the ids of connections can have any stride.
-        let hash = connection.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-        &self.workers[hash as usize % self.workers.len()]
+        let hash = (connection.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) as usize;
+        let indexes = (0..self.workers.len()).map(|offset| (hash + offset) % self.workers.len());
+        indexes
+            .min_by_key(|index| self.workers[*index].count_open_items() / LOAD_UNIT_ITEM_COUNT)
+            .expect("there is a worker")
     }
 
-    pub(crate) fn submit_call(&self, call: IncomingCall, completions: CompletionSender) {
-        self.get_worker(call.connection).send_input(Input::Call(Box::new(call), completions));
+    /// Passes `call` to the worker of its connection. The first call sets that `worker_index`.
+    pub(crate) fn submit_call(
+        &self,
+        worker_index: &mut Option<usize>,
+        call: IncomingCall,
+        completions: CompletionSender,
+    ) {
+        let index = *worker_index.get_or_insert_with(|| self.select_worker(call.connection));
+        self.workers[index].send_input(Input::Call(Box::new(call), completions));
     }
 
-    pub(crate) fn close_connection(&self, (connection, calls): (ConnectionId, Vec<CallId>)) {
-        self.get_worker(connection).send_input(Input::Disconnect(connection, calls));
+    pub(crate) fn close_connection(
+        &self,
+        worker_index: usize,
+        (connection, calls): (ConnectionId, Vec<CallId>),
+    ) {
+        self.workers[worker_index].send_input(Input::Disconnect(connection, calls));
     }
 
     /// Takes a `manifest` that may be newer than the gateway's.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use freshledger_client::{Client, RelayEvent, RelayedRequest};
@@ -29,6 +30,15 @@ pub(super) enum Input {
     Relayed(RequestId, Box<RelayEvent>),
 }
 
+impl Input {
+    fn count_items(&self) -> usize {
+        match self {
+            Self::Call(incoming, _) => incoming.call.kind.count_items(),
+            Self::Disconnect(..) | Self::Relayed(..) => 0,
+        }
+    }
+}
+
 pub(super) struct Worker {
     inputs: UnboundedSender<Input>,
     /// Until [`Self::spawn_task`] takes it.
@@ -37,12 +47,16 @@ pub(super) struct Worker {
     /// workers cannot share them.
     pub(super) upstream: Client,
     statistics: Arc<Mutex<Statistics>>,
+    /// The items of the calls in `inputs`, and of those that `statistics` does not count yet.
+    queued_item_count: Arc<AtomicUsize>,
 }
 
 impl Worker {
     pub(super) fn new(upstream: Client) -> Self {
         let (inputs, receiver) = unbounded_channel();
-        Self { inputs, receiver: Mutex::new(Some(receiver)), upstream, statistics: Arc::default() }
+        let (statistics, queued_item_count) = Default::default();
+        let receiver = Mutex::new(Some(receiver));
+        Self { inputs, receiver, upstream, statistics, queued_item_count }
     }
 
     /// `clients` get each newer manifest that this worker's finds.
@@ -56,12 +70,19 @@ impl Worker {
             inputs: self.inputs.clone(),
             connections: HashMap::new(),
             statistics: Arc::clone(&self.statistics),
+            queued_item_count: Arc::clone(&self.queued_item_count),
         };
         tokio::spawn(driver.run(self.receiver.lock().take().expect("a worker runs once")));
     }
 
     pub(super) fn send_input(&self, input: Input) {
+        self.queued_item_count.fetch_add(input.count_items(), Ordering::Relaxed);
         drop(self.inputs.send(input));
+    }
+
+    /// Returns the items that it has been sent and has not ended.
+    pub(super) fn count_open_items(&self) -> usize {
+        self.queued_item_count.load(Ordering::Relaxed) + self.get_statistics().open_item_count
     }
 
     pub(super) fn get_statistics(&self) -> Statistics {
@@ -86,6 +107,7 @@ struct Driver {
     inputs: UnboundedSender<Input>,
     connections: HashMap<ConnectionId, CompletionSender>,
     statistics: Arc<Mutex<Statistics>>,
+    queued_item_count: Arc<AtomicUsize>,
 }
 
 impl Driver {
@@ -112,12 +134,14 @@ impl Driver {
                 self.manifest = manifest.clone();
                 self.gateway.handle_manifest(manifest);
             }
+            let item_count = inputs.iter().map(Input::count_items).sum();
             inputs.drain(..).for_each(|input| self.handle_input(input));
             self.gateway.flush();
             while let Some(output) = self.gateway.poll_output() {
                 self.handle_output(output);
             }
             *self.statistics.lock() = self.gateway.get_statistics();
+            self.queued_item_count.fetch_sub(item_count, Ordering::Relaxed);
             // A flush can take milliseconds, which Tokio's budget counts as one step.
             tokio::task::yield_now().await;
         }
