@@ -14,10 +14,8 @@ use freshledger_protocol::{
 };
 use serde::Serialize;
 
-use crate::resumption::{read_headers, read_with_resumption};
-use crate::{
-    Change, RangeReader, Reconciliation, get_cursor_size, list_leaf_ranges, list_uncovered_ranges,
-};
+use crate::resumption::{BATCH_OBJECT_COUNT, read_headers, read_with_resumption};
+use crate::{Change, RangeReader, get_cursor_size, list_leaf_ranges, list_uncovered_ranges};
 
 /// A node schedules a page by its limit, and most answers are short.
 const FIRST_PAGE_ENTRIES: u32 = 64;
@@ -129,7 +127,7 @@ impl PrincipalReader {
     /// Returns the next changes, which may be none, or `None` after the last.
     pub(crate) async fn read_changes(&mut self) -> Result<Option<PrincipalChanges>, Error> {
         // A full batch goes first, so that deferred accounts do not accumulate.
-        let principals = if self.listed.len() >= Reconciliation::BATCH_DOCUMENT_COUNT {
+        let principals = if self.listed.len() >= BATCH_OBJECT_COUNT {
             self.read_listed().await?
         } else if let Some(principals) = self.read_leaves().await? {
             self.defer_accounts(principals)
@@ -219,7 +217,7 @@ impl PrincipalReader {
     }
 
     async fn read_listed(&mut self) -> Result<Vec<(Principal, ObjectStatus)>, Error> {
-        let start = self.listed.len().saturating_sub(Reconciliation::BATCH_DOCUMENT_COUNT);
+        let start = self.listed.len().saturating_sub(BATCH_OBJECT_COUNT);
         let objects = Vec::from_iter(self.listed[start..].iter().filter_map(find_object));
         let headers = read_headers(&self.client, &objects).await?;
         // The list of the reconciliation that returned the cursor may have been truncated.

@@ -10,7 +10,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use freshledger_client::{Client, Error, PreviousCursor, ProvenRead, SavedHeads};
+use freshledger_client::{Client, Error, ProvenRead, SavedHeads};
 use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
 use freshledger_protocol::{
     Assignment, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, ShardId,
@@ -22,7 +22,9 @@ use serde::Serialize;
 use crate::ancestors::{Ancestors, is_truncated};
 use crate::list_evidence::{IncompleteReconciliation, ListEvidence};
 use crate::principals::{PrincipalChanges, PrincipalReader};
-use crate::resumption::{build_bulk_client, fetch_heads_with_resumption, read_headers};
+use crate::resumption::{
+    BATCH_OBJECT_COUNT, build_bulk_client, fetch_heads_with_resumption, read_headers,
+};
 use crate::{Change, get_cursor_size, list_uncovered_ranges};
 
 const CONCURRENT_HISTORIES_MAX: usize = 256;
@@ -65,7 +67,7 @@ pub struct Reconciliation {
 
 impl Reconciliation {
     /// The number of documents that are read together. Fewer share less of their proofs.
-    pub const BATCH_DOCUMENT_COUNT: usize = 32_768;
+    pub const BATCH_DOCUMENT_COUNT: usize = BATCH_OBJECT_COUNT;
 
     /// Fails if `since`, the backup's cursor, belongs to another cluster or is not a prefix of the
     /// ledger. Without it, only deleted and trashed documents are reported.
@@ -74,7 +76,8 @@ impl Reconciliation {
         // Not with bulk priority: other reconciliations must not make the ledger seem unavailable.
         let target = fetch_heads_with_resumption(client, &start).await?;
         let has_leaves = list_uncovered_ranges(&start, &target).next().is_some();
-        let target = target.with_previous(since.filter(|_| has_leaves).map(PreviousCursor::new));
+        let target =
+            target.with_previous(since.filter(|_| has_leaves).map(SavedHeads::to_previous_cursor));
         let client = build_bulk_client(client);
         Ok(Self {
             principals: PrincipalReader::for_all(&client, &start, &target),

@@ -4,6 +4,9 @@ use freshledger_client::{Client, Error, ProvenRead, SavedHeads, Unavailable};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{ObjectKey, Read, ShardId};
 
+/// The headers that a reconciliation reads together.
+pub(crate) const BATCH_OBJECT_COUNT: usize = 32_768;
+
 /// A herd of reconciliations shares the capacity that checks leave, so one can wait for minutes.
 const TIMEOUT_FACTOR: u32 = 60;
 

@@ -6,6 +6,7 @@ mod agent_process;
 mod breakdown;
 mod call_outcome;
 mod clock;
+mod command;
 mod dataset;
 mod deployment;
 mod distributions;
@@ -50,8 +51,9 @@ use clap::Parser;
 use serde::Serialize;
 
 use crate::agent_process::find_program;
+use crate::command::Command;
 use crate::fault::{Fault, FaultKind};
-use crate::options::{Command, RunOptions};
+use crate::options::RunOptions;
 use crate::plan::{Benchmark, Interface, Plan};
 use crate::recording::Recording;
 use crate::report::Report;

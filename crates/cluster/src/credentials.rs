@@ -11,9 +11,8 @@ use freshledger_transport::{
     FileAccess, LEARNERS_FILE, ORIGINAL_ROOT_KEY_FILE, PrivateKey, TextFile, read_text_file,
     write_file_atomically,
 };
-use serde::{Deserialize, Serialize};
 
-use crate::directory::{CLIENT_CONFIG_FILE, CLIENTS_DIRECTORY, MANIFEST_FILE};
+use crate::directory::{CLIENT_CONFIG_FILE, CLIENTS_DIRECTORY, CredentialRecord, MANIFEST_FILE};
 use crate::error::WithPath;
 use crate::files::{
     create_private_directory, is_present, read_toml, sync_parent_directory, write_toml,
@@ -25,17 +24,6 @@ const HEAD_FILE: &str = "heads";
 /// Holds an empty file for each revoked id, so that a revocation needs no lock.
 const REVOCATIONS_DIRECTORY: &str = "revoked-credentials";
 const NAME_BYTES_MAX: usize = 64;
-
-/// An issued credential, without its secret.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CredentialRecord {
-    /// The id that the credential's writes record.
-    pub id: CredentialId,
-    /// The operator's name for it.
-    pub name: String,
-    /// What it permits.
-    pub role: CredentialRole,
-}
 
 impl ClusterDirectory {
     /// Lists the credentials that were issued in this directory, revoked ones included.

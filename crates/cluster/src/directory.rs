@@ -6,14 +6,16 @@ use std::path::{Path, PathBuf};
 use freshledger_client::TrustedManifest;
 use freshledger_client::cluster_copy::NODE_CONFIG_FILE;
 pub(crate) use freshledger_client::cluster_copy::{NODES_DIRECTORY, RECORD_FILE};
-use freshledger_protocol::{InputError, Manifest, Member, NodeId, PublicKey, SignedManifest};
+use freshledger_protocol::{
+    CredentialId, CredentialRole, InputError, Manifest, Member, NodeId, PublicKey, SignedManifest,
+};
 use freshledger_server::NodeConfig;
 use freshledger_transport::{FileError, PrivateKey, TextFile};
 use serde::{Deserialize, Serialize};
 
+use crate::ClusterError;
 use crate::error::WithPath;
 use crate::files::{is_present, read_toml, remove_file_durably, rename_durably, write_toml};
-use crate::{ClusterError, CredentialRecord, Host};
 
 pub(crate) const ROOT_KEY_FILE: &str = "root.key";
 pub(crate) const NEXT_MANIFEST_FILE: &str = "manifest.next";
@@ -30,6 +32,17 @@ pub(crate) struct ClusterRecord {
     pub(crate) format_version: u32,
     pub(crate) root_key: PublicKey,
     pub(crate) credentials: Vec<CredentialRecord>,
+}
+
+/// An issued credential, without its secret.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CredentialRecord {
+    /// The id that the credential's writes record.
+    pub id: CredentialId,
+    /// The operator's name for it.
+    pub name: String,
+    /// What it permits.
+    pub role: CredentialRole,
 }
 
 /// The operator's directory: the root key, the manifest, and the files of each node and client.
@@ -222,13 +235,6 @@ pub(crate) fn get_member(manifest: &Manifest, node: NodeId) -> Result<&Member, I
         .ok_or_else(|| build_unknown_node_error(node))
 }
 
-pub(crate) fn get_node(nodes: &[Host], node: NodeId) -> Result<&Host, InputError> {
-    nodes
-        .iter()
-        .find(|host| host.id == node.to_host())
-        .ok_or_else(|| build_unknown_node_error(node))
-}
-
-fn build_unknown_node_error(node: NodeId) -> InputError {
+pub(crate) fn build_unknown_node_error(node: NodeId) -> InputError {
     InputError::new("node", format!("{node} is not a member of the cluster"))
 }

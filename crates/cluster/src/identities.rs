@@ -12,13 +12,13 @@ use freshledger_transport::{
     TLS_IDENTITY_FILE, TextFile, TlsIdentity,
 };
 
-use crate::directory::{NODES_DIRECTORY, get_node};
+use crate::directory::NODES_DIRECTORY;
 use crate::error::WithPath;
 use crate::files::{
     create_private_directory, is_present, remove_file_durably, sync_directory,
     sync_parent_directory,
 };
-use crate::inventory::{find_seat, list_unused_ids};
+use crate::inventory::{find_seat, get_node, list_unused_ids};
 use crate::wait::PEER_TIMEOUT;
 use crate::{ClusterDirectory, ClusterError};
 

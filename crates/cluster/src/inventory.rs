@@ -15,7 +15,7 @@ use freshledger_transport::{LEARNERS_FILE, TextFile};
 use freshledger_wire::{Endpoint, LearnerList, NodeLocation, SignedLearnerList};
 use serde::Serialize;
 
-use crate::directory::{DirectoryLock, MANIFEST_FILE};
+use crate::directory::{DirectoryLock, MANIFEST_FILE, build_unknown_node_error};
 use crate::error::WithPath;
 use crate::files::is_present;
 use crate::{ClusterDirectory, ClusterError};
@@ -212,4 +212,11 @@ pub(crate) fn find_seat(manifest: &Manifest, node: NodeId) -> Option<(usize, &Me
     manifest.list_cells().enumerate().find_map(|(index, cell)| {
         Some((index, cell.members.iter().find(|member| member.id.to_host() == node.to_host())?))
     })
+}
+
+pub(crate) fn get_node(nodes: &[Host], node: NodeId) -> Result<&Host, InputError> {
+    nodes
+        .iter()
+        .find(|host| host.id == node.to_host())
+        .ok_or_else(|| build_unknown_node_error(node))
 }

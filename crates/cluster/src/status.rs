@@ -8,7 +8,7 @@ use freshledger_wire::ReplicaStatus;
 use serde::Serialize;
 
 use crate::cell_report::{CellReport, build_cell_report};
-use crate::directory::get_node;
+use crate::inventory::get_node;
 use crate::node_report::{NodeReport, NodeState, count_active, require_accepted_credential};
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, CurrentRole};

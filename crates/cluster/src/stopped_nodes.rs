@@ -8,7 +8,7 @@ use freshledger_protocol::{InputError, NodeId};
 use futures_util::future::join_all;
 use tokio::net::TcpStream;
 
-use crate::directory::get_node;
+use crate::inventory::get_node;
 use crate::wait::block_on;
 use crate::{ClusterDirectory, ClusterError, Host};
 

@@ -2,15 +2,31 @@
 
 use std::time::Duration;
 
-use clap::{Parser, value_parser};
+use clap::{Parser, ValueEnum, value_parser};
 use freshledger_client::parse_duration;
 use freshledger_protocol::limits::{CELL_SIZE, SHARD_COUNT_MAX};
 
-use crate::Slowdown;
 use crate::costs::{CALIBRATED_COSTS, DEFAULT_COSTS, ModelCosts};
-use crate::deployment::ZONE_COUNT;
 
 const SHARDS_PER_CELL: u32 = 22;
+pub(crate) const ZONE_COUNT: u32 = 3;
+
+/// Why a node is slow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Slowdown {
+    /// All threads of the process share one core
+    OneCore,
+    /// The process is stopped for 30 of every 60 ms
+    Stops,
+    /// Each disk operation takes 100 ms, and one shard's answer in 20 needs a read
+    SlowDisk,
+    /// No disk operation ends, and as many answers need a read
+    HungDisk,
+    /// Each packet that the machine sends is 300 ms late
+    Delay,
+    /// The machine loses 5% of the packets that it sends or receives
+    Loss,
+}
 
 /// How the clients reach the cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]

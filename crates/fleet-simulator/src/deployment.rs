@@ -16,10 +16,10 @@ use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion};
 use freshledger_wire::{LearnerList, NodeLocation};
 
+use crate::config::ZONE_COUNT;
 use crate::dataset::Dataset;
 use crate::{Config, Plan};
 
-pub(crate) const ZONE_COUNT: u32 = 3;
 pub(crate) const CREDENTIAL: Credential =
     Credential { id: CredentialId(1), role: CredentialRole::Writer };
 pub(crate) static VERIFIED_CREDENTIAL: LazyLock<VerifiedCredential> =

@@ -35,9 +35,9 @@ mod timeline;
 mod trace;
 mod traffic;
 
-pub use config::{ClientRoute, Config};
+pub use config::{ClientRoute, Config, Slowdown};
 pub use recording::{CallKind, CallSummary, Counter, Gauge, Recording, Utilization};
-pub use scenario::{Disturbance, DisturbanceKind, Fault, Plan, SLOW_NODE, Scenario, Slowdown};
+pub use scenario::{Disturbance, DisturbanceKind, Fault, Plan, SLOW_NODE, Scenario};
 pub use simulation::run_simulation;
 pub use summary::{SettledSummary, Summary, Violation};
 pub use timeline::format_timeline;

@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::Config;
-use crate::deployment::ZONE_COUNT;
+use crate::config::{Slowdown, ZONE_COUNT};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The cells have elected their leaders by then.
@@ -23,23 +23,6 @@ const FAILED_ZONE: DisturbanceKind = DisturbanceKind::Fault(Fault::ZoneFailure(0
 const FAULTY_NODE: NodeId = NodeId(2);
 /// The node that the slowdowns affect. Another member of its cell is in its zone.
 pub const SLOW_NODE: NodeId = FAULTY_NODE;
-
-/// Why a node is slow.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub enum Slowdown {
-    /// All threads of the process share one core
-    OneCore,
-    /// The process is stopped for 30 of every 60 ms
-    Stops,
-    /// Each disk operation takes 100 ms, and one shard's answer in 20 needs a read
-    SlowDisk,
-    /// No disk operation ends, and as many answers need a read
-    HungDisk,
-    /// Each packet that the machine sends is 300 ms late
-    Delay,
-    /// The machine loses 5% of the packets that it sends or receives
-    Loss,
-}
 
 /// A failure of nodes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

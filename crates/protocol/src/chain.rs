@@ -382,3 +382,6 @@ fn fold_transition(manifest: &mut Manifest, transition: &Transition) -> Result<(
     let cell = cell.ok_or_else(|| transition.build_error("follows a missing link"))?;
     cell.replace_member(transition.retired, transition.get_successor().clone())
 }
+
+/// A manifest with the signatures that lead to it from the root key.
+pub type SignedManifest = Chain;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{HINTED_ANCESTORS_MAX, HINTED_GROUPS_MAX};
+use crate::record::Access;
 use crate::{Identifier, ObjectKey, ObjectStatus, Principal, Role, UnixTime};
 
 /// One change to a document.
@@ -71,23 +72,6 @@ pub enum GroupChange {
     Remove(Principal),
     /// Like [`Self::Add`], but the membership gives no access from this time on.
     AddUntil(Principal, UnixTime),
-}
-
-/// What a grant or a membership gives its principal.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Access {
-    /// The granted role; `None` for a group's member.
-    pub role: Option<Role>,
-    /// The time from which it gives nothing.
-    pub expires_at: Option<UnixTime>,
-}
-
-impl Access {
-    /// Returns whether this gives more than `other` at any time. Each of two may exceed the other.
-    pub fn exceeds(self, other: Self) -> bool {
-        let get_end = |access: Self| access.expires_at.unwrap_or(UnixTime(u64::MAX));
-        self.role > other.role || get_end(self) > get_end(other)
-    }
 }
 
 /// A key of an object, with the value that one change gives it.

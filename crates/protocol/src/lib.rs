@@ -13,6 +13,7 @@ mod change;
 mod characters;
 mod credential;
 mod encoding;
+mod entry_position;
 mod error;
 mod evidence;
 mod expiry;
@@ -45,11 +46,14 @@ mod write;
 
 pub use actor::{Actor, RoleCondition};
 pub use certificate::{Certificate, NodeSignature, RoundStatement};
-pub use chain::{Chain, ChainLink, ChainPosition, MemberKeys, Transition, TransitionReason};
-pub use change::{Access, Assignment, DocumentChange, GroupChange, NewParent};
+pub use chain::{
+    Chain, ChainLink, ChainPosition, MemberKeys, SignedManifest, Transition, TransitionReason,
+};
+pub use change::{Assignment, DocumentChange, GroupChange, NewParent};
 pub use characters::{is_invisible, is_normalized};
 pub use credential::{Credential, CredentialRole, SignedCredential};
 pub use encoding::{DecodeError, decode, deserialize_trailer, encode, serialize_trailer};
+pub use entry_position::EntryPosition;
 pub use error::InputError;
 pub use evidence::{DISCARDED_HISTORY_REASON, FENCE_WITNESS_COUNT, HeadEvidence};
 pub use expiry::compute_expiry;
@@ -67,13 +71,11 @@ pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId,
 pub use leaf::{Command, EpochStatement, Leaf, LeafContent, MembershipCommand, Outcome, Rejection};
 pub use link::LinkHash;
 pub use log_link::LogLink;
-pub use manifest::{Cell, Manifest, ManifestError, Member, SignedManifest};
+pub use manifest::{Cell, Manifest, ManifestError, Member, MovePhase, Replacement, ShardMove};
 pub use principal::{Principal, Role};
 pub use quorum_sizes::{GreetingSizes, SignedSizes, SizeStatement};
-pub use read::{EntryPosition, LeafRead, Read};
-pub use record::{BlockRecord, Entry, ObjectKey, ObjectKind, UntrashRecord};
-pub use replacement::Replacement;
-pub use shard_move::{MovePhase, ShardMove};
+pub use read::{LeafRead, Read};
+pub use record::{Access, BlockRecord, Entry, ObjectKey, ObjectKind, UntrashRecord};
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use unix_time::UnixTime;
 pub use write::{Write, WriteBody, WriteCondition};

@@ -8,8 +8,7 @@ use freshledger_proof::hash_concatenation;
 
 use crate::limits::{CELL_SIZE, QUORUM, SHARD_COUNT_MAX, WINDOW_MAX};
 use crate::{
-    Chain, ClusterId, Epoch, Hash, InputError, MovePhase, NodeId, PublicKey, Replacement, ShardId,
-    ShardMask, ShardMove, Signable, encode,
+    ClusterId, Epoch, Hash, InputError, NodeId, PublicKey, ShardId, ShardMask, Signable, encode,
 };
 
 /// A node, as a member of a cell.
@@ -96,7 +95,7 @@ pub struct Manifest {
     pub moves: Vec<ShardMove>,
     /// The progress of the newest move.
     pub move_phase: MovePhase,
-    /// Whether the cells replace their members by the links of a [`Chain`]. Such a manifest needs
+    /// Whether the cells replace their members by the links of a [`Chain`](crate::Chain). Such a manifest needs
     /// format version 5, has its own signature domain, and succeeds all others.
     pub is_chained: bool,
 }
@@ -236,9 +235,6 @@ impl Manifest {
     }
 }
 
-/// A manifest with the signatures that lead to it from the root key.
-pub type SignedManifest = Chain;
-
 /// Why a signed manifest is not accepted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ManifestError {
@@ -259,4 +255,38 @@ pub enum ManifestError {
         /// The epoch that both transitions start.
         epoch: Epoch,
     },
+}
+
+/// The difference between two consecutive epochs.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Replacement {
+    /// The member that left.
+    pub retired: Member,
+    /// The member that took its index in `members`.
+    pub successor: NodeId,
+}
+
+/// The shards that one cell hands over to a new one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardMove {
+    /// The index of the cell that seals the shards.
+    pub source: usize,
+    /// The shards' last epoch in that cell.
+    pub source_epoch: Epoch,
+    /// The index of the cell that continues their logs, in its first epoch.
+    pub destination: usize,
+    /// The shards.
+    pub shards: ShardMask,
+}
+
+/// The progress of the newest move.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MovePhase {
+    /// No move is in progress, and each cell stores only its own shards.
+    #[default]
+    Complete,
+    /// This cell copies its future shards, which their present cells still serve.
+    Copying(Box<Cell>),
+    /// The last cell owns its shards. Their source cells seal them, and still store them.
+    HandingOver,
 }

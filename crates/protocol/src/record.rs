@@ -8,7 +8,7 @@ use freshledger_proof::state::{KEY_BYTES, Key};
 use freshledger_proof::{Hash, hash_concatenation};
 
 use crate::encoding::{deserialize_trailer, serialize_trailer};
-use crate::{Access, CredentialId, EntryPosition, Identifier, Principal, Role, ShardId, UnixTime};
+use crate::{CredentialId, EntryPosition, Identifier, Principal, Role, ShardId, UnixTime};
 
 /// The kind of an object: the first byte of its state keys.
 #[derive(
@@ -204,5 +204,22 @@ impl BorshDeserialize for UntrashRecord {
             (UNTRASH_PREFIX, leaf_index) => Ok(Self { leaf_index }),
             _ => Err(io::Error::other("the untrash record has an unknown prefix")),
         }
+    }
+}
+
+/// What a grant or a membership gives its principal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Access {
+    /// The granted role; `None` for a group's member.
+    pub role: Option<Role>,
+    /// The time from which it gives nothing.
+    pub expires_at: Option<UnixTime>,
+}
+
+impl Access {
+    /// Returns whether this gives more than `other` at any time. Each of two may exceed the other.
+    pub fn exceeds(self, other: Self) -> bool {
+        let get_end = |access: Self| access.expires_at.unwrap_or(UnixTime(u64::MAX));
+        self.role > other.role || get_end(self) > get_end(other)
     }
 }

@@ -1,18 +1,8 @@
 //! A cell's history of replaced members, from which the members of every epoch follow.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use crate::limits::FIRST_EPOCH;
+use crate::manifest::Replacement;
 use crate::{Cell, Epoch, InputError, Manifest, Member, NodeId};
-
-/// The difference between two consecutive epochs.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Replacement {
-    /// The member that left.
-    pub retired: Member,
-    /// The member that took its index in `members`.
-    pub successor: NodeId,
-}
 
 impl Cell {
     /// Returns the epoch of the cell's founding members.

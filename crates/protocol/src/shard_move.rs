@@ -3,35 +3,9 @@
 //! A move takes three versions of the manifest, one for each [`MovePhase`]. The source cells keep
 //! their epochs. The new cell's first epoch is above all of theirs, so a shard's epoch still rises.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use crate::limits::FIRST_EPOCH;
+use crate::manifest::{MovePhase, ShardMove};
 use crate::{Cell, Epoch, InputError, Manifest, NodeId, ShardId, ShardMask};
-
-/// The shards that one cell hands over to a new one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ShardMove {
-    /// The index of the cell that seals the shards.
-    pub source: usize,
-    /// The shards' last epoch in that cell.
-    pub source_epoch: Epoch,
-    /// The index of the cell that continues their logs, in its first epoch.
-    pub destination: usize,
-    /// The shards.
-    pub shards: ShardMask,
-}
-
-/// The progress of the newest move.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum MovePhase {
-    /// No move is in progress, and each cell stores only its own shards.
-    #[default]
-    Complete,
-    /// This cell copies its future shards, which their present cells still serve.
-    Copying(Box<Cell>),
-    /// The last cell owns its shards. Their source cells seal them, and still store them.
-    HandingOver,
-}
 
 impl Manifest {
     /// Returns the next version, in which the copying cell owns its shards.

@@ -32,6 +32,7 @@ mod promotion;
 mod service_ticker;
 mod shard_moves;
 mod shards;
+mod tls_identity;
 mod wal_writer;
 
 pub use config::{ClientSettings, ConfigError, NodeConfig, compute_archive_digest};

@@ -6,9 +6,9 @@ use freshledger_protocol::wire::Refusal;
 use freshledger_service::StageTimes;
 use freshledger_wire::Response;
 use freshledger_wire::schedule::{CallNotice, Class, PerClass};
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -186,5 +186,23 @@ impl Metrics {
         registry.register("stage_seconds", "A part of request_seconds", self.stage_seconds);
         registry.register("accept_seconds", "From accept to the ClientHello", self.accept_seconds);
         registry.register("send_seconds", "From a response to its write", self.send_seconds);
+    }
+}
+
+pub(crate) fn register_counters<const N: usize>(
+    registry: &mut Registry,
+    counters: [(&str, &str, u64); N],
+) {
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+pub(crate) fn register_gauges<const N: usize>(
+    registry: &mut Registry,
+    gauges: [(&str, &str, u64); N],
+) {
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as i64));
     }
 }

@@ -36,6 +36,7 @@ use crate::context::NodeContext;
 use crate::events::CoreStatus;
 use crate::gateway::register_statistics;
 use crate::listener::accept_connection;
+use crate::metrics::{register_counters, register_gauges};
 use crate::peers::search_links;
 
 /// The port has no authentication, and must not take the file descriptors that storage needs.
@@ -416,24 +417,6 @@ fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
             ("cache_dirty_bytes", "Changed pages not yet written", cache.dirty_bytes),
         ],
     );
-}
-
-pub(crate) fn register_counters<const N: usize>(
-    registry: &mut Registry,
-    counters: [(&str, &str, u64); N],
-) {
-    for (name, help, value) in counters {
-        registry.register(name, help, ConstCounter::new(value));
-    }
-}
-
-pub(crate) fn register_gauges<const N: usize>(
-    registry: &mut Registry,
-    gauges: [(&str, &str, u64); N],
-) {
-    for (name, help, value) in gauges {
-        registry.register(name, help, ConstGauge::new(value as i64));
-    }
 }
 
 fn build_gauge_family(

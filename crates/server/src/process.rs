@@ -4,16 +4,13 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use freshledger_protocol::{FormatVersion, HostRole, Manifest};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, StartupError, Tuning};
 use freshledger_replica::{Node, ShardVersion};
 use freshledger_service::{Service, ServiceConfig};
-use freshledger_transport::{
-    ENROLLMENT_FILE, FileError, NodeTls, PrivateKey, TextFile, TlsIdentity,
-};
+use freshledger_transport::{ENROLLMENT_FILE, FileError, PrivateKey, TextFile};
 use freshledger_wire::MovePlan;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
@@ -23,7 +20,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
-use crate::clients::{BulkProvers, DiskReaders, accept_clients};
+use crate::clients::{BulkProvers, CLIENT_EVENT_INTERVAL, DiskReaders, accept_clients};
 use crate::context::NodeContext;
 use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{
@@ -47,6 +44,7 @@ use crate::promotion::{find_unverified_origin, record_verification};
 use crate::service_ticker::tick_service;
 use crate::shard_moves::get_released_shards;
 use crate::shards::{Shards, ShardsConfig};
+use crate::tls_identity::{load_tls, watch_tls_identity};
 use crate::wal_writer::WalWriter;
 use crate::{NodeConfig, NodeError};
 
@@ -57,15 +55,11 @@ const THREADS_PER_GATEWAY_WORKER: usize = 3;
 const QUERY_THREAD_COUNT: usize = 8;
 /// Client threads yield to the core, WAL and apply threads, so a herd causes no election.
 const CLIENT_THREAD_NICENESS: i32 = 5;
-/// The tasks that a busy client thread runs between two polls of the sockets. Tokio's 61 proofs would
-/// hide a revocation or a handshake from admission for as long as they take.
-pub(crate) const CLIENT_EVENT_INTERVAL: u32 = 4;
 /// File descriptors that clients cannot take: those of peers, transfers, metrics and disk readers.
 const RESERVED_FILE_COUNT: u64 = 832;
 /// A shard's open files, its cache of 18 segment files, and a checkpoint's temporary file.
 const SHARD_FILE_COUNT: u64 = 22;
 const CLIENT_FILE_COUNT_MIN: u64 = 64;
-const TLS_IDENTITY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Why a node has ended without an error.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -230,21 +224,6 @@ fn open_host(config: &NodeConfig) -> Result<(Host, PeerDialer), FileError> {
         connect_times: Arc::default(),
     };
     Ok((host, dialer))
-}
-
-pub(crate) fn load_tls(config: &NodeConfig) -> Result<NodeTls, FileError> {
-    NodeTls::new(&config.root_public_key, &load_tls_identity(config)?)
-        .map_err(|error| FileError::new(&config.tls_identity_file, error))
-}
-
-fn load_tls_identity(config: &NodeConfig) -> Result<TlsIdentity, FileError> {
-    let identity = TlsIdentity::load(&config.tls_identity_file)?;
-    if identity.node() != config.id {
-        let reason =
-            format!("the certificate names node {}; expected {}", identity.node(), config.id);
-        return Err(FileError::new(&config.tls_identity_file, reason));
-    }
-    Ok(identity)
 }
 
 fn open_context(
@@ -412,37 +391,4 @@ fn watch_identities(config: &NodeConfig, context: &NodeContext) {
                 .store(ids.iter().filter(|id| **id > config.id).count(), Relaxed);
         }
     });
-}
-
-/// Reloads the certificate whenever the contents of its file change.
-pub(crate) fn watch_tls_identity(
-    config: &NodeConfig,
-    tls: &NodeTls,
-    metrics: &Metrics,
-    handle_poll: impl Fn(),
-) {
-    let path = &config.tls_identity_file;
-    let (mut attempted_contents, mut is_loaded) = (None, false);
-    loop {
-        handle_poll();
-        let contents = std::fs::read(path).ok();
-        let is_new = contents != attempted_contents;
-        // The error of an attempt may be transient, such as a lack of file descriptors.
-        if is_new || !is_loaded {
-            attempted_contents = contents;
-            let result = load_tls_identity(config).and_then(|identity| {
-                tls.replace_identity(&identity).map_err(|error| FileError::new(path, error))
-            });
-            is_loaded = result.is_ok();
-            match result {
-                Ok(()) => tracing::info!(?path, "loaded the TLS certificate"),
-                Err(error) if is_new => {
-                    tracing::error!(%error, "keeping the previous TLS certificate")
-                }
-                Err(_) => {}
-            }
-            metrics.tls_expiry_unix_seconds.set(tls.get_expiry_unix_seconds() as i64);
-        }
-        std::thread::sleep(TLS_IDENTITY_POLL_INTERVAL);
-    }
 }

@@ -4,7 +4,6 @@
 //! wait only for each other. Until then it waits in the [`CallQueue`]: with its first request, or on
 //! a new connection with its `ClientHello`, so that an excess costs no TLS handshake.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -13,7 +12,6 @@ use freshledger_replica::RequestHandle;
 use freshledger_wire::schedule::{CallHeader, CallNotice};
 use parking_lot::Mutex;
 
-use crate::Service;
 use crate::call_queue::{CallQueue, WaitingCall};
 use crate::claims::{Claim, Claims};
 use crate::tuning::{
@@ -133,57 +131,29 @@ impl<Address> CallAdmission<Address> {
             }
         });
     }
-}
 
-/// A restore that waits for its [`CallDecision`]. Dropping it removes the call from the queue.
-pub struct QueuedCall<Address> {
-    service: Arc<Service<Address>>,
-    handle: RequestHandle,
-}
-
-impl<Address> QueuedCall<Address> {
-    /// Returns the notice for a client that waits with its `ClientHello`, if any, and the time until the
-    /// next one. The silence of a node without a quorum makes the client try another.
-    pub fn build_notice(&self, now: Instant) -> (Option<CallNotice>, Duration) {
-        let wait = self.service.calls.state.lock().queue.compute_notice_interval(now, self.handle);
-        let notice = CallNotice::Queued { next_notice_ms: wait.as_millis() as u32 };
-        (self.service.members.lock().has_quorum.then_some(notice), wait)
-    }
-}
-
-impl<Address> Drop for QueuedCall<Address> {
-    fn drop(&mut self) {
-        self.service.calls.update_state(|state| state.queue.remove_call(self.handle));
-    }
-}
-
-impl<Address: Clone> Service<Address> {
-    /// Admits the call whose `header` came in a `ClientHello`, or queues it until `address` gets a
-    /// [`Notification::CallDecided`](crate::Notification::CallDecided).
-    pub fn admit_handshake(
-        self: &Arc<Self>,
-        now: Instant,
-        header: CallHeader,
-        address: Address,
-    ) -> Result<AdmittedCall, QueuedCall<Address>> {
-        let call = WaitingCall { header, is_handshake: true, address };
-        self.admit_call(now, RequestHandle(self.generate_id()), call)
-    }
-
-    pub(crate) fn admit_call(
-        self: &Arc<Self>,
+    /// Returns `None` if it has queued `call` under `handle`.
+    pub(crate) fn admit_or_queue_call(
+        &self,
         now: Instant,
         handle: RequestHandle,
         call: WaitingCall<Address>,
-    ) -> Result<AdmittedCall, QueuedCall<Address>> {
-        let result = self.calls.update_state(|state| {
-            if state.queue.len() == 0 && self.calls.claims.has_capacity() {
-                return Ok(self.calls.begin_call(now, &call));
+    ) -> Option<AdmittedCall> {
+        self.update_state(|state| {
+            if state.queue.len() == 0 && self.claims.has_capacity() {
+                return Some(self.begin_call(now, &call));
             }
             state.was_full = true;
             state.queue.push_call(now, handle, call);
-            Err(())
-        });
-        result.map_err(|()| QueuedCall { service: Arc::clone(self), handle })
+            None
+        })
+    }
+
+    pub(crate) fn compute_notice_interval(&self, now: Instant, handle: RequestHandle) -> Duration {
+        self.state.lock().queue.compute_notice_interval(now, handle)
+    }
+
+    pub(crate) fn remove_call(&self, handle: RequestHandle) {
+        self.update_state(|state| state.queue.remove_call(handle));
     }
 }

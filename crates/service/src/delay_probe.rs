@@ -1,20 +1,19 @@
 //! Measures the delays of client work, which the core compares with those of the other members.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_replica::consensus::ServiceDelays;
 
+use crate::SegmentCounts;
 use crate::tuning::{LOSS_SEGMENT_COUNT, RETRANSMISSION_TIMEOUT};
-use crate::{AnswerJob, SegmentCounts, Service};
 
 #[derive(Default)]
 pub(crate) struct DelayProbe {
     thread_wait_sum: Duration,
     thread_wait_count: u32,
     /// The start of each unfinished read of state pages, by an id that grows.
-    disk_reads: BTreeMap<u64, Instant>,
+    pub(crate) disk_reads: BTreeMap<u64, Instant>,
     segments: Option<SegmentCounts>,
     /// In the last tick.
     loss_rate: f64,
@@ -42,33 +41,5 @@ impl DelayProbe {
             retransmission_delay: RETRANSMISSION_TIMEOUT.mul_f64(self.loss_rate.min(1.0)),
             ..ServiceDelays::default()
         }
-    }
-}
-
-/// Counts a disk read as unfinished until it is dropped, also after its session has ended.
-pub struct DiskRead<Address> {
-    service: Arc<Service<Address>>,
-    id: u64,
-}
-
-impl<Address: Clone> Service<Address> {
-    /// Notes that the runtime starts an [`Action::ReadDisk`](crate::Action::ReadDisk) for `job`.
-    /// A read of leaves does not count, because it may wait for the archive.
-    pub fn track_disk_read(
-        self: &Arc<Self>,
-        now: Instant,
-        job: &AnswerJob,
-    ) -> Option<DiskRead<Address>> {
-        job.request.leaf_read.is_none().then(|| {
-            let id = self.generate_id();
-            self.delays.lock().disk_reads.insert(id, now);
-            DiskRead { service: Arc::clone(self), id }
-        })
-    }
-}
-
-impl<Address> Drop for DiskRead<Address> {
-    fn drop(&mut self) {
-        self.service.delays.lock().disk_reads.remove(&self.id);
     }
 }

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{FormatVersion, Principal, UnixTime};
+use freshledger_protocol::{FormatVersion, UnixTime};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::Tuning;
 use freshledger_service::WINDOW_MAX_DEFAULT;
 
 use crate::GatewayForgery;
 use crate::random::Random;
-use crate::workload::build_user;
 
 /// Virtual time within which a cell with a healthy majority must do what is asked of it.
 pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
@@ -162,10 +161,6 @@ impl Config {
     /// Returns the reading of a client's wall clock at the true time `now`.
     pub(crate) fn read_client_clock(&self, now: Duration) -> UnixTime {
         UnixTime((now.as_millis() as u64).saturating_add_signed(self.client_clock_offset_ms))
-    }
-
-    pub(crate) fn build_actor(&self, process_id: u64) -> Option<Principal> {
-        self.has_actors.then(|| build_user(process_id as u32))
     }
 
     /// Sets the probability of every background fault to zero.

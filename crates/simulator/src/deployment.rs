@@ -9,6 +9,7 @@ use freshledger_protocol::{
 };
 use freshledger_replica::VerifiedCredential;
 use freshledger_verifier::TrustedManifest;
+use freshledger_wire::{LearnerList, SignedLearnerList};
 
 use crate::Config;
 
@@ -88,4 +89,8 @@ pub(crate) fn sign_manifest(manifest: Manifest) -> TrustedManifest {
     let root_key = derive_key(NodeId(0));
     TrustedManifest::open(&root_key.public_key(), Chain::new(manifest, &root_key))
         .expect("shard_count and window are within the manifest's limits")
+}
+
+pub(crate) fn sign_learners(list: &LearnerList) -> SignedLearnerList {
+    Signed::new(list.clone(), &derive_key(NodeId(0)))
 }

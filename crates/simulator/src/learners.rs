@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, ShardId, Signed};
-use freshledger_wire::{LearnerList, NodeLocation, SignedLearnerList};
+use freshledger_protocol::{NodeId, ShardId};
+use freshledger_wire::NodeLocation;
 use rand::RngExt;
 
-use crate::deployment::{build_member, derive_key};
+use crate::deployment::{build_member, sign_learners};
 use crate::event::HostEvent;
 use crate::{Counter, Fault, Violation, World};
 
@@ -14,10 +14,6 @@ use crate::{Counter, Fault, Violation, World};
 pub const FIRST_LEARNER_SEED: u64 = 1 << 33;
 /// Bounds the cost of a random run.
 const HOST_COUNT_MAX: usize = 12;
-
-pub(crate) fn sign_learners(list: &LearnerList) -> SignedLearnerList {
-    Signed::new(list.clone(), &derive_key(NodeId(0)))
-}
 
 impl World {
     /// Returns the ids of the learners in the operator's newest list.

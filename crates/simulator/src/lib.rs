@@ -37,6 +37,7 @@ mod fault_generator;
 mod fault_injection;
 mod format_activations;
 pub mod greeting_model;
+mod head_comparison;
 mod healing_run;
 pub mod hierarchy_model;
 mod host;
@@ -73,9 +74,10 @@ pub use clock_race::STOPPED_CLOCK_SEED_BIT;
 pub use config::Config;
 pub use event::CallId;
 pub use evidence::FIRST_EVIDENCE_SEED;
-pub use fault::{CoordinatorFault, CrashKind, DiskFault, Fault, LinkState, StorageStep};
+pub use fault::{
+    CoordinatorFault, CrashKind, DiskFault, Fault, GatewayForgery, LinkState, StorageStep,
+};
 pub use healing_run::FIRST_HEALING_SEED;
-pub use host::GatewayForgery;
 pub use learners::FIRST_LEARNER_SEED;
 pub use membership::FIRST_MEMBERSHIP_SEED;
 pub use moves::FIRST_MOVE_SEED;

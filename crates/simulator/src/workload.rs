@@ -7,7 +7,7 @@ use freshledger_protocol::{
 use rand::RngExt;
 
 use crate::random::Random;
-use crate::{Call, Revocation};
+use crate::{Call, Config, Revocation};
 
 pub(crate) const DOCUMENT_COUNT: u32 = 3;
 pub(crate) const USER_COUNT: u32 = 2;
@@ -154,4 +154,10 @@ fn generate_write(random: &mut Random) -> WriteBody {
         _ => DocumentChange::Grant(principal, random.choose_from(&Role::ALL)),
     };
     build_document_write(random.random_range(0..DOCUMENT_COUNT), change)
+}
+
+impl Config {
+    pub(crate) fn build_actor(&self, process_id: u64) -> Option<Principal> {
+        self.has_actors.then(|| build_user(process_id as u32))
+    }
 }

@@ -9,39 +9,15 @@ use std::sync::Arc;
 use freshledger_protocol::call::{CallPart, ShardProof};
 use freshledger_protocol::limits::{CHECK_PAGE_MAX, PART_READS_MAX};
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardRequest};
-use freshledger_protocol::{Head, Read, ShardId};
+use freshledger_protocol::{Read, ShardId};
 
 use crate::anchor::VerifiedRound;
 use crate::request_start::RequestStart;
+use crate::signature_caches::SignatureCaches;
 use crate::{
-    CertifiedState, InvalidProof, PendingRequest, ProvenRead, SignatureCache, TrustedHead,
-    TrustedManifest, VerifiedAnswer, VerifyError,
+    CertifiedState, InvalidProof, PendingRequest, ProvenRead, TrustedHead, TrustedManifest,
+    VerifiedAnswer, VerifyError,
 };
-
-/// A client's [`SignatureCache`] for each cell.
-pub trait SignatureCaches {
-    /// Returns the cache of the cell at `cell_index` in the manifest.
-    fn get_cache(&self, cell_index: usize) -> &SignatureCache;
-}
-
-impl SignatureCaches for SignatureCache {
-    fn get_cache(&self, _: usize) -> &SignatureCache {
-        self
-    }
-}
-
-impl dyn SignatureCaches + '_ {
-    /// Returns the cache for a certificate whose unverified heads begin with `first_head`.
-    pub(crate) fn select_cache(
-        &self,
-        manifest: &TrustedManifest,
-        first_head: Option<&Head>,
-    ) -> Result<&SignatureCache, InvalidProof> {
-        let shard = first_head.ok_or(InvalidProof::UnsortedShards)?.shard;
-        let cell_index = manifest.find_shard_cell(shard);
-        Ok(self.get_cache(cell_index.ok_or(InvalidProof::UnexpectedShard(shard))?))
-    }
-}
 
 /// A call with the manifest and the heads that its parts are checked against.
 #[derive(Debug, Clone)]

@@ -7,8 +7,8 @@ use freshledger_protocol::{Role, ShardId};
 use freshledger_verifier::Decision;
 
 use super::*;
+use crate::command::Command;
 use crate::dataset::Dataset;
-use crate::options::Command;
 use crate::workload::CheckScope;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -141,3 +141,13 @@ pub(super) fn find_status(leaf: &Leaf) -> Option<(&Identifier, ObjectStatus)> {
         _ => None,
     })
 }
+
+/// Returns the body of `leaf`, unless that was rejected.
+pub(super) fn find_applied_body(leaf: &Leaf) -> Option<&WriteBody> {
+    match &leaf.content {
+        LeafContent::Write { write, outcome: Outcome::Changed | Outcome::Unchanged, .. } => {
+            Some(&write.body)
+        }
+        _ => None,
+    }
+}

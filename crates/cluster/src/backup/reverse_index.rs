@@ -11,22 +11,10 @@
 //! An unfinished backfill also begins again, because its saved position may be beyond the backup.
 
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
-use freshledger_protocol::{
-    Assignment, Edge, FormatVersion, IndexScope, IndexWrite, Leaf, LeafContent, Outcome, ShardId,
-    WriteBody,
-};
+use freshledger_protocol::{Assignment, Edge, FormatVersion, IndexWrite, Leaf, ShardId, WriteBody};
 
 use super::VerifiedBackup;
-
-/// Returns the body of `leaf`, unless that was rejected.
-fn find_applied_body(leaf: &Leaf) -> Option<&WriteBody> {
-    match &leaf.content {
-        LeafContent::Write { write, outcome: Outcome::Changed | Outcome::Unchanged, .. } => {
-            Some(&write.body)
-        }
-        _ => None,
-    }
-}
+use super::narrowings::find_applied_body;
 
 fn changes_index_state(leaf: &Leaf) -> bool {
     match find_applied_body(leaf) {
@@ -35,18 +23,6 @@ fn changes_index_state(leaf: &Leaf) -> bool {
         }
         body => matches!(body, Some(WriteBody::ActivateFormat { .. })),
     }
-}
-
-/// Returns whether a backfill is unfinished after `leaves`, or `None` if none of them begins or ends one.
-pub(super) fn has_open_backfill(leaves: &[Leaf]) -> Option<bool> {
-    leaves.iter().rev().filter_map(find_applied_body).find_map(|body| match body {
-        WriteBody::Index(write) => match **write {
-            IndexWrite::Begin { .. } => Some(true),
-            IndexWrite::Complete { scope: IndexScope::All, .. } => Some(false),
-            _ => None,
-        },
-        _ => None,
-    })
 }
 
 /// Returns those of `moves` that are on `shard`, and the writes of the records that any needs there.

@@ -7,14 +7,14 @@ use freshledger_client::SavedHeads;
 use freshledger_proof::Hash;
 use freshledger_proof::log::{EMPTY_ROOT, Frontier};
 use freshledger_protocol::{
-    CredentialId, FormatVersion, Head, Leaf, PublicKey, ShardId, ShardMask, decode,
+    CredentialId, FormatVersion, Head, IndexScope, IndexWrite, Leaf, PublicKey, ShardId, ShardMask,
+    WriteBody, decode,
 };
 
 use super::cross_shard::CrossShardState;
 use super::cut::{Cut, CutLeaves};
 use super::head_fetcher::StaleShards;
-use super::narrowings::{ConcurrentMove, find_move};
-use super::reverse_index::has_open_backfill;
+use super::narrowings::{ConcurrentMove, find_applied_body, find_move};
 use super::store::LogPrefix;
 use super::{BackupStore, map_in_parallel};
 use crate::ClusterError;
@@ -266,4 +266,16 @@ fn list_concurrent_moves(shards: &[VerifiedShard]) -> Vec<ConcurrentMove> {
     let untrashed = shards.iter().flat_map(|it| &it.untrashed_documents).cloned();
     let moves = untrashed.chain(leaves.filter_map(find_move));
     BTreeMap::from_iter(moves.map(|it| (it.document.clone(), it))).into_values().collect()
+}
+
+/// Returns whether a backfill is unfinished after `leaves`, or `None` if none of them begins or ends one.
+fn has_open_backfill(leaves: &[Leaf]) -> Option<bool> {
+    leaves.iter().rev().filter_map(find_applied_body).find_map(|body| match body {
+        WriteBody::Index(write) => match **write {
+            IndexWrite::Begin { .. } => Some(true),
+            IndexWrite::Complete { scope: IndexScope::All, .. } => Some(false),
+            _ => None,
+        },
+        _ => None,
+    })
 }

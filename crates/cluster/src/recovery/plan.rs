@@ -13,8 +13,9 @@ use futures_util::future::join_all;
 
 use super::RecoveryOptions;
 use super::disks::Disks;
-use crate::directory::{DirectoryLock, NODES_DIRECTORY, get_node};
+use crate::directory::{DirectoryLock, NODES_DIRECTORY};
 use crate::generation::Successor;
+use crate::inventory::get_node;
 use crate::survey::Survey;
 use crate::wait::block_on;
 use crate::{ClusterDirectory, ClusterError, Host};

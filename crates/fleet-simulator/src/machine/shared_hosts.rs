@@ -12,7 +12,7 @@ use rand_distr::Exp1;
 use super::Packet;
 use super::link::Link;
 use crate::Config;
-use crate::deployment::ZONE_COUNT;
+use crate::config::ZONE_COUNT;
 
 /// The time constant of the packet rate's moving average.
 const AVERAGING_DURATION: Duration = Duration::from_millis(100);

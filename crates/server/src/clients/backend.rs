@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::prove_prefix;
-use freshledger_merkle::state::{Key, PageAccess, PageError};
+use freshledger_merkle::state::{PageAccess, PageError};
 use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
-    ChainLink, Credential, CredentialRole, FormatVersion, NodeId, ObjectKey, ShardId, ShardMask,
+    ChainLink, Credential, CredentialRole, FormatVersion, ObjectKey, ShardId, ShardMask,
     SignedCredential, Write, WriteBody,
 };
 use freshledger_replica::prover::ProveError;
@@ -16,11 +16,13 @@ use freshledger_service::{
     Action, Answer, AnswerJob, Backend, BatchId, ChainFollower, Completion, Query, Service,
     StageTimes,
 };
+use freshledger_transport::NodeTls;
 use freshledger_wire::schedule::Class;
 use freshledger_wire::{Greeting, NodeStatus, Response};
 use tokio::sync::{oneshot, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 
+use super::caller::Caller;
 use super::credentials::Credentials;
 use super::wire_versions::check_write_version;
 use super::{ClientHost, ConnectionBackend};
@@ -29,7 +31,6 @@ use crate::events::{CompletionSender, Event};
 use crate::evidence::check_evidence;
 use crate::gateway::GatewayHandle;
 use crate::metrics::Metrics;
-use freshledger_transport::NodeTls;
 
 /// The node as one connection sees it.
 pub(crate) struct NodeBackend {
@@ -39,21 +40,6 @@ pub(crate) struct NodeBackend {
     caller: Caller,
     /// As in the hello.
     credential: SignedCredential,
-}
-
-/// Who is at the other end of a connection.
-#[derive(Clone, Copy)]
-pub(crate) enum Caller {
-    /// With the state key of the credential's header.
-    Client(Credential, Key),
-    /// A node that forwards its clients' credentials, and has none itself.
-    Gateway(NodeId),
-}
-
-impl Caller {
-    pub(super) fn for_client(credential: Credential) -> Self {
-        Self::Client(credential, ObjectKey::for_credential(credential.id).to_header_key())
-    }
 }
 
 impl ClientHost for NodeContext {

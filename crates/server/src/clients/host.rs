@@ -11,7 +11,7 @@ use freshledger_transport::NodeTls;
 use freshledger_wire::{Greeting, Response};
 use tokio::sync::watch;
 
-use super::backend::Caller;
+use super::caller::Caller;
 use super::credentials::Credentials;
 use crate::events::CompletionSender;
 use crate::gateway::GatewayHandle;

@@ -2,6 +2,7 @@
 
 mod backend;
 mod bulk_provers;
+mod caller;
 mod connection;
 mod credentials;
 mod disk_readers;
@@ -18,14 +19,18 @@ use freshledger_protocol::PublicKey;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::backend::Caller;
 pub(crate) use self::bulk_provers::BulkProvers;
+pub(crate) use self::caller::Caller;
 pub(crate) use self::credentials::Credentials;
 pub(crate) use self::disk_readers::DiskReaders;
 pub(crate) use self::host::{ClientHost, ConnectionBackend};
 pub(crate) use self::pauses::PauseDetector;
 pub(crate) use self::segment_counts::read_segment_counts;
 use crate::listener::{EvictionQueue, accept_connection};
+
+/// The tasks that a busy client thread runs between two polls of the sockets. Tokio's 61 proofs would
+/// hide a revocation or a handshake from admission for as long as they take.
+pub(crate) const CLIENT_EVENT_INTERVAL: u32 = 4;
 
 pub(crate) async fn accept_clients(
     context: Arc<impl ClientHost>,

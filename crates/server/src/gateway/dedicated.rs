@@ -27,11 +27,11 @@ use tokio::sync::watch;
 
 use super::context::GatewayContext;
 use super::{GatewayHandle, register_statistics};
-use crate::clients::{ClientHost, accept_clients, read_segment_counts};
+use crate::clients::{CLIENT_EVENT_INTERVAL, ClientHost, accept_clients, read_segment_counts};
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::monitoring::{encode_metrics, register_load, serve_routes};
-use crate::process::{CLIENT_EVENT_INTERVAL, load_tls, watch_tls_identity};
+use crate::tls_identity::{load_tls, watch_tls_identity};
 use crate::{NodeConfig, NodeError};
 
 /// File descriptors that clients cannot take: two connections to each cell, and those of the metrics.

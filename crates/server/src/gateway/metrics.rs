@@ -3,7 +3,7 @@
 use freshledger_gateway::Statistics;
 use prometheus_client::registry::Registry;
 
-use crate::monitoring::{register_counters, register_gauges};
+use crate::metrics::{register_counters, register_gauges};
 
 pub(crate) fn register_statistics(registry: &mut Registry, statistics: Statistics) {
     let registry = registry.sub_registry_with_prefix("gateway");

@@ -8,9 +8,10 @@ use freshledger_replica::RequestHandle;
 use freshledger_wire::schedule::{CallHeader, CallNotice, Class};
 
 use super::{Backend, Session};
-use crate::call_admission::{AdmittedCall, CallDecision, QueuedCall};
+use crate::call_admission::{AdmittedCall, CallDecision};
 use crate::call_queue::WaitingCall;
 use crate::claims::Claim;
+use crate::queued_call::QueuedCall;
 
 pub(super) struct SessionCalls<Address> {
     /// By the handle of their first request.

@@ -3,25 +3,8 @@
 use freshledger_protocol::call::{Anchor, Call, CallPart};
 use rand::RngExt;
 
-use crate::Counter;
 use crate::environment::Environment;
-
-/// One way in which a gateway lies.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum GatewayForgery {
-    /// It answers with the round, the heads and the proofs of an earlier part.
-    ReplayedPart,
-    /// It proves the call's nonce, and sends the heads and the proofs of an earlier part.
-    CachedHeads,
-    /// It sends the proofs of an earlier part with the heads of this one.
-    MixedRounds,
-    /// It omits one shard's reads, and still calls the items decided.
-    OmittedReads,
-    /// It does not repeat an early read, and calls the item decided.
-    HiddenRace,
-    /// It does that too, and presents the round's own certificates as anchors.
-    LateAnchors,
-}
+use crate::{Counter, GatewayForgery};
 
 impl GatewayForgery {
     const ALL: [Self; 6] = [

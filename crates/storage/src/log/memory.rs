@@ -4,12 +4,13 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{Frontier, MemoryTree, Subtree, read_frontier};
 
 use super::writer::FLUSH_LEAF_COUNT;
-use super::{SEGMENT_LEAF_COUNT, SEGMENT_LEVEL, SealedSegment};
+use super::{SEGMENT_LEAF_COUNT, SEGMENT_LEVEL};
 
 /// The number of leaves, and of hashes of each level, that are kept. A write is proven within
 /// milliseconds, and this covers 100 ms on a shard that takes 10,000 writes/s.
@@ -120,4 +121,13 @@ impl Memory {
     fn get_first_recent_index(&self) -> u64 {
         self.size - self.recent_leaves.len() as u64
     }
+}
+
+/// What a replica keeps of a full segment forever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedSegment {
+    /// The hash of the segment's subtree. It verifies any copy of the segment.
+    pub root: Hash,
+    /// The time of the segment's last append. No head inside the segment is newer.
+    pub sealed_unix_seconds: u64,
 }

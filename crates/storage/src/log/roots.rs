@@ -3,10 +3,10 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use freshledger_merkle::Hash;
 
-use super::memory::SealedSegments;
+use super::memory::{SealedSegment, SealedSegments};
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{
@@ -18,15 +18,6 @@ use crate::tail::{load_with_tail_repair, save_tail};
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGROOT", version: 1 };
 const FILE_NAME: &str = "roots";
 const RECORD_BYTES: usize = size_of::<Hash>() + size_of::<u64>() + CHECKSUM_BYTES;
-
-/// What a replica keeps of a full segment forever.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SealedSegment {
-    /// The hash of the segment's subtree. It verifies any copy of the segment.
-    pub root: Hash,
-    /// The time of the segment's last append. No head inside the segment is newer.
-    pub sealed_unix_seconds: u64,
-}
 
 /// Reads the first `count` records.
 pub(super) fn read_roots(directory: &Path, count: u64) -> Result<SealedSegments, StorageError> {

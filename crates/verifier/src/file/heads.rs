@@ -71,6 +71,12 @@ impl SavedHeads {
         self.previous.as_ref().map_or(size, |previous| size.min(previous.get_size(shard)))
     }
 
+    /// Returns what these heads cover for every object, with no reported object.
+    pub fn to_previous_cursor(&self) -> PreviousCursor {
+        let shards = (0..self.manifest().shard_count).map(ShardId);
+        PreviousCursor::new(shards.map(|shard| self.get_covered_size(shard)).collect())
+    }
+
     /// Merges `manifest` into the own one. If they conflict, the later version stays.
     #[must_use]
     pub fn with_newer_manifest(mut self, manifest: &TrustedManifest) -> Self {

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{ObjectKey, ShardId};
 
-use super::SavedHeads;
 use crate::CertifiedHead;
 
 /// The last position that a cursor covers for every object, and the objects that changed after it
@@ -27,10 +26,8 @@ pub struct PreviousCursor {
 }
 
 impl PreviousCursor {
-    /// Retains what `since` covers for every object, with no reported object.
-    pub fn new(since: &SavedHeads) -> Self {
-        let shards = (0..since.manifest().shard_count).map(ShardId);
-        let sizes = shards.map(|shard| since.get_covered_size(shard)).collect();
+    /// Covers every object up to `sizes`, with no reported object.
+    pub(super) fn new(sizes: Vec<u64>) -> Self {
         Self { sizes, has_principal_list: false, reported_objects: BTreeSet::new() }
     }
 

@@ -5,6 +5,7 @@
 
 mod client;
 mod messages;
+mod pins;
 mod snapshot;
 mod source;
 
@@ -18,8 +19,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(super) use self::client::{PeerClient, try_each_peer};
 pub(super) use self::messages::HeldSegments;
+pub(super) use self::pins::PinnedVersions;
 pub(super) use self::snapshot::{SnapshotRequest, fetch_snapshot, verify_checkpoint};
-pub(super) use self::source::{PinnedVersions, serve_connection};
+pub(super) use self::source::serve_connection;
 use super::cancelled::Cancelled;
 use super::disk_space::NoSpace;
 

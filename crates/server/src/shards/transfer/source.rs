@@ -1,20 +1,16 @@
 //! The serving end of a transfer connection.
 
-use std::collections::HashMap;
 use std::error::Error;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::BorshSerialize;
 use freshledger_merkle::log::{LeafReader, prove_consistency, prove_leaves};
 use freshledger_merkle::state::{PageAccess, Query};
-use freshledger_protocol::{ShardId, ShardMask, encode};
-use freshledger_replica::{RaftIndex, ShardVersion};
+use freshledger_protocol::{ShardMask, encode};
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use freshledger_transport::{FrameReader, FrameWriter};
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::messages::*;
@@ -22,50 +18,14 @@ use super::{Recipient, TransferStream};
 use crate::shards::Shards;
 use crate::shards::context::StorageContext;
 
-/// A pin outlives its connection, so that a receiver can reconnect and resume. It holds replaced
-/// pages, so it expires soon after its last use.
-const PIN_TIMEOUT: Duration = Duration::from_secs(20);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 type AnyError = Box<dyn Error + Send + Sync>;
-
-struct Pin {
-    version: Arc<ShardVersion>,
-    last_used: Instant,
-}
-
-/// The versions that peers are copying, by shard and Raft index.
-#[derive(Default)]
-pub(in crate::shards) struct PinnedVersions {
-    pins: Mutex<HashMap<(ShardId, RaftIndex), Pin>>,
-    /// The [`ShardMask`] of the shards whose versions no peer may copy.
-    uncopyable_shards: AtomicU64,
-}
 
 impl Shards {
     /// Refuses every later snapshot request for `shards`.
     pub(crate) fn set_uncopyable_shards(&self, shards: ShardMask) {
         self.context.pinned_versions.uncopyable_shards.store(shards.0, Relaxed);
-    }
-}
-
-impl PinnedVersions {
-    pub(in crate::shards) fn remove_expired(&self) {
-        self.pins.lock().retain(|_, pin| pin.last_used.elapsed() < PIN_TIMEOUT);
-    }
-
-    fn insert(&self, version: Arc<ShardVersion>) {
-        self.pins.lock().insert(
-            (version.head.shard, version.position.index),
-            Pin { version, last_used: Instant::now() },
-        );
-    }
-
-    fn get(&self, shard: ShardId, index: RaftIndex) -> Option<Arc<ShardVersion>> {
-        let mut pins = self.pins.lock();
-        let pin = pins.get_mut(&(shard, index))?;
-        pin.last_used = Instant::now();
-        Some(pin.version.clone())
     }
 }
 
