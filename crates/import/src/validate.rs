@@ -1,18 +1,22 @@
 //! Reads the whole input into sorted runs of distinct rows for each shard.
 
+use std::collections::HashSet;
 use std::io::BufRead;
 use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::SystemTime;
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
-use freshledger_protocol::{Principal, UnixTime};
+use freshledger_protocol::{Identifier, Principal, UnixTime};
 use freshledger_transport::FileError;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
 use crate::hierarchy::{Hierarchy, ParentLines, record_parent_line};
-use crate::input::{AmbiguousTitle, ID_COLUMN_NAMES, RoundingDetector, RowReader, open_text};
+use crate::input::{
+    AmbiguousTitle, HeaderDetector, ID_COLUMN_NAMES, RoundingDetector, RowReader, SuspectedHeaders,
+    open_text,
+};
 use crate::record::{Attribute, Object, Record, RecordKey, Value};
 use crate::spill_queue::{Run, RunWriter, SpillQueue};
 use crate::{IdDamage, ImportError, ImportOptions, Progress};
@@ -60,6 +64,8 @@ struct SortedRows {
     has_subgroups: bool,
     has_grants: bool,
     has_memberships: bool,
+    /// The parents for which [`SuspectedHeaders::is_reference`] holds.
+    referenced_ids: HashSet<Identifier>,
 }
 
 pub(crate) fn validate_file(
@@ -71,6 +77,7 @@ pub(crate) fn validate_file(
     let mut reader = RowReader::new(input, rules)?;
     let ambiguous_titles = Mutex::new(std::mem::take(&mut reader.ambiguous_titles));
     let title_lines = std::mem::take(&mut reader.title_lines);
+    let may_have_headers = reader.is_table() && !rules.has_verbatim_ids;
     let reader = Mutex::new(Some(reader));
     let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(PARSER_COUNT_MAX);
@@ -79,13 +86,22 @@ pub(crate) fn validate_file(
         distribute_rows(&reader, &queues, &ambiguous_titles, progress)
             .inspect_err(|_| *reader.lock() = None)
     })?;
+    let (detectors, header_detectors): (Vec<_>, _) = detectors.into_iter().unzip();
+    let headers = if may_have_headers {
+        SuspectedHeaders::new(header_detectors)
+    } else {
+        SuspectedHeaders::default()
+    };
     if !rules.has_verbatim_ids {
         require_exact_numbers(&detectors)?;
     }
     let (parent_lines, now) = (Mutex::default(), SystemTime::now().into());
     let shard_rows = map_in_parallel(queues, |queue| {
-        sort_rows(queue.into_inner(), *conflict_policy, now, &parent_lines)
+        sort_rows(queue.into_inner(), *conflict_policy, now, &parent_lines, &headers)
     })?;
+    headers.require_references(
+        &shard_rows.iter().flat_map(|it| it.referenced_ids.clone()).collect(),
+    )?;
     progress.total_row_count.get_or_init(|| shard_rows.iter().map(|it| it.row_count).sum());
     let has_dependent_entries = shard_rows.iter().any(|it| it.has_subgroups)
         || shard_rows.iter().any(|it| it.has_grants)
@@ -128,8 +144,8 @@ fn distribute_rows(
     queues: &[Mutex<SpillQueue>],
     titles: &Mutex<Vec<AmbiguousTitle>>,
     progress: &Progress,
-) -> Result<Detectors, ImportError> {
-    let mut detectors = Detectors::default();
+) -> Result<(Detectors, HeaderDetector), ImportError> {
+    let (mut detectors, mut header_detector) = (Detectors::default(), HeaderDetector::default());
     let title_documents = Vec::from_iter(titles.lock().iter().map(|title| title.document.clone()));
     let read_block = || reader.lock().as_mut().map_or(Ok(None), |it| it.read_block(BLOCK_BYTES));
     let mut shard_rows = vec![Vec::new(); queues.len()];
@@ -140,6 +156,7 @@ fn distribute_rows(
                     detector.record_id(row.line_number, id.as_str(), is_numeric);
                 }
             }
+            header_detector.record_row(&row);
             if let Object::Document(document) = &row.object
                 && title_documents.contains(document)
             {
@@ -160,7 +177,7 @@ fn distribute_rows(
             shard_rows[index].drain(..).try_for_each(|row| queue.push(row))?;
         }
     }
-    Ok(detectors)
+    Ok((detectors, header_detector))
 }
 
 /// Fails if a spreadsheet has rounded the ids of a column.
@@ -180,18 +197,21 @@ fn sort_rows(
     policy: ConflictPolicy,
     now: UnixTime,
     parent_lines: &Mutex<ParentLines>,
+    headers: &SuspectedHeaders,
 ) -> Result<SortedRows, ImportError> {
     let (mut header_rows, mut entry_rows) = (RunWriter::new(None)?, RunWriter::new(None)?);
     let (mut row_count, mut deletion) = (0, None::<Record>);
     let (mut has_grants, mut has_memberships, mut has_subgroups) = (false, false, false);
     let mut block_rows = RunWriter::new(None)?;
-    let mut group_counter = GroupCounter::default();
+    let (mut group_counter, mut referenced_ids) = (GroupCounter::default(), HashSet::new());
     while let Some(mut row) = queue.pop_if(|_| true)? {
         while let Some(later) = queue.pop_if(|next| next.key == row.key)? {
             row = resolve_conflict(row, later, policy, now)?;
         }
         row_count += 1;
         if let Some(parent) = row.find_parent().cloned() {
+            referenced_ids
+                .extend(headers.is_reference(&parent, row.position).then(|| parent.clone()));
             record_parent_line(&mut parent_lines.lock(), parent, row.position);
         }
         if let Some(Value::Entry(role, _)) = row.value {
@@ -222,6 +242,7 @@ fn sort_rows(
         row_count,
         has_grants,
         has_memberships,
+        referenced_ids,
     })
 }
 

@@ -147,7 +147,7 @@ fn assert_move_is_applied_or_refused(text: &str) {
     cluster.write_file("table", text);
     if cluster.run_json("import table").code != Some(2) {
         let access = cluster.check_access("budget user:bob");
-        assert_eq!(access, "trashed", "known issue: the move was dropped");
+        assert_eq!(access, "trashed", "the move was dropped");
     }
 }
 
@@ -164,7 +164,32 @@ fn invalid_row_above_the_header_is_not_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn second_header_with_unknown_names_is_not_read_as_a_row() {
     assert_move_is_applied_or_refused("document,parent\nplan,projects\nfolder,key\nbin,budget\n");
+}
+
+#[test]
+fn unreferenced_row_of_column_names_or_of_words_among_generated_ids_is_refused() {
+    let cluster = TestCluster::start_one_shard();
+    let import_with_line = |line: &str, options: &str| {
+        let text =
+            format!("document,parent\nd1,f1\nd2,f1\n{line}\nd3,f2\nd4,f2\nd5,f2\nd6,f2\nd7,f2\n");
+        cluster.write_file("table", text);
+        cluster.run_json(&format!("import table --dry-run{options}"))
+    };
+    for lines in [
+        "Ordner,Schlüssel",
+        "Parent Key,itemRef\nplan,team\nmemo,team\nnote,team",
+        "dir,key\nfile,key",
+    ] {
+        import_with_line(lines, "").expect_error(2, "line 4: the row looks like the header");
+        import_with_line(lines, " --verbatim-ids").expect_json(0);
+    }
+    for lines in
+        ["shared,root\nd8,shared", "page,folder\nd8,folder", "plan,team\nmemo,hr\nq1,hr\nq2,it"]
+    {
+        import_with_line(lines, "").expect_json(0);
+    }
+    cluster.write_file("lines", r#"{"document": "folder", "parent": "key"}"#.to_owned() + "\n");
+    cluster.run_successfully("import lines");
 }

@@ -11,6 +11,7 @@ mod record_tests;
 mod records;
 mod row;
 mod rules;
+mod second_header;
 mod separator;
 mod table;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use self::records::RecordReader;
 pub(crate) use self::row::ID_COLUMN_NAMES;
 use self::row::Row;
 pub use self::rules::{InputRules, TableFormat};
+pub(crate) use self::second_header::{HeaderDetector, SuspectedHeaders};
 use self::separator::select_separator;
 use self::table::Table;
 pub(crate) use self::titles::AmbiguousTitle;
@@ -93,6 +95,11 @@ impl<'a, R: BufRead> RowReader<'a, R> {
         let records = RecordReader::new(lines, separator, rules.format);
         let table = header.map(|header| Table { rules, header });
         Self { rules, records, table, title_lines: Vec::new(), ambiguous_titles: Vec::new() }
+    }
+
+    /// Returns `false` for JSON Lines.
+    pub(crate) fn is_table(&self) -> bool {
+        self.table.is_some()
     }
 
     /// Splits off the next whole rows, about `block_bytes` of them, without validating them.

@@ -13,6 +13,7 @@ use super::header::{Header, Padding, is_header};
 use super::records::{Field, Record, count_used_fields};
 use super::row::has_short_offset;
 use super::rules::{holds_value, is_column_name, trim_column_name};
+use super::second_header::OTHER_HEADER_REASON;
 use super::{InputRules, Row, TableFormat};
 use crate::ImportError;
 
@@ -124,9 +125,7 @@ impl Table<'_> {
             && !self.rules.has_verbatim_ids
             && self.is_other_header(fields)
         {
-            return Err("the row looks like the header of another table; import each table by \
-                        itself, or pass --verbatim-ids if it is a row"
-                .to_owned());
+            return Err(OTHER_HEADER_REASON.to_owned());
         }
         match self.rules.format {
             Some(TableFormat::Text) if fields.len() != column_count => {
