@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 
+from cluster_operator import start_operator
 from local_agent import Agent, build_grant, build_write, start_agent
 from local_cluster import Cluster, run_program, start_cluster
 
@@ -281,3 +282,17 @@ def test_authzen_search_refuses_a_changed_or_incomplete_request(agent: Agent) ->
         "context": {"reason": "unknown_action"},
         "results": [],
     }
+
+
+def test_token_from_before_a_restore_is_refused() -> None:
+    with start_operator() as operator:
+        for document in ("memo", "plan"):
+            operator.cluster.run_client("grant", document, "user:bob", "viewer")
+        listing = ("list-documents", "user:bob")
+        token = operator.cluster.run_client(*listing, "--limit", 1)["next_page_token"]
+        operator.make_backup()
+        operator.restore_backup()
+        refusal = operator.cluster.run_client(*listing, "--page-token", token, exit_codes=(2,))
+        assert "page_token" in refusal["message"]
+        assert len(operator.cluster.run_client(*listing)["documents"]) == 2
+        operator.cluster.run_client("audit")

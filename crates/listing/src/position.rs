@@ -23,7 +23,7 @@ pub(crate) struct Start {
     pub(crate) time: UnixTime,
     /// A fresh size of each shard.
     pub(crate) sizes: Vec<u64>,
-    /// Covers the id of each shard's newest backfill. Every recovery begins one.
+    /// Covers the id of each shard's newest backfill. Every recovery and restore begins one.
     index_digest: [u8; 8],
 }
 

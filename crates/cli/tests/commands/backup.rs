@@ -96,8 +96,8 @@ fn older_client_continues_after_a_restore_and_newer_client_fails_without_fencing
     cluster.start_stopped_nodes().unwrap();
     assert_eq!(cluster.check_access("plan user:bob --config reader.toml --node 7"), "denied");
 
-    // Five epochs, the members, five removals and enrollments, and the revocation.
-    assert_eq!(cluster.run_successfully(BACKUP)["added_leaf_count"], 2 * 5 + 1 + 2 * 5 + 1);
+    // Five epochs, the members, five removals and enrollments, the new id of the indexes, and the revocation.
+    assert_eq!(cluster.run_successfully(BACKUP)["added_leaf_count"], 2 * 5 + 1 + 2 * 5 + 2 + 1);
     lose_all_disks(&cluster);
     restore_and_start(&cluster);
     assert_eq!(cluster.check_access("plan user:bob"), "denied");

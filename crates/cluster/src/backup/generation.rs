@@ -124,7 +124,7 @@ impl RestoredData<'_> {
             append_body(builder, body)
         };
         let mut writes = cross_shard.list_writes(shard, shard_count);
-        writes.extend(self.backup.list_index_writes(shard));
+        writes.extend(self.backup.list_index_writes(shard, builder.read_index_state()?));
         if !concurrent_moves.is_empty() || !uncertain_parents.is_empty() {
             let cycle = ParentCycle::new(self.manifest.version);
             let moves = concurrent_moves

@@ -11,7 +11,9 @@
 //! An unfinished backfill also begins again, because its saved position may be beyond the backup.
 
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
-use freshledger_protocol::{Assignment, Edge, FormatVersion, IndexWrite, Leaf, ShardId, WriteBody};
+use freshledger_protocol::{
+    Assignment, Edge, FormatVersion, IndexScope, IndexState, IndexWrite, Leaf, ShardId, WriteBody,
+};
 
 use super::VerifiedBackup;
 use super::narrowings::find_applied_body;
@@ -71,13 +73,23 @@ impl VerifiedBackup<'_> {
         self.cross_shard.get_format_version() >= FormatVersion::V5 && !has_exact_cut
     }
 
-    /// Lists the writes that keep the invariant on `shard`.
-    pub(super) fn list_index_writes(&self, shard: ShardId) -> Vec<WriteBody> {
+    /// Lists the writes that keep the invariant on `shard`, whose indexes have `state`. Complete ones get
+    /// a new id as well, which outdates every page token.
+    pub(super) fn list_index_writes(
+        &self,
+        shard: ShardId,
+        state: Option<IndexState>,
+    ) -> Vec<WriteBody> {
+        let id = rand::random();
+        let begin = IndexWrite::Begin { shard, id }.into();
         if self.needs_backfill() {
-            return vec![IndexWrite::Begin { shard, id: rand::random() }.into()];
+            return vec![begin];
         }
+        let renewal = [begin, IndexWrite::Complete { shard, id, scope: IndexScope::All }.into()];
+        let renewal =
+            renewal.into_iter().filter(|_| state.is_some_and(|it| it.supports_listings()));
         let bodies = self.shards[shard.index()].cut.leaves.iter().filter_map(find_applied_body);
         let is_addition = |body: &&WriteBody| matches!(body, WriteBody::Index(write) if matches!(**write, IndexWrite::AddReverse { .. }));
-        bodies.filter(is_addition).cloned().collect()
+        bodies.filter(is_addition).cloned().chain(renewal).collect()
     }
 }

@@ -7,8 +7,8 @@ use freshledger_merkle::log::hash_leaf;
 use freshledger_merkle::state::PageError;
 use freshledger_protocol::limits::WRITE_CHANGES_MAX;
 use freshledger_protocol::{
-    Access, Command, Entry, EntryPosition, FormatVersion, Head, Identifier, Manifest, NodeId,
-    ObjectKey, Principal, PublicKey, ReverseRecord, ShardId, decode, encode,
+    Access, Command, Entry, EntryPosition, FormatVersion, Head, Identifier, IndexState, Manifest,
+    NodeId, ObjectKey, Principal, PublicKey, ReverseRecord, ShardId, decode, encode,
 };
 use freshledger_replica::state_machine::{ReplayError, StateMachine};
 use freshledger_replica::{CommittedEntry, EntryData, RaftIndex, RaftPosition};
@@ -136,6 +136,12 @@ impl ShardBuilder {
         let decode_entry =
             |bytes: Bytes| decode(&bytes).expect("the state machine wrote the entry");
         Ok(value.map(decode_entry).as_ref().map(Entry::to_access))
+    }
+
+    /// Returns the state of the shard's indexes, if it has one.
+    pub fn read_index_state(&self) -> Result<Option<IndexState>, ShardBuildError> {
+        let value = self.machine.version().state.get(&IndexState::compute_key())?;
+        Ok(value.map(|bytes| decode(&bytes).expect("the state machine wrote the record")))
     }
 
     /// Returns the moving document and the `written_index` of as many departure records of `ancestor`
