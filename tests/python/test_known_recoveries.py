@@ -44,20 +44,6 @@ def test_client_does_not_adopt_a_trial_restore():
 
 
 @known_issue
-def test_lost_move_out_of_a_deleted_folder_does_not_delete_the_document() -> None:
-    with start_operator(node_count=10) as operator:
-        folder, document = map(operator.find_document, (0, 1))
-        operator.cluster.run_client("grant", document, "user:bob", "editor")
-        operator.cluster.run_client("set-parent", document, folder)
-        stop_current_nodes(operator, [6, 7], document)
-        operator.cluster.run_client("clear-parent", document)
-        operator.cluster.run_client("delete", folder)
-        operator.recover_from_lost_disks([6, 7], [8, 9, 10])
-        result = operator.create_client().run_client("check", document, "user:bob", exit_codes=(1,))
-        expect_result(result.get("ancestor") == folder, right=False, known=True)
-
-
-@known_issue
 def test_source_that_is_recovered_from_an_old_directory_does_not_serve_a_moved_shard() -> None:
     with start_operator() as operator:
         document, old_client = operator.find_document(1), operator.create_client()

@@ -309,3 +309,22 @@ def test_instructions_that_are_copied_again_undo_no_write() -> None:
         start_with_instructions("surveyed")
         assert_unavailable(operator.create_client(), "plan", "user:bob")
         wait_for_state(operator, SECOND_CELL, "waiting")
+
+
+def test_command_resumes_its_indexing_only_while_the_cell_serves() -> None:
+    with start_operator(shard_count=1) as operator:
+        lose_revocation(operator)
+        # The backfill cannot save its position.
+        position_path = operator.directory / "backfill.toml"
+        position_path.mkdir()
+        assert operator.recover_cell(0)["needs_backfill"]
+        position_path.rmdir()
+        operator.run_command("cluster", "down")
+        assert operator.run_command(*RECOVER_FIRST_CELL, exit_codes=(2,))["shards"]
+        operator.run_command("cluster", "up")
+        refusal = operator.run_command(*RECOVER_FIRST_CELL, exit_codes=(2,))["message"]
+        assert "resume their indexing with --yes" in refusal
+        assert not operator.run_command(*RECOVER_FIRST_CELL, "--yes")["needs_backfill"]
+        assert operator.list_members(0) == list(SECOND_CELL)
+        assert operator.create_client().run_client("list-documents", "user:bob")["documents"]
+        assert "node 6 is running" in get_refusal(operator)

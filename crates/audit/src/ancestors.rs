@@ -64,8 +64,13 @@ impl Ancestors {
     ) -> Result<Vec<ObjectStatus>, Error> {
         let mut statuses = Vec::with_capacity(documents.len());
         let (mut unproven_indexes, mut objects) = (Vec::new(), Vec::new());
+        // A recovery may have lost a move out of a deleted folder. The client then refuses the summary.
+        let is_unconfirmed =
+            [target.manifest(), &client.manifest()].iter().any(|it| it.has_unconfirmed_recovery);
         for (index, document) in documents.iter().enumerate() {
-            let status = self.find_status(document, target);
+            let status = self.find_status(document, target).filter(|status| {
+                !is_unconfirmed || *status != ObjectStatus::Deleted || *status == document.status()
+            });
             if status.is_none() {
                 unproven_indexes.push(index);
                 objects.push(*document.read().object());

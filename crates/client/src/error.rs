@@ -79,6 +79,12 @@ pub enum Unavailable {
     /// The shard's indexes may lack records, so no listing could be proven complete.
     #[error("{}", ListingError::IncompleteIndex(*.0))]
     IncompleteIndex(ShardId),
+    /// An ancestor of the document is deleted, but a recovery may have lost a move out of it.
+    #[error(
+        "an ancestor is deleted, but a recovery may have lost a move out of it; an operator must \
+         repeat the lost moves, and run `cluster recover --confirm`"
+    )]
+    UnconfirmedDeletion,
     /// A block or a revocation of all grants has applied to a folder, but lacks a leaf on some shard.
     #[error(
         "access is narrowed, but an earlier write with a required role may still apply below the document: {0}"

@@ -189,6 +189,10 @@ impl ClientState {
         self.trust.lock().tracker.manifest().clone()
     }
 
+    pub(crate) fn has_unconfirmed_recovery(&self) -> bool {
+        self.trust.lock().tracker.manifest().has_unconfirmed_recovery
+    }
+
     /// Verifies a manifest from a node, and adopts it if it is newer.
     pub(crate) fn update_manifest(&self, signed: SignedManifest) -> Result<TrustedManifest, Error> {
         let current = self.get_manifest();

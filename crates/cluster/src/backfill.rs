@@ -5,12 +5,14 @@ use std::time::Duration;
 use freshledger_client::BackfillPosition;
 use freshledger_transport::read_text_file;
 
-use crate::files::write_toml;
+use crate::files::{remove_file_durably, write_toml};
 use crate::wait::block_on;
 use crate::{ClusterDirectory, ClusterError};
 
 /// Holds the position of an unfinished backfill.
 const POSITION_FILE: &str = "backfill.toml";
+/// Holds the record of a recovery whose cells serve, until a backfill has finished.
+pub(crate) const UNINDEXED_RECOVERY_FILE: &str = "recovery.unindexed";
 
 impl ClusterDirectory {
     /// Completes the indexes, or with `is_rebuild` begins them again. After each step, `report_progress`
@@ -42,6 +44,6 @@ impl ClusterDirectory {
         })?;
         // A position that remains is ignored by any later backfill.
         _ = std::fs::remove_file(path);
-        Ok(())
+        remove_file_durably(&self.path.join(UNINDEXED_RECOVERY_FILE))
     }
 }

@@ -170,6 +170,9 @@ impl ClusterDirectory {
         let operation = match current.members().find(|it| next.find_node_cell(it.id).is_none()) {
             Some(retired) => format!("the replacement of node {}", retired.id),
             None if next.is_chained && !current.is_chained => "`cluster upgrade`".to_owned(),
+            None if current.has_unconfirmed_recovery && !next.has_unconfirmed_recovery => {
+                "`cluster recover --confirm`".to_owned()
+            }
             None => "`cluster add-cell`".to_owned(),
         };
         let reason = format!("{operation} is unfinished; repeat it first");

@@ -1,4 +1,4 @@
-//! The holds that precede each root-signed manifest of a move.
+//! The holds that precede each root-signed manifest of a move, or of a recovery's confirmation.
 //!
 //! A held cell replaces no member, so the manifest lists its present members. The hold of cell 0 is
 //! the commit point: it names the previous manifest, and only then does the root key sign.
@@ -123,7 +123,11 @@ impl ClusterDirectory {
             }
             MovePhase::Copying(_) => return false,
             MovePhase::HandingOver => current.hand_over_shards(),
-            MovePhase::Complete if current.move_phase == MovePhase::Complete => Ok(current.clone()),
+            MovePhase::Complete if current.move_phase == MovePhase::Complete => Ok(Manifest {
+                has_unconfirmed_recovery: current.has_unconfirmed_recovery
+                    && held.has_unconfirmed_recovery,
+                ..current.clone()
+            }),
             MovePhase::Complete => current.finish_move(),
         };
         expected.is_ok_and(|expected| *held == Manifest { version: held.version, ..expected })

@@ -256,7 +256,7 @@ impl ClusterDirectory {
     }
 
     /// Saves `manifest` as `manifest.next` after `wait_until_ready`, unless an earlier run has.
-    fn sign_next_manifest(
+    pub(crate) fn sign_next_manifest(
         &self,
         current: &TrustedManifest,
         manifest: Manifest,
@@ -289,7 +289,7 @@ impl ClusterDirectory {
         cells.try_for_each(|cell| self.install_on_cell(manifest, cell, manifest, timeout))
     }
 
-    fn commit_next_manifest(
+    pub(crate) fn commit_next_manifest(
         &self,
         next: &TrustedManifest,
         timeout: Duration,

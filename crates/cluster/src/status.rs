@@ -28,6 +28,8 @@ pub struct ClusterStatus {
     pub shards: Vec<ShardReport>,
     /// The move that `cluster add-cell` has begun and not finished.
     pub shard_move: Option<MoveReport>,
+    /// Whether a recovery awaits `cluster recover --confirm`.
+    pub has_unconfirmed_recovery: bool,
 }
 
 /// A move of shards to a new cell.
@@ -92,6 +94,7 @@ impl ClusterDirectory {
             cells,
             shards,
             shard_move,
+            has_unconfirmed_recovery: manifest.has_unconfirmed_recovery,
         })
     }
 

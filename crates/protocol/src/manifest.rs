@@ -98,10 +98,15 @@ pub struct Manifest {
     /// Whether the cells replace their members by the links of a [`Chain`](crate::Chain). Such a manifest needs
     /// format version 5, has its own signature domain, and succeeds all others.
     pub is_chained: bool,
+    /// Whether a recovery may have lost moves that the operator has yet to repeat. A deletion that a
+    /// document inherits then proves nothing. Only a chained manifest can state that.
+    pub has_unconfirmed_recovery: bool,
 }
 
 /// Precedes the `shard_count` of a chained manifest. No cluster has that many shards.
 const CHAINED_TAG: u8 = 0x7f;
+/// Replaces [`CHAINED_TAG`] if the manifest has an unconfirmed recovery.
+const UNCONFIRMED_TAG: u8 = 0x7e;
 
 /// Set in the encoded `shard_count` if `moves` and `move_phase` follow `cells`.
 const MOVES_FLAG: u8 = 0x80;
@@ -111,7 +116,8 @@ impl BorshSerialize for Manifest {
         let flagged_count = self.shard_count | if self.has_moves() { MOVES_FLAG } else { 0 };
         (self.cluster_id, self.version).serialize(writer)?;
         if self.is_chained {
-            CHAINED_TAG.serialize(writer)?;
+            let tag = if self.has_unconfirmed_recovery { UNCONFIRMED_TAG } else { CHAINED_TAG };
+            tag.serialize(writer)?;
         }
         (flagged_count, self.window, &self.cells).serialize(writer)?;
         if self.has_moves() { (&self.moves, &self.move_phase).serialize(writer) } else { Ok(()) }
@@ -121,11 +127,12 @@ impl BorshSerialize for Manifest {
 impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (cluster_id, version, tag): (_, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        let is_chained = tag == CHAINED_TAG;
+        let has_unconfirmed_recovery = tag == UNCONFIRMED_TAG;
+        let is_chained = tag == CHAINED_TAG || has_unconfirmed_recovery;
         let flagged_count = if is_chained { u8::deserialize_reader(reader)? } else { tag };
         let (window, cells) = BorshDeserialize::deserialize_reader(reader)?;
         let first = Self::new(cluster_id, flagged_count & !MOVES_FLAG, window, cells);
-        let mut manifest = Self { version, is_chained, ..first };
+        let mut manifest = Self { version, is_chained, has_unconfirmed_recovery, ..first };
         if flagged_count & MOVES_FLAG != 0 {
             (manifest.moves, manifest.move_phase) = BorshDeserialize::deserialize_reader(reader)?;
             if !manifest.has_moves() {
@@ -149,8 +156,17 @@ impl Signable for Manifest {
 impl Manifest {
     /// Creates the first version of a cluster's manifest.
     pub fn new(cluster_id: ClusterId, shard_count: u8, window: u64, cells: Vec<Cell>) -> Self {
-        let (moves, move_phase, is_chained) = Default::default();
-        Self { cluster_id, version: 1, shard_count, window, cells, moves, move_phase, is_chained }
+        Self {
+            cluster_id,
+            version: 1,
+            shard_count,
+            window,
+            cells,
+            moves: Vec::new(),
+            move_phase: MovePhase::Complete,
+            is_chained: false,
+            has_unconfirmed_recovery: false,
+        }
     }
 
     /// Returns a key that orders root-signed manifests by succession.

@@ -134,6 +134,9 @@ pub enum DenialReason {
     /// The principal's account is blocked on the document or on an ancestor.
     #[error("the account is blocked")]
     Blocked,
+    /// An ancestor is deleted, but an unconfirmed recovery may have lost a move out of it.
+    #[error("an ancestor is deleted, but a recovery may have lost a move out of it")]
+    UnconfirmedDeletion,
 }
 
 /// The error of a check that is neither allowed nor denied within the limits of a search.

@@ -72,14 +72,16 @@ class Manifest:
     cells: list[Cell]
     move_history: MoveHistory | None = None
     is_chained: bool = False
+    has_unconfirmed_recovery: bool = False
 
     @classmethod
     def read_from(cls, reader: Reader) -> "Manifest":
         cluster_id, version = read_value(Hash, reader), read_value(U64, reader)
-        is_chained = reader.skip_prefix(_CHAINED_TAG)
+        is_unconfirmed = reader.skip_prefix(_UNCONFIRMED_TAG)
+        is_chained = is_unconfirmed or reader.skip_prefix(_CHAINED_TAG)
         layout = (read_value(schema, reader) for schema in _LAYOUT_SCHEMAS)
         manifest = cls(cluster_id, version, *layout)
-        manifest.is_chained = is_chained
+        manifest.is_chained, manifest.has_unconfirmed_recovery = is_chained, is_unconfirmed
         if manifest.shard_count & _MOVES_FLAG:
             manifest.shard_count ^= _MOVES_FLAG
             manifest.move_history = read_value(MoveHistory, reader)
@@ -87,7 +89,8 @@ class Manifest:
 
     def encode(self) -> bytes:
         header = self.cluster_id + encode_value(self.version, U64)
-        header += _CHAINED_TAG if self.is_chained else b""
+        if self.is_chained:
+            header += _UNCONFIRMED_TAG if self.has_unconfirmed_recovery else _CHAINED_TAG
         flagged_count = self.shard_count | (_MOVES_FLAG if self.move_history else 0)
         layout = map(encode_value, (flagged_count, self.window, self.cells), _LAYOUT_SCHEMAS)
         trailer = encode_value(self.move_history) if self.move_history else b""
@@ -97,6 +100,7 @@ class Manifest:
 _LAYOUT_SCHEMAS = (U8, U64, list[Cell])
 _MOVES_FLAG = 0x80
 _CHAINED_TAG = b"\x7f"
+_UNCONFIRMED_TAG = b"\x7e"
 
 
 @dataclass

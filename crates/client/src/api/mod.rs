@@ -5,6 +5,7 @@ mod backfill;
 mod chain_reads;
 mod check_budget;
 mod checks;
+mod deletion_filter;
 mod deletion_order;
 mod departures;
 mod document_backfill;

@@ -11,11 +11,12 @@ use freshledger_protocol::{
 use freshledger_verifier::PendingWrite;
 
 use super::chain_reads::{AncestorHeaders, ChainReader, KnownChains};
+use super::deletion_filter::DeletionFilter;
 use super::departures::Departure;
 use super::write_bodies::find_guarded_move;
 use crate::call::CallContext;
 use crate::shard_growth::RECENT_BASE_AGE;
-use crate::{DeletionPolicy, Error};
+use crate::{DeletionPolicy, Error, Unavailable};
 
 /// Guards the moves of one shard's queue.
 pub(super) struct MoveGuard<'k> {
@@ -70,12 +71,13 @@ impl<'k> MoveGuard<'k> {
         loop {
             let list_moves = || chunk.iter().filter_map(|it| find_guarded_move(it.body()));
             let (context, error_count) = (build_context(), cell_errors.len());
+            let deletion_filter = DeletionFilter::new(context.state);
             let headers = self.read_chains(context, list_moves().collect(), cell_errors).await;
             let documents = list_moves().filter_map(|(id, _)| headers[id].as_ref().ok());
             let size = documents.map(|header| header.size()).min();
             let (mut is_confirmed, mut departures) = (true, BTreeMap::new());
             chunk.retain(|pending| {
-                match self.decide_move(&headers, pending.body()) {
+                match self.decide_move(&headers, pending.body(), deletion_filter) {
                     MoveDecision::Permitted(departure) => {
                         departures.extend(departure.map(|it| (pending.index(), it)));
                     }
@@ -139,7 +141,12 @@ impl<'k> MoveGuard<'k> {
         headers
     }
 
-    fn decide_move(&self, headers: &AncestorHeaders, body: &WriteBody) -> MoveDecision {
+    fn decide_move(
+        &self,
+        headers: &AncestorHeaders,
+        body: &WriteBody,
+        deletion_filter: DeletionFilter,
+    ) -> MoveDecision {
         let Some((document, parent)) = find_guarded_move(body) else {
             return MoveDecision::Permitted(None);
         };
@@ -177,6 +184,9 @@ impl<'k> MoveGuard<'k> {
         let cause = match root == subject {
             true => String::new(),
             false if !is_proven(root, subject) => return MoveDecision::Unconfirmed,
+            false if deletion_filter.is_active() => {
+                return MoveDecision::Refused(Unavailable::UnconfirmedDeletion.into());
+            }
             false => format!(" with its ancestor {:?}", root.as_str()),
         };
         let subject = subject.as_str();

@@ -8,6 +8,7 @@ use freshledger_verifier::{
     CheckRecorder, HistoryRecorder, Recorder, SavedCheck, SavedHistory, TrustedManifest,
 };
 
+use super::deletion_filter::DeletionFilter;
 use crate::call::{Call, CallContext};
 use crate::job::Work;
 use crate::{Client, Error, Unavailable};
@@ -75,8 +76,12 @@ impl Client {
         };
         loop {
             let started_at = context.runtime.get_unix_time();
+            let deletion_filter = DeletionFilter::new(context.state);
             let saved: SavedCheck =
                 self.run_recorder(create_recorder, || context, &mut admit_bytes).await?;
+            if deletion_filter.is_unconfirmed(&saved.result) {
+                return Err(Error::from(Unavailable::UnconfirmedDeletion).into());
+            }
             // No signature covers the client's clock, so the file cannot decide by it. If the grant
             // has expired since `started_at`, the signers' clocks can prove that in a new recording.
             match saved.result.grant.as_ref().and_then(|grant| grant.expires_at) {

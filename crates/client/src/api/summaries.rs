@@ -2,12 +2,12 @@
 
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::{Header, Identifier, ObjectKey, ObjectStatus, Read, ShardId, Version};
-use freshledger_verifier::{CheckResult, Decision, ProvenRead};
+use freshledger_verifier::{CheckResult, Decision, DenialReason, ProvenRead};
 use serde::Serialize;
 
 use super::checks::CheckCall;
 use super::unwrap_single;
-use crate::{Client, Error};
+use crate::{Client, Error, Unavailable};
 
 /// The result of [`Client::read_summary`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -44,12 +44,18 @@ impl ObjectSummary {
         }
     }
 
-    fn inherit_status(self, CheckResult { decision, ancestor, .. }: CheckResult) -> Self {
-        match decision {
+    fn inherit_status(
+        self,
+        CheckResult { decision, reason, ancestor, .. }: CheckResult,
+    ) -> Result<Self, Error> {
+        if reason == Some(DenialReason::UnconfirmedDeletion) {
+            return Err(Unavailable::UnconfirmedDeletion.into());
+        }
+        Ok(match decision {
             Decision::Trashed => Self { status: ObjectStatus::Trashed, ancestor, ..self },
             Decision::Deleted => Self { status: ObjectStatus::Deleted, ancestor, ..self },
             _ => self,
-        }
+        })
     }
 }
 
@@ -71,7 +77,7 @@ impl Client {
         let summaries = headers.into_iter().map(|header| {
             let summary = ObjectSummary::new(header?);
             match summary.parent.as_ref().and_then(|_| results.next()) {
-                Some(result) => Ok(summary.inherit_status(result?)),
+                Some(result) => summary.inherit_status(result?),
                 None => Ok(summary),
             }
         });

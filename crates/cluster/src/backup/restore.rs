@@ -89,6 +89,8 @@ impl ClusterDirectory {
         // Clients from the time of an older backup cannot decode a chained manifest.
         manifest.is_chained = (manifest.is_chained || backup.heads.manifest().is_chained)
             && backup.cross_shard.get_format_version() >= FormatVersion::V5;
+        manifest.has_unconfirmed_recovery =
+            manifest.is_chained && backup.heads.manifest().has_unconfirmed_recovery;
         manifest.validate()?;
         if let MovePhase::Copying(cell) = &previous.move_phase {
             self.discard_cell(cell)?;

@@ -10,13 +10,14 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{FormatVersion, MovePhase, NodeId, PublicKey, SignedManifest};
+use freshledger_protocol::{FormatVersion, Manifest, MovePhase, NodeId, PublicKey, SignedManifest};
 use freshledger_replica::generation::{Generation, ShardPlan};
 use freshledger_server::{GENERATION_FILE, GenerationStart};
 use freshledger_transport::{FileAccess, PrivateKey, TextFile};
 
 use super::RecoveryPlan;
 use super::disks::SURVEY_FILE;
+use crate::backfill::UNINDEXED_RECOVERY_FILE;
 use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::files::{is_present, remove_file_durably, rename_durably};
 use crate::generation::list_roster_commands;
@@ -42,6 +43,12 @@ pub struct Recovery {
     starts: Vec<GenerationStart>,
     /// Whether every host's directory has its files.
     is_installed: bool,
+}
+
+impl Recovery {
+    fn is_committed(&self, manifest: &Manifest) -> bool {
+        manifest.members().any(|member| self.member_keys.contains(&member.public_key))
+    }
 }
 
 impl TextFile for Recovery {
@@ -170,8 +177,7 @@ impl ClusterDirectory {
         }
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let mut recovery = Recovery::load(&self.get_recovery_path())?;
-        if !self.load_manifest()?.members().any(|it| recovery.member_keys.contains(&it.public_key))
-        {
+        if !recovery.is_committed(&*self.load_manifest()?) {
             return Ok(None);
         }
         self.install_recovery(&mut recovery).map(|()| Some(recovery))
@@ -255,7 +261,31 @@ impl ClusterDirectory {
         for host in hosts.iter().filter(|host| require_loopback(*host).is_err()) {
             remove_file_durably(&self.node_directory(host.id).join(GENERATION_FILE))?;
         }
-        remove_file_durably(&self.get_recovery_path()).map(|()| skipped_cells)
+        let path = self.get_recovery_path();
+        match manifest.is_chained {
+            true => rename_durably(&path, &self.path.join(UNINDEXED_RECOVERY_FILE))?,
+            false => remove_file_durably(&path)?,
+        }
+        Ok(skipped_cells)
+    }
+
+    /// Returns the recovery of `cells` that lacks only its backfill, with the cells that have no quorum.
+    /// If one of `cells` is among those, it may need another recovery, so the result is `None`.
+    pub fn find_unindexed_recovery(
+        &self,
+        cells: &BTreeSet<usize>,
+    ) -> Result<Option<(Recovery, BTreeSet<usize>)>, ClusterError> {
+        let path = self.path.join(UNINDEXED_RECOVERY_FILE);
+        if !is_present(&path)? {
+            return Ok(None);
+        }
+        let (recovery, survey) = (Recovery::load(&path)?, self.survey_cluster()?);
+        let silent_cells = (0..survey.manifest.cells.len()).filter(|it| !survey.has_quorum(*it));
+        let silent_cells = BTreeSet::from_iter(silent_cells);
+        let is_resumable = recovery.cells == *cells
+            && recovery.is_committed(&survey.manifest)
+            && cells.is_disjoint(&silent_cells);
+        Ok(is_resumable.then_some((recovery, silent_cells)))
     }
 
     /// Waits until at least three members of the cell at `cell_index` answer, and all of those sign.

@@ -2,6 +2,7 @@
 //! their surviving disks, while the other cells run. See `docs/guide/runbook.md`.
 
 mod commit;
+mod confirmation;
 mod disks;
 mod plan;
 

@@ -59,6 +59,13 @@ pub struct RecoveryPlan {
     pub(super) _lock: DirectoryLock,
 }
 
+impl RecoveryPlan {
+    /// Returns whether clients withhold inherited deletions until [`ClusterDirectory::confirm_recovery`].
+    pub fn needs_confirmation(&self) -> bool {
+        self.manifest.has_unconfirmed_recovery
+    }
+}
+
 impl ClusterDirectory {
     /// Surveys the stopped cells of `options`. It changes no ledger and no key.
     pub fn plan_recovery(&self, options: &RecoveryOptions) -> Result<RecoveryPlan, ClusterError> {
@@ -83,6 +90,7 @@ impl ClusterDirectory {
             shards.extend(cell_shards);
         }
         shards.sort_by_key(|it| it.head.shard);
+        previous.has_unconfirmed_recovery = previous.is_chained;
         let (manifest, successors) = self.replace_members(&previous, seats.clone())?;
         let is_other = |index: &usize| !options.cells.contains(index);
         let (serving_cells, silent_cells): (Vec<_>, _) =

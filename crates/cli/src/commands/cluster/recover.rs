@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use freshledger_cluster::{
-    Address, ClusterDirectory, Host, RecoveredShard, Recovery, RecoveryOptions, RecoveryPlan,
+    Address, ClusterDirectory, ClusterError, Host, RecoveredShard, Recovery, RecoveryOptions,
+    RecoveryPlan,
 };
 use freshledger_protocol::NodeId;
 use serde_json::{Value, json};
@@ -19,8 +20,12 @@ use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, print_diagnostic};
 use crate::values::{parse_duration, parse_node_id};
 
-const LOSS_WARNING: &str = "A recovery loses every write that only the other disks held. Stop any job that purges deleted documents, \
-    and afterward repeat every narrowing and move of these shards since their last write; see docs/guide/runbook.md.";
+const LOSS_WARNING: &str = "A recovery loses every write that only the other disks held. Afterward, repeat every narrowing \
+    and move of these shards since their last write; see docs/guide/runbook.md.";
+const OLD_FORMAT_WARNING: &str = "Stop any job that purges deleted documents until then. Before `cluster upgrade`, a lost move can make a \
+    document count as deleted.";
+const CONFIRMATION_ADVICE: &str = "Repeat the lost moves, and then run `cluster recover --confirm`. Until then, a document in a deleted folder \
+    is denied, and its status is unavailable.";
 const CONFIRMATION_REQUEST: &str = "Nothing was changed. Destroy every copy of the old members' signing.key, tls.pem and identities/ outside \
     this directory. Then confirm that and the loss with --yes.";
 
@@ -29,12 +34,21 @@ pub(crate) struct RecoverArguments {
     #[command(flatten)]
     directory: DirectoryArgument,
     /// The stopped cells, numbered from 0 as in `cluster status`
-    #[arg(long = "cell", value_name = "N,...", value_delimiter = ',', required = true)]
+    #[arg(
+        long = "cell",
+        value_name = "N,...",
+        value_delimiter = ',',
+        required_unless_present = "confirm"
+    )]
     cells: Vec<usize>,
     /// Accept the loss of the writes that the surviving disks lack, and confirm that the old members'
     /// keys are destroyed. Without it, the command only shows where each shard would continue
     #[arg(long)]
     yes: bool,
+    /// After a recovery, state that its lost moves are repeated. Only then does a document in a deleted
+    /// folder count as deleted again
+    #[arg(long, conflicts_with_all = ["cells", "yes", "destroyed", "from_nodes"])]
+    confirm: bool,
     /// Nodes that no longer exist, with their disks and keys
     #[arg(long, value_name = "ID,...", value_delimiter = ',', value_parser = parse_node_id)]
     destroyed: Vec<NodeId>,
@@ -49,8 +63,11 @@ pub(crate) struct RecoverArguments {
 pub(super) fn run_recover(arguments: &RecoverArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     let (cells, timeout) = (arguments.cells.iter().copied().collect(), arguments.timeout);
+    if arguments.confirm {
+        return confirm_recovery(&cluster, timeout);
+    }
     let restart_advice = format!("to begin another one, delete {:?}", cluster.get_recovery_path());
-    let (recovery, mut json) = match cluster.resume_recovery()? {
+    let (recovery, json) = match cluster.resume_recovery()? {
         Some(recovery) => {
             ensure!(
                 arguments.yes && recovery.cells == cells,
@@ -60,6 +77,13 @@ pub(super) fn run_recover(arguments: &RecoverArguments) -> anyhow::Result<Report
             (recovery, json!({}))
         }
         None => {
+            if let Some((recovery, silent_cells)) = cluster.find_unindexed_recovery(&cells)? {
+                ensure!(
+                    arguments.yes,
+                    "these cells are recovered and serve; resume their indexing with --yes"
+                );
+                return finish_indexing(&cluster, &recovery, &silent_cells, timeout, json!({}));
+            }
             let (destroyed_nodes, source_nodes) =
                 (arguments.destroyed.clone(), arguments.from_nodes.clone());
             let plan =
@@ -81,18 +105,48 @@ pub(super) fn run_recover(arguments: &RecoverArguments) -> anyhow::Result<Report
                 "the recovery is unfinished; repeat the command to resume it, or {restart_advice}"
             )
         })?;
-    let text = format!(
+    finish_indexing(&cluster, &recovery, &skipped_cells, timeout, json)
+}
+
+fn confirm_recovery(cluster: &ClusterDirectory, timeout: Duration) -> anyhow::Result<Report> {
+    let is_changed = match cluster.confirm_recovery(timeout) {
+        result @ Err(ClusterError::Client(_) | ClusterError::Timeout { .. }) => {
+            result.context("the confirmation is unfinished; repeat it once every cell serves")?
+        }
+        result => result?,
+    };
+    let text = match is_changed {
+        true => "The recovery is confirmed. Documents in deleted folders count as deleted again.",
+        false => "No recovery is unconfirmed.",
+    };
+    Ok(Report::new(text.to_owned(), json!({ "is_changed": is_changed })))
+}
+
+/// Completes the indexes after `recovery`, and returns the command's report, which extends `json`.
+fn finish_indexing(
+    cluster: &ClusterDirectory,
+    recovery: &Recovery,
+    skipped_cells: &BTreeSet<usize>,
+    timeout: Duration,
+    mut json: Value,
+) -> anyhow::Result<Report> {
+    let mut text = format!(
         "Recovered cells: {}. Their members are nodes {}. A client that has seen a lost write fails \
          until you follow docs/guide/runbook.md.",
         join_values(&recovery.cells),
         join_values(recovery.predecessors.keys())
     );
-    let backfill_result = rebuild_indexes(&cluster, &skipped_cells, timeout);
+    let backfill_result = rebuild_indexes(cluster, skipped_cells, timeout);
     if let Err(error) = &backfill_result {
         print_diagnostic(&format!(
             "warning: listings are refused until `cluster upgrade` has completed the indexes: {error}"
         ));
     }
+    let needs_confirmation = cluster.load_manifest()?.has_unconfirmed_recovery;
+    if needs_confirmation {
+        text = format!("{text}\n{CONFIRMATION_ADVICE}");
+    }
+    json["needs_confirmation"] = json!(needs_confirmation);
     json["needs_backfill"] = json!(backfill_result.is_err());
     let nodes =
         recovery.predecessors.iter().map(|(id, host)| json!({ "id": id, "predecessor": host }));
@@ -111,9 +165,7 @@ fn rebuild_indexes(
         return Ok(());
     }
     ensure!(skipped_cells.is_empty(), "cells {} have no quorum", join_values(skipped_cells));
-    print_diagnostic(
-        "The cells serve. If you interrupt the indexing, `cluster upgrade` resumes it.",
-    );
+    print_diagnostic("The cells serve. If you interrupt the indexing, repeat the command.");
     Ok(backfill_indexes(cluster, false, timeout)?)
 }
 
@@ -126,6 +178,7 @@ fn describe_plan(plan: &RecoveryPlan) -> (Vec<String>, Value) {
         });
     let mut lines =
         vec![format_table("SHARD\tSIZE\tLAST WRITE\tON NODES", rows), LOSS_WARNING.to_owned()];
+    lines.extend((!plan.needs_confirmation()).then(|| OLD_FORMAT_WARNING.to_owned()));
     let mut rows = Vec::new();
     for RecoveredShard { head, last_write_ms, source_nodes, conflicting_nodes, .. } in &plan.shards
     {

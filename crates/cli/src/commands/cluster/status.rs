@@ -12,6 +12,7 @@ use crate::output::{Report, format_table, format_value};
 
 /// The JSON has all replacements.
 const PRINTED_REPLACEMENT_COUNT: usize = 5;
+const UNCONFIRMED_RECOVERY: &str = "a recovery is unconfirmed, so inherited deletions are only denials; repeat its lost moves, and run `cluster recover --confirm`";
 
 pub(crate) fn build_report(status: ClusterStatus) -> Report {
     let is_available = status.cells.iter().all(|cell| cell.available);
@@ -48,6 +49,7 @@ fn format_status(status: &ClusterStatus) -> String {
     cells.extend(status.nodes.iter().filter_map(describe_identities));
     cells.extend(describe_older_manifests(status));
     cells.extend(status.format_version.and_then(describe_format));
+    cells.extend(status.has_unconfirmed_recovery.then(|| UNCONFIRMED_RECOVERY.to_owned()));
     cells.extend(status.shard_move.as_ref().map(describe_move));
     let leader_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     let leaf_count: Option<u64> = status.shards.iter().map(|shard| shard.size).sum();

@@ -12,6 +12,7 @@ use super::shared_results::SharedResults;
 use crate::Error;
 use crate::api::check_budget::{AvoidedCells, BudgetShare, CheckBudget};
 use crate::api::read_call::ReadCall;
+use crate::api::deletion_filter::DeletionFilter;
 use crate::call::CallContext;
 
 /// Checks whose steps run together. A stalled shard fails only the checks that need it, but delays
@@ -20,6 +21,7 @@ pub(crate) struct CheckCall<'a> {
     pub(crate) reads: ReadCall<'a, ReadTag>,
     pub(super) checks: Vec<CheckState>,
     pub(super) started_at: Instant,
+    pub(super) deletion_filter: DeletionFilter<'a>,
     pub(super) share: BudgetShare<'a>,
     pub(super) shared: SharedResults,
     /// The checks whose first step waits for a round.
@@ -63,6 +65,7 @@ impl<'a> CheckCall<'a> {
             reads: ReadCall::new(context),
             checks,
             started_at: context.runtime.get_time(),
+            deletion_filter: DeletionFilter::new(context.state),
             share,
             shared: SharedResults::default(),
             unstarted_indexes: VecDeque::new(),

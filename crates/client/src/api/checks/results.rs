@@ -170,6 +170,7 @@ impl CheckCall<'_> {
             );
         }
         self.share.set_held_bytes(&mut running.held_bytes, 0);
+        let result = result.map(|result| self.deletion_filter.filter_result(result));
         self.checks[check_index] = CheckState::Finished(result);
         self.decided_count += 1;
     }
