@@ -104,7 +104,10 @@ impl ClusterDirectory {
         let id = select_host_id(manifest, cell_index, self.compute_unused_host_id(manifest)?);
         let node = NewNode::for_role(id, placement, options.role);
         self.require_no_leftover_data(id)?;
-        let settings = self.inherit_node_settings(manifest, node.placement.cell, template)?;
+        let settings = match options.role {
+            HostRole::Gateway => self.inherit_gateway_settings(manifest)?,
+            _ => self.inherit_node_settings(manifest, node.placement.cell, template)?,
+        };
         let root = self.load_root_private_key()?;
         self.synchronize_cell(&survey, cell_index, timeout)?;
         self.write_node_files(&node, &root, manifest.signed(), &settings)?;

@@ -62,6 +62,21 @@ impl ClusterDirectory {
         Ok(settings)
     }
 
+    /// Returns the settings of the newest member whose configuration is here, without the archive. A
+    /// gateway never uses one.
+    pub(crate) fn inherit_gateway_settings(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<toml::Table, ClusterError> {
+        let member = self.list_configured_members(manifest)?.pop();
+        let mut settings =
+            member.map(|it| self.load_node_settings(it)).transpose()?.unwrap_or_default();
+        if let Some(storage) = settings.get_mut("storage").and_then(toml::Value::as_table_mut) {
+            storage.remove("archive");
+        }
+        Ok(settings)
+    }
+
     /// Adds the settings of the newest member whose configuration is here, unless `topology` has them.
     pub(crate) fn inherit_cell_settings(
         &self,

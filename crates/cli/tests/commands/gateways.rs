@@ -165,3 +165,18 @@ async fn removed_gateway_does_not_blame_a_valid_credential() {
     });
     assert!(!matches!(refusal.await.unwrap(), Refusal::Unauthorized(_)));
 }
+
+#[test]
+fn gateway_is_added_although_the_directory_names_another_archive() {
+    let cluster = TestCluster::start_one_shard();
+    for node in 1..=5 {
+        let name = format!("nodes/{node}/node.toml");
+        cluster.write_file(
+            &name,
+            cluster.read_file(&name) + "\n[storage.archive]\ndirectory = \"other\"\n",
+        );
+    }
+    cluster.run_command("cluster add-spare --dir . --cell 0").expect_error(2, "archive");
+    cluster.run_successfully("cluster add-gateway --dir .");
+    assert!(!cluster.read_file("nodes/6/node.toml").contains("archive"));
+}
