@@ -3,7 +3,9 @@
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::Context;
+use freshledger_client::Error as ClientError;
 use freshledger_client::TargetStatus;
+use freshledger_protocol::Rejection;
 use freshledger_protocol::{Version, is_invisible};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -80,14 +82,24 @@ pub(crate) fn print_error(error: &anyhow::Error, is_json: bool, may_write: bool)
     let (status, message) = (classify_error(error, may_write), format!("{error:#}"));
     print_diagnostic(&format!("error: {}", message.trim_end()));
     if is_json {
-        print_json_error(status, &message);
+        let rejection = match error.downcast_ref() {
+            Some(ClientError::Rejected(rejection)) if status == ExitStatus::Rejected => {
+                Some(*rejection)
+            }
+            _ => None,
+        };
+        print_json_error(status, &message, rejection);
     }
     status
 }
 
 /// Repeats an error that is already on standard error, so a failure to print it is ignored.
-pub(crate) fn print_json_error(status: ExitStatus, message: &str) {
-    let _ = print_line(&json!({ "error": status, "message": message }).to_string());
+pub(crate) fn print_json_error(status: ExitStatus, message: &str, rejection: Option<Rejection>) {
+    let mut json = json!({ "error": status, "message": message });
+    if let Some(rejection) = rejection {
+        json["rejection"] = json!(rejection);
+    }
+    let _ = print_line(&json.to_string());
 }
 
 /// Writes a line to standard output, and returns `false` if the reader has closed the pipe.

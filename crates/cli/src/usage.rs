@@ -26,7 +26,7 @@ pub(crate) fn report_usage(error: &clap::Error, command: clap::Command) -> ExitC
         print_diagnostic(&format!("\nerror: {message}"));
     }
     if args_os().take_while(|it| it != "--").any(|it| it == "--json") {
-        print_json_error(ExitStatus::BadInput, message);
+        print_json_error(ExitStatus::BadInput, message, None);
     }
     ExitStatus::BadInput.into()
 }

@@ -23,7 +23,7 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug, Args)]
 pub(crate) struct ImportArguments {
     /// CSV or JSON Lines with document,principal,role[,expires_at] or group,principal[,expires_at]
-    /// or document,parent,status or account,status; - is standard input
+    /// or document,parent,status[,no_inherit] or document,blocked or account,status; - is standard input
     file: PathBuf,
     /// How a table is written: csv, or text for the backslash escapes of PostgreSQL's COPY
     #[arg(long, value_parser = parse_keyword::<TableFormat>)]

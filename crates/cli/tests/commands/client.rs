@@ -32,7 +32,8 @@ fn document_life_cycle() {
         assert_eq!(cluster.check_access("plan user:alice"), expected_access, "{command}");
         assert_eq!(cluster.run_successfully("document-status plan")["status"], expected_status);
     }
-    assert_eq!(cluster.run_json("grant plan user:alice owner").expect_json(1)["error"], "rejected");
+    let failure = cluster.run_json("grant plan user:alice owner").expect_json(1);
+    assert_eq!([&failure["error"], &failure["rejection"]], ["rejected", "document_deleted"]);
     assert_eq!(cluster.run_successfully("acl plan")["entries"], json!([]));
 }
 

@@ -39,7 +39,7 @@ const CONFLICT_ADVICE: &str = "the cluster does not extend the backup. If you ha
     on purpose, by a restore or a recovery, keep this location as evidence and back up to a new one";
 const CONFIRMATION_REQUEST: &str = "Nothing was changed. To test the backup, use --rehearse, never --yes: every client of this \
     cluster accepts the result of --yes. For a real restore, stop every node, empty its data directory, and destroy every copy of its \
-    signing.key and tls.pem outside this directory. Then confirm that and the loss with --yes.";
+    signing.key, tls.pem and identities/ outside this directory. Then confirm that and the loss with --yes.";
 
 #[derive(Debug, Args)]
 pub(crate) struct BackupArguments {
