@@ -132,6 +132,11 @@ pub enum Unavailable {
     /// The write states a time by the clock of the shard's former cell, which its new one cannot trust.
     #[error("shard {0} has moved to another cell during the write")]
     MovedShard(ShardId),
+    /// A recovery or a restore may have lost the base that the write's caller chose.
+    #[error(
+        "the members of shard {0} were replaced during the write; a repetition verifies its base"
+    )]
+    OutdatedBase(ShardId),
     /// A proof would allow by the signers' clocks what has expired by the client's.
     #[error(
         "the grant has expired by this host's clock but not by the nodes', so no proof is saved"

@@ -73,7 +73,12 @@ impl ShardClient for Client {
     }
 
     async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, ClientError>> {
-        let requests = writes.into_iter().map(WriteRequest::from);
+        // The import has read each base through this client.
+        let (heads, shard_count) = (self.trusted_heads(), self.manifest().shard_count);
+        let requests = writes.into_iter().map(|write| {
+            let head = heads.get_head(write.body.compute_shard(shard_count));
+            WriteRequest::from_write(write, **head.expect("the import has read the shard's log"))
+        });
         // The parser has refused damaged ids, unless the caller allowed them.
         let client = self.with_bulk_priority().with_exact_ids();
         // A file may put a document below a folder that it deletes. The plan rejects other such moves.

@@ -23,8 +23,8 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{ATTEMPT_LIFETIME_MAX, CLOCK_ERROR_MAX, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{
-    Assignment, InputError, ObjectStatus, Outcome, Principal, Read, Rejection, RequestId, Role,
-    RoleCondition, UnixTime, Write, WriteBody, compute_expiry,
+    Assignment, Head, InputError, ObjectStatus, Outcome, Principal, Read, Rejection, RequestId,
+    Role, RoleCondition, UnixTime, Write, WriteBody, compute_expiry,
 };
 
 use crate::write_conditions::ConditionProof;
@@ -199,6 +199,16 @@ impl PendingWrite {
     /// Returns `false` if the caller chose the base.
     pub fn needs_base(&self) -> bool {
         self.request.identity.is_none()
+    }
+
+    /// Returns the head from [`WriteRequest::from_write`]. No attempt may be sent to a log that lacks it.
+    pub fn get_base_head(&self) -> Option<&Head> {
+        self.request.base_head.as_deref()
+    }
+
+    /// Replaces that head by a later `head`, which is proven to extend it.
+    pub fn advance_base_head(&mut self, head: Head) {
+        self.request.base_head.iter_mut().for_each(|base_head| **base_head = head);
     }
 
     /// Lists the reads that must precede each attempt. Only a role change of a link that is given

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freshledger_protocol::{
-    Actor, DocumentChange, GroupChange, InputError, NewParent, Principal, RequestId, Role,
-    UnixTime, Version, Write, WriteBody,
+    Actor, DocumentChange, GroupChange, Head, InputError, NewParent, Principal, RequestId, Role,
+    ShardId, UnixTime, Version, Write, WriteBody,
 };
 
 /// One atomic write to one object.
@@ -16,6 +16,8 @@ pub struct WriteRequest {
     pub(crate) required_role: Option<Role>,
     /// The `request_id` and `base_size`, if the caller chose them.
     pub(crate) identity: Option<(RequestId, u64)>,
+    /// Identifies the history in which the caller chose that base.
+    pub(crate) base_head: Option<Box<Head>>,
     /// The `request_id` of the one reissue of a write with an `identity`.
     pub(crate) reissue_id: Option<RequestId>,
     /// The index and duration of each change whose expiry was counted from this host's clock.
@@ -23,6 +25,35 @@ pub struct WriteRequest {
 }
 
 impl WriteRequest {
+    /// Sends `write` exactly as it is, and never reissues it. `base_head` is a head of its shard, of at
+    /// least `base_size` leaves, from when the caller made it. A caller that stores one stores both.
+    ///
+    /// A recovery or a restore reuses sizes. So the write is not sent, and fails as
+    /// [`StaleBase`](freshledger_protocol::Rejection::StaleBase), if one has lost `base_head`.
+    pub fn from_write(write: Write, base_head: Head) -> Self {
+        Self { base_head: Some(Box::new(base_head)), ..Self::from_write_unchecked(write) }
+    }
+
+    /// For tests of arbitrary bases. After a recovery, this write could undo a later revocation.
+    #[doc(hidden)]
+    pub fn from_write_unchecked(
+        Write { request_id, base_size, if_version, actor, body }: Write,
+    ) -> Self {
+        Self { if_version, actor, identity: Some((request_id, base_size)), ..body.into() }
+    }
+
+    /// Fails unless any head from [`Self::from_write`] covers the write's base on `shard`.
+    pub fn validate_base_head(&self, shard: ShardId) -> Result<(), InputError> {
+        match self.base_head.as_deref().zip(self.identity) {
+            Some((head, (_, base_size))) if head.shard != shard || head.size < base_size => {
+                let reason =
+                    format!("expected a head of shard {shard} with at least {base_size} leaves");
+                Err(InputError::new("base_head", reason))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the object and its changes.
     pub fn body(&self) -> &WriteBody {
         &self.body
@@ -167,16 +198,9 @@ impl From<WriteBody> for WriteRequest {
             actor: None,
             required_role: None,
             identity: None,
+            base_head: None,
             reissue_id: None,
             relative_expiries: Vec::new(),
         }
-    }
-}
-
-/// The write is sent exactly as it is and never reissued, so the caller can get
-/// [`Rejection::StaleBase`](freshledger_protocol::Rejection::StaleBase).
-impl From<Write> for WriteRequest {
-    fn from(Write { request_id, base_size, if_version, actor, body }: Write) -> Self {
-        Self { if_version, actor, identity: Some((request_id, base_size)), ..body.into() }
     }
 }

@@ -95,6 +95,7 @@ mod stored_formats;
 mod stored_hierarchies;
 mod stored_memberships;
 mod stored_recoveries;
+mod stored_writes;
 mod stray_ids;
 mod support;
 mod targets;

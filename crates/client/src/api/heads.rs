@@ -31,6 +31,18 @@ impl<'a> CallContext<'a> {
         Ok(unlinked.verify_links(&call.collect_results().await?)?)
     }
 
+    /// `size` must not exceed that of `head`.
+    pub(super) async fn fetch_log_root(
+        self,
+        head: &CertifiedHead,
+        size: u64,
+    ) -> Result<Hash, Error> {
+        if size == 0 {
+            return Ok(EMPTY_ROOT);
+        }
+        self.run_job(head.shard, |reply| Work::FetchLogRoot(head.clone(), size, reply)).await
+    }
+
     pub(super) fn build_head_call(self) -> Call<'a, (), ShardResults> {
         let mut call = Call::new(self);
         for shard in (0..self.state.shard_count).map(ShardId) {
@@ -81,11 +93,8 @@ impl Client {
             return Err(InputError::new("size", reason).into());
         }
         let context = self.begin_call();
-        let shard = context.validate_shard(head.shard)?;
-        if size == 0 {
-            return Ok(EMPTY_ROOT);
-        }
-        context.run_job(shard, |reply| Work::FetchLogRoot(head.clone(), size, reply)).await
+        context.validate_shard(head.shard)?;
+        context.fetch_log_root(head, size).await
     }
 
     /// Returns a fresh head of every shard.

@@ -2,6 +2,7 @@
 
 mod account_filter;
 mod backfill;
+mod base_heads;
 mod chain_reads;
 mod check_budget;
 mod checks;

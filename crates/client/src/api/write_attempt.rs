@@ -7,6 +7,7 @@ use freshledger_wire::schedule::Class;
 use futures_util::future::join_all;
 use rand::RngExt;
 
+use super::base_heads::add_generation_check;
 use super::write_base::Base;
 use super::write_pipeline::{ProofResult, WritePipeline};
 use super::write_times::TimeSource;
@@ -52,7 +53,9 @@ impl WritePipeline<'_> {
         let parts = Vec::from_iter(requests.iter().map(|request| {
             remaining.split_off(..request.writes.len()).expect("each write is in one request")
         }));
-        let results = context.certify_writes(requests, self.build_send_check(time_source)).await;
+        let send_check =
+            add_generation_check(self.build_send_check(time_source), self.client, chunk);
+        let results = context.certify_writes(requests, send_check).await;
         let proofs = parts.into_iter().zip(results).map(|(part, result)| async move {
             let proofs = async { self.prove_outcomes(shard, part, result?).await };
             proofs.await.unwrap_or_else(|error| vec![Err(error); part.len()])

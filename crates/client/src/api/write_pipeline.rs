@@ -70,7 +70,9 @@ impl<'a> WritePipeline<'a> {
         if self.client.get_deletion_policy() == DeletionPolicy::Override {
             self.context.state.check_role(CredentialRole::Admin)?;
         }
-        Ok(self.context.validate_shard(body.compute_shard(self.context.state.shard_count))?)
+        let shard = body.compute_shard(self.context.state.shard_count);
+        request.validate_base_head(shard)?;
+        Ok(self.context.validate_shard(shard)?)
     }
 
     pub(super) fn create_generator(self) -> StdRng {

@@ -158,6 +158,9 @@ impl WritePipeline<'_> {
     ) -> (Option<Base>, Vec<(usize, Error)>) {
         let ConditionResults { mut errors, fresh_size } =
             self.context.prove_conditions(chunk).await;
+        if chunk.iter().any(|pending| pending.get_base_head().is_some()) {
+            errors.extend(Box::pin(self.context.prove_base_heads(shard, chunk)).await);
+        }
         if chunk.iter().any(|pending| pending.get_required_role().is_some()) {
             let is_only_work =
                 queue.is_empty() && chunk.iter().all(|it| it.get_required_role().is_some());

@@ -9,7 +9,7 @@ use super::write_pipeline::WritePipeline;
 use crate::{Client, Error, Receipt};
 
 impl Client {
-    /// Performs one write, given as a [`WriteBody`], a [`WriteRequest`] or a [`Write`](freshledger_protocol::Write).
+    /// Performs one write, given as a [`WriteBody`] or a [`WriteRequest`].
     pub async fn write(&self, request: impl Into<WriteRequest>) -> Result<Receipt, Error> {
         WritePipeline::new(self).write_one(request.into()).await
     }
@@ -17,7 +17,7 @@ impl Client {
     /// Performs any number of independent writes, and returns a result for each, in order.
     ///
     /// Writes to one grant, membership, parent or status take effect in the given order, unless they are
-    /// given as a [`Write`](freshledger_protocol::Write). So do a folder's deletion and the moves out of it or
+    /// made by [`WriteRequest::from_write`]. So do a folder's deletion and the moves out of it or
     /// into it; others in any order. For a bulk load, use [`Self::with_bulk_priority`]
     /// and keep two or more calls of tens of thousands of writes in progress.
     pub async fn write_many(&self, requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {

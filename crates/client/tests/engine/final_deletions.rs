@@ -349,7 +349,9 @@ fn retry_of_an_applied_move_prunes_no_record() {
     let write = Write { request_id, base_size, if_version: None, actor: None, body };
     for expected_count in [0, 1] {
         let write = write.clone();
-        let result = harness.start_call(async move |client| client.write(write).await);
+        let result = harness.start_call(async move |client| {
+            client.write(freshledger_client::WriteRequest::from_write_unchecked(write)).await
+        });
         harness.answer_requests();
         assert_eq!(result.take().unwrap().unwrap().leaf_index, base_size);
         assert_eq!(count_departures(&mut harness, &folder), expected_count);

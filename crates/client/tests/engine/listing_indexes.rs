@@ -55,7 +55,7 @@ fn every_way_to_set_a_parent_writes_its_record() {
         overrider.write(build_move(3, folder)).await.unwrap();
         let (request_id, body) = (RequestId([1; 16]), build_move(4, folder));
         let write = Write { request_id, base_size: 0, if_version: None, actor: None, body };
-        client.write(write).await.unwrap();
+        client.write(freshledger_client::WriteRequest::from_write_unchecked(write)).await.unwrap();
     });
     assert_eq!(list_children(&mut harness, folder), build_ids(0..5));
 }

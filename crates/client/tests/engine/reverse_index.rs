@@ -232,7 +232,12 @@ fn retry_of_an_applied_removal_keeps_the_record_of_a_later_addition() {
     let write = Write { request_id, base_size, if_version: None, actor: None, body };
     for expected_count in [0, 1] {
         let write = write.clone();
-        run_call(&mut harness, async move |client| client.write(write).await.unwrap());
+        run_call(&mut harness, async move |client| {
+            client
+                .write(freshledger_client::WriteRequest::from_write_unchecked(write))
+                .await
+                .unwrap()
+        });
         assert_eq!(list_records(&mut harness, [build_group(100)]).len(), expected_count);
         write_all(&mut harness, [addition.clone()]);
     }

@@ -128,8 +128,9 @@ fn role_change_with_a_fixed_base_keeps_its_condition() {
             body,
             actor: None,
         };
-        let result =
-            harness.start_call(async |client| client.write(WriteRequest::from(write)).await);
+        let result = harness.start_call(async |client| {
+            client.write(WriteRequest::from_write_unchecked(write)).await
+        });
         let read = harness.take_request();
         harness.send_answer(&read);
         harness.ledger.write(build_body(DocumentChange::Revoke(link.clone())));

@@ -118,7 +118,13 @@ fn reused_request_id_fails_no_concurrent_revocation() {
     let mut harness = build_harness();
     let [first, reused] = [0, 1].map(|base_size| {
         let (request_id, body) = (RequestId([7; 16]), build_revocation(1).body().clone());
-        WriteRequest::from(Write { request_id, base_size, if_version: None, actor: None, body })
+        WriteRequest::from_write_unchecked(Write {
+            request_id,
+            base_size,
+            if_version: None,
+            actor: None,
+            body,
+        })
     });
     let _first = harness.start_call(async |client| client.write(first).await);
     harness.answer_requests();

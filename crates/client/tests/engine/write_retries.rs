@@ -12,7 +12,13 @@ fn build_body(document_index: usize, change: DocumentChange) -> WriteBody {
 
 fn build_request(base_size: u64, change: DocumentChange) -> WriteRequest {
     let (request_id, body) = (RequestId([7; 16]), build_body(0, change));
-    Write { request_id, base_size, if_version: None, actor: None, body }.into()
+    WriteRequest::from_write_unchecked(Write {
+        request_id,
+        base_size,
+        if_version: None,
+        actor: None,
+        body,
+    })
 }
 
 /// Returns the index of the write's leaf. Each request takes `latency_ms`.

@@ -74,7 +74,10 @@ async fn stale_base_is_reissued_unless_the_caller_chose_the_base() {
     let request_id = RequestId([7; 16]);
     let write =
         Write { request_id, base_size: 0, if_version: None, body: build_grant(0, 0), actor: None };
-    assert_eq!(client.write(write).await, Err(Error::Rejected(Rejection::StaleBase)));
+    assert_eq!(
+        client.write(WriteRequest::from_write_unchecked(write)).await,
+        Err(Error::Rejected(Rejection::StaleBase))
+    );
 }
 
 #[tokio::test]
@@ -303,7 +306,7 @@ async fn write_with_a_reissue_id_is_reissued_once_with_the_same_base() {
         body: build_grant(0, 0),
         actor: None,
     };
-    let request = WriteRequest::from(write).with_reissue_id(RequestId([8; 16]));
+    let request = WriteRequest::from_write_unchecked(write).with_reissue_id(RequestId([8; 16]));
     let run_node = async {
         writes.recv().await.unwrap().send_answer();
         let reissue = writes.recv().await.unwrap();

@@ -216,14 +216,13 @@ impl RecordingClient {
 fn build_write_request(namespace: Namespace, id: u64, call: &WriteCall) -> WriteRequest {
     let body = namespace.build_body(id, call);
     let request = match (call.base_size, call.if_version) {
-        (Some(base_size), if_version) => Write {
+        (Some(base_size), if_version) => WriteRequest::from_write_unchecked(Write {
             request_id: namespace.build_request_id(id),
             base_size,
             if_version,
             body,
             actor: None,
-        }
-        .into(),
+        }),
         (None, Some(version)) => WriteRequest::from(body).if_version(version),
         (None, None) => body.into(),
     };

@@ -259,7 +259,7 @@ impl LiveCall {
             let actor = config.build_actor(self.process_id).map(Into::into);
             let write = Write { request_id, base_size, if_version: None, body, actor };
             observer.record_write(self.process_id, &write, start..end, false);
-            write.into()
+            WriteRequest::from_write_unchecked(write)
         };
         self.call.list_bodies().iter().cloned().map(issue_write).collect()
     }

@@ -96,6 +96,10 @@ fn derive_id(base_size: u64) -> RequestId {
     RequestId([!base_size as u8; 16])
 }
 
+fn build_fixed_request() -> WriteRequest {
+    WriteRequest::from_write_unchecked(build_fixed_write())
+}
+
 fn build_fixed_write() -> Write {
     Write {
         request_id: RequestId([1; 16]),
@@ -212,7 +216,7 @@ fn reissue_of_a_role_change_without_a_new_read_panics() {
 
 #[test]
 fn time_sample_gives_no_expiry_to_a_revocation_or_a_fixed_identity() {
-    for request in [WriteRequest::from(parse_body(REVOKE)), build_fixed_write().into()] {
+    for request in [WriteRequest::from(parse_body(REVOKE)), build_fixed_request()] {
         let mut test = WriteTest::new(request, "").with_time_sample(0);
         test.base.cell_sample = test.base.time_sample.clone();
         test.begin_attempt(0);
@@ -247,13 +251,12 @@ fn reissue_without_a_proof_panics() {
 
 #[test]
 fn fixed_base_is_reissued_only_once_and_only_with_a_reissue_id() {
-    let mut test = WriteTest::new(build_fixed_write(), REVOKE);
+    let mut test = WriteTest::new(build_fixed_request(), REVOKE);
     assert_eq!(test.begin_attempt(1), build_fixed_write());
     assert_eq!(test.send_write(), STALE_BASE);
 
     let request_id = RequestId([2; 16]);
-    let mut test =
-        WriteTest::new(WriteRequest::from(build_fixed_write()).with_reissue_id(request_id), REVOKE);
+    let mut test = WriteTest::new(build_fixed_request().with_reissue_id(request_id), REVOKE);
     test.begin_attempt(1);
     assert_eq!(test.send_write(), WriteDecision::Reissue);
     // The timeout is too short for an expiry, so the revocation also rejects the reissue.
@@ -266,7 +269,7 @@ fn fixed_base_is_reissued_only_once_and_only_with_a_reissue_id() {
 
 #[test]
 fn search_proves_absence_only_beyond_the_window() {
-    let requests = [WriteRequest::from(parse_body(GRANT)), build_fixed_write().into()];
+    let requests = [WriteRequest::from(parse_body(GRANT)), build_fixed_request()];
     for (request, expected) in requests.into_iter().zip([WriteDecision::Reissue, STALE_BASE]) {
         let mut test = WriteTest::new(request, &build_grants(WINDOW - 1));
         let write = test.begin_attempt(0);
@@ -304,7 +307,7 @@ fn second_write_to_a_key_is_not_sent_with_the_first() {
     ] {
         assert_eq!(PendingWrite::count_independent(&texts.map(parse_write)), expected_count);
     }
-    let fixed = PendingWrite::new(0, build_fixed_write().into());
+    let fixed = PendingWrite::new(0, build_fixed_request());
     assert_eq!(PendingWrite::count_independent(&[fixed, parse_write(REVOKE)]), 2);
 }
 

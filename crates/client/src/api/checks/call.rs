@@ -11,8 +11,8 @@ use super::running_check::{CheckState, ReadTag, RunningCheck};
 use super::shared_results::SharedResults;
 use crate::Error;
 use crate::api::check_budget::{AvoidedCells, BudgetShare, CheckBudget};
-use crate::api::read_call::ReadCall;
 use crate::api::deletion_filter::DeletionFilter;
+use crate::api::read_call::ReadCall;
 use crate::call::CallContext;
 
 /// Checks whose steps run together. A stalled shard fails only the checks that need it, but delays
