@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use freshledger_client::{Error, Unavailable};
+use freshledger_client::{Error, Unavailable, WriteRequest};
 use freshledger_protocol::{
-    EntryPosition, Identifier, ObjectKey, Principal, Read, Rejection, Role,
+    DocumentChange, EntryPosition, Identifier, ObjectKey, Principal, Read, Rejection, Role,
+    WriteBody,
 };
 use serde_json::json;
 
@@ -103,6 +104,25 @@ fn role_in_the_trash_permits_no_grant_and_ends_with_a_block_or_a_suspension() {
         cluster.run_successfully(&format!("{end} user:ann"));
     }
     cluster.run_successfully(&format!("untrash plan {AS_ANN}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn untrash_permits_no_other_widening_below_a_trashed_folder() {
+    let cluster = TestCluster::start();
+    cluster.run_script("set-parent plan team; grant plan user:ann editor; trash team");
+    let client = cluster.open_client().await;
+    for (change, expected_error) in [
+        (DocumentChange::Grant(Principal::Anyone, Role::Viewer), Some(Rejection::MissingRole)),
+        (DocumentChange::ClearParent, Some(Rejection::MissingRole)),
+        (DocumentChange::Revoke(Principal::Anyone), None),
+    ] {
+        let changes = vec![DocumentChange::Untrash, change];
+        let request =
+            WriteRequest::from(WriteBody::Document { document: build_id("plan"), changes });
+        let request =
+            request.with_actor("user:ann".parse().unwrap()).with_required_role(Role::Editor);
+        assert_eq!(client.write(request).await.err(), expected_error.map(Error::Rejected));
+    }
 }
 
 #[test]

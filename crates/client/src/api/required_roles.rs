@@ -96,8 +96,12 @@ fn prove_role(
     pending.prove_role(grant, size, time).map_err(Error::Rejected)
 }
 
-/// Returns whether the role that an actor would have outside the trash counts for `body`.
+/// Returns whether the role that an actor would have outside the trash counts for `body`. An untrash
+/// permits no other widening in its write, because an ancestor may stay in the trash.
 fn is_valid_in_trash(body: &WriteBody) -> bool {
+    let mut body = body.clone();
+    if let WriteBody::Document { changes, .. } = &mut body {
+        changes.retain(|change| *change != DocumentChange::Untrash);
+    }
     body.is_only_narrowing()
-        || matches!(body, WriteBody::Document { changes, .. } if changes.contains(&DocumentChange::Untrash))
 }
