@@ -11,12 +11,16 @@ document's column, which covers a second header with unknown names, such as `id,
 An independent model then showed that `ID,STATE`, `parent_id,id` and `document_id,status` were still read as rows. The comparison now ignores letter case, and a row is also refused
 if its document and another imported field are column names, with or without the suffix `_id`.
 
-Still open: a header with other names, such as `folder,key` below `document,parent`, is read as a row. It equals the valid row that moves the document `folder` into `key`.
+A header with other names, such as `folder,key` below `document,parent`, equals the valid row that moves the document `folder` into `key`. Such a row is now refused if no other row names either id as a parent, and
+either both consist of common column words, or both lack digits while over two thirds of the table's rows have digits in both ids. The second rule covers any language, in a table of generated ids.
+With `old` and `new` among those words, four tests' ordinary rows were refused, so they are not.
+
+Still open: a header of other words, in a table whose ids are words too. Nothing in the file tells it from a row.
 
 ## Test
 
 `second_header_with_mapped_names_is_refused` in `crates/cli/tests/commands/import_headers.rs` failed before the first fix, and
-`second_header_in_another_case_or_with_an_id_suffix_is_refused` before the second. `second_header_with_unknown_names_is_not_read_as_a_row` is an expected failure.
+`second_header_in_another_case_or_with_an_id_suffix_is_refused` before the second. `second_header_with_unknown_names_is_not_read_as_a_row` was an expected failure until the third.
 
 ## Cost
 

@@ -36,3 +36,8 @@ The full model had not ended after 420 s. My first reduction removed only the re
 
 The full model now also shows that a mover with a current base keeps all its records. A second model rests on that, removes records at once, and covers three concurrent movers with **any number** of moves and
 deletions in 1,795,425 states, which take about 20 s. It finds the three variants that it can express.
+
+## Starvation in the benchmark
+
+There is none: `--dataset hierarchy` moves only documents without children, one mover each, and a departure record conflicts only with a move or a deletion of its folder.
+`writes --dataset hierarchy --records 100000 --rate 3000 --clients 20 --duration 10s --shards 8` on two busy cores, with a tenth of moves, failed none of 30,000 calls at 902f1a09, in one run.

@@ -49,7 +49,6 @@ recovery shares that code, and adds no record, no message and no trusted line. I
 
 ## Not closed
 
-- **A lost move out of a folder that another cell has deleted** makes the document count as deleted, as it did with vouchers. The design's witness would close it. So might a cheaper step: each such move left a `Depart` leaf on
-  the folder's shard before the deletion, so the command could deny those documents as [a partial restore does](partial-restore-parents.md).
-- A write whose base is from the lost history can pass for a current one, as after a restore. A client replaces an attempt within 9 s, and fails at the new generation's first head.
+[A lost move out of a deleted folder](unconfirmed-recovery.md) and [a base from the lost history](stored-writes.md) were closed later.
+
 - Another cell may have pruned the reverse record of a membership whose removal was lost. Its index stays complete until the command's backfill begins.

@@ -43,3 +43,10 @@ An independent model's tests with real processes found two defects:
 
 - Each write of `revoke-all` was checked, so an owner through a group revoked her own role and left 1,501 of 2,500 grants. The first fix checked only its first write, and the same tester then had it revoke a grant 3 s after the actor's block had returned. Now each write is checked, and the grant that gives the role goes last, after both passes.
 - If the check had found an ancestor's grant, which was then revoked, the write could follow the revocation of the actor's own grant on the document. That key now counts too. Another group's grant there still has the 650 ms.
+
+A later check found that an untrash without an effect let a grant or a move in the same write pass below a trashed folder. A role in the trash now counts only if every other change narrows.
+
+## Is the barrier necessary?
+
+Yes, for the promise that no such write applies after `block` or `revoke-all` has returned. A descendant can be on any shard, and its write is valid there for 650 ms. Finding the descendants' shards needs the same cells.
+Only a ledger-wide setting that forbids required roles could save it.
