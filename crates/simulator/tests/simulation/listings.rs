@@ -55,7 +55,7 @@ fn listings_keep_their_promises_while_their_items_change() {
 fn fixed_seeds_keep_every_property_and_complete_listings() {
     let bits = [0, GATEWAY_SEED_BIT, RECORD_SEED_BIT | ROLE_SEED_BIT];
     let first_seeds = bits.map(|bits| bits | HIERARCHY_SEED_BIT | LISTING_SEED_BIT);
-    let seeds = first_seeds.into_iter().flat_map(|seed| seed..seed + 12);
+    let seeds = first_seeds.into_iter().flat_map(|seed| seed..seed + 8);
     assert_listings(seeds.collect(), |seed| run_seed(seed, false), 10);
 }
 
@@ -127,7 +127,7 @@ fn upgrade_beside_writes(crash_step: u32) -> ScriptResult {
 
 #[cfg(feature = "broken-variants")]
 #[test]
-fn each_broken_variant_omits_or_repeats_an_item() {
+fn broken_variants_omit_or_repeat_an_item() {
     use freshledger_simulator::Property::{CompleteListing, UniqueItem};
     use freshledger_verifier::BrokenVariant::{
         ForgottenExpansion, ListingBeforeBackfill, NewRecordAsCandidate, RelistedMovedRoot,

@@ -79,7 +79,7 @@ fn a_leader_whose_clocks_stopped_rejects_an_expired_check() -> ScriptResult {
 
 #[cfg(feature = "broken-variants")]
 #[test]
-fn each_broken_variant_applies_a_late_write() {
+fn broken_variants_apply_a_late_write() {
     use freshledger_replica::BrokenVariant::{
         IgnoredGrantee, RoleNeverExpires, UnconfirmedRoleTime,
     };
