@@ -272,7 +272,7 @@ An independent model read the commits that remove or change an assertion. Three 
 | A deletion whose mark cannot reach one shard has no effect, and can be repeated | Restored in `account_marks.rs`, for each shard. |
 | A deletion or a suspension that an activation overtakes is marked first | Restored there. Release 0.3.0's command can still activate. |
 | A restore gives every shard the marks | Restored in `cross_shard.rs`. The command's test now runs in format 5, which has none. |
-| Marks under random faults and across recoveries | **Not restored**: the observer needed a client that trusts the filter. The state machine's tests of permits and resets run in format 3. |
+| Marks under random faults and across recoveries | Restored for faults, in `account_marks.rs`: 300 runs reorder, delay, refuse and lose the real client's requests, and deliver lost ones late. No deletion or suspension may apply before every shard has its mark. A client that awaits only the first shard fails it. **Not restored across recoveries**, or for faults between nodes: only release 0.3.0 can activate a filter, and the simulator has no such client. The state machine's tests of permits and resets run in format 3. |
 
 | Other change | Verdict |
 | --- | --- |
@@ -293,7 +293,7 @@ An independent model read the commits that remove or change an assertion. Three 
 | `48f1616b`, `4e1d4cab`, `91f565fb` | As strict: the query must still read a page, and the refusals are unchanged. |
 | `badc2ce0`: two healing scenarios run alone | The same assertions. A race between healing and a saturated host can now hide, as with the slow nodes. |
 | `6c24581a`: the search beside a delayed node begins at seed 45, not 6 | **Weaker, and left.** A grant that times out on seed 16 failed the test, and is now an expected failure. The search had ended before that seed, so it is unknown whether that is new. No promise is involved. |
-| `5153fe29`, `ed1d1ed2`: with a chained manifest, the simulator ignores a frame's `UnknownPeer`, `UnknownShard` and `UnexpectedMessage` | **Weaker, and left.** A missed link does cause them, but nothing checks that one was missed. A wrong message now shows only as a lack of progress. The promises' checks, and runs without chains, are unchanged. |
+| `5153fe29`, `ed1d1ed2`: with a chained manifest, the simulator ignores a frame's `UnknownPeer`, `UnknownShard` and `UnexpectedMessage` | Was weaker, and is restored: each frame carries its sender's chain position and cell, and such an error is a violation unless the receiver's differ. 1,000 healing seeds pass. A wrong message between two nodes that disagree can still hide. |
 | `57843b31`: the observer follows subgroups, blocks and restrictions | As strict on old records. A block excuses a denial only if it held during the call, and an allow needs its whole path at one instant. |
 | `fc806acf`: a client bypasses its gateways for one cell | No assertion changed. A write is retried byte for byte, and a check starts again under new nonces. |
 
@@ -305,12 +305,12 @@ An independent model read every removed line of a test or checker, and compared 
 | --- | --- | --- |
 | `c912ce1b`: the gateway's harness takes a check without its document's read for undecided | A gateway that returns a contended check without any record. | Restored, as the outcome `WithoutRecords`. |
 | `67001ed2`: the observer exempts the leaves of every other credential, not only resets | A write under a wrong credential, in any run. | Restored for shards that have had no recovery. |
-| `a469c918`: the client's tests of over 16 groups run in format 4 | A bound on rounds or memory in format 5, where only one of them runs too. | **Left.** Their ledger has no reverse records. |
-| `7a5407a1`: a new agent meets the second rollback in `test_fork_reports.py` | An agent that reports only its first fork. | Left. `fencing.rs` still requires both reports from one client. |
-| `7a5407a1`: the source with old manifests recovers from a current directory while the new cell is down | Nothing new. With an old directory too, it is a known issue, now without a test. | Left. |
-| `b40b8c95`, `021b881e`: up to 35 further seeds may end the backfill, and hierarchy seeds get an upgrade of 8 s | That the first 60 seeds no longer end one. | Left. Every added seed checks every property. `021b881e` changes the runs of existing seeds. |
-| `4fda2653`: the Python harness repeats a write that the agent has refused for a pause | An agent that takes idleness for a pause. The 0.9 s count from the previous reply, so they include the test's own waits. | Left, because a stall of the host failed tests. |
-| `277c7bd1`, `d319e0f6`: one of three clients must take one request; a spare may become ready after the command | An occasional second request, or a command that returns too early. | Left, for the same reason. A deterministic second request still fails. |
+| `a469c918`: the client's tests of over 16 groups run in format 4 | A bound on rounds or memory in format 5, where only one of them runs too. | Restored in `batches.rs`, on a ledger with reverse records: the rounds, the starts in each, and that no read repeats. It shows a difference. An upward check takes a third round, so up to 640 checks are unfinished, against 256 in format 4; 611 was the most seen. A round has at most 640 reads, against 66,306. |
+| `7a5407a1`: a new agent meets the second rollback in `test_fork_reports.py` | An agent that reports only its first fork. | Restored there: one agent meets a rollback of each of two cells, and must fence both. |
+| `7a5407a1`: the source with old manifests recovers from a current directory while the new cell is down | Nothing new. With an old directory too, it is a known issue, now without a test. | Restored, as an expected failure in `test_known_recoveries.py`. |
+| `b40b8c95`, `021b881e`: up to 35 further seeds may end the backfill, and hierarchy seeds get an upgrade of 8 s | That the first 60 seeds no longer end one. | Replaced in `listings.rs`: each of 40 scripted upgrades must end its backfill, beside writes and a crash, and then list every document. The runs that the seeds had before `021b881e` are not restored. |
+| `4fda2653`: the Python harness repeats a write that the agent has refused for a pause | An agent that takes idleness for a pause. The 0.9 s count from the previous reply, so they include the test's own waits. | Restored in `pause_monitor.rs`: the count under given clock readings, and that the monitor ticks without a request. No test of a running agent can tell idleness from a stalled host, so the harness still repeats. |
+| `277c7bd1`, `d319e0f6`: one of three clients must take one request; a spare may become ready after the command | An occasional second request, or a command that returns too early. | Restored. In `healing.rs`, under virtual time, a client with an old manifest takes exactly one request through each remaining member. `node_report.rs` tests that a copying spare is not ready, and `hosts.rs` that the start of a spare without voters times out. That `add-spare` itself makes this wait is still tested only by a later status. |
 
 | Other change | Verdict |
 | --- | --- |
