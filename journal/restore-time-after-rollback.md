@@ -21,4 +21,4 @@ Another independent model found four faults:
 - A restore read the absent `fenced-shards`, which S3 refuses to a credential without `s3:ListBucket`. Each complete backup now writes the empty mask, as 0.2.0 did.
 - The guide's first wording repeated moves that the backup held, so a live document was `deleted` for a moment. It now repeats only final parents.
 - A preview's record outlasts the return of the current disks, until another preview. The restore then reports no time, which is safe. It is unchanged.
-- With a read-only location, a repeated `restore --yes` forgets a fence that only the preview met. It is unchanged, and has no test.
+- With a read-only location, a repeated `restore --yes` forgets a fence that only the preview met. The restore now saves those shards with its backup's roots in `restored-fences.toml`, and `preview_records_a_fence_that_no_backup_has_seen` restores twice.

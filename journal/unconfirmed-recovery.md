@@ -25,7 +25,7 @@ While the bit is set, no call reports an inherited deletion:
 | `reconcile` | Unavailable, so that no cursor passes a deletion that may be real |
 
 A document's own deletion and an inherited trash are reported as before. A call counts the bit if it was set at its start or is set at its end, because its reads may precede the repeated move.
-`cluster recover --confirm` holds the cells and signs the next manifest, like a step of `add-cell`. A restore takes the bit from its backup.
+`cluster recover --confirm` holds the cells and signs the next manifest, like a step of `add-cell`. A restore takes the bit from its backup, and also sets it for a backup with rolled-back shards.
 
 ## Cost
 

@@ -5,7 +5,7 @@ from typing import Any
 
 from cluster_operator import Operator, start_operator
 from local_agent import start_agent
-from local_cluster import Cluster, run_program
+from local_cluster import Cluster, run_program, wait_until
 from test_recoveries import stop_current_nodes
 
 CONFIRM = ("cluster", "recover", "--confirm")
@@ -58,10 +58,9 @@ def test_no_call_reports_an_inherited_deletion_before_the_confirmation(tmp_path:
             run_program("clear-parent", document, "--override-deletion", *config)
             assert [operator.run_command(*CONFIRM)["is_changed"] for _ in range(2)] == [True, False]
             assert agent.get_decision(document, "user:bob") == "allowed"
-            # A call that has begun under the earlier manifest still denies.
-            agent.get_decision("left-behind", "user:bob")
-            assert agent.get_decision("left-behind", "user:bob") == "deleted"
-        changes = run_reconcile(client, list_path, [document, "left-behind"], 0)
+            # A call that begins under the earlier manifest still denies.
+            wait_until(lambda: agent.get_decision("left-behind", "user:bob") == "deleted")
+        changes = run_reconcile(operator.create_client(), list_path, [document, "left-behind"], 0)
         assert changes["deleted"] == ["left-behind"]
         assert not operator.run_command("cluster", "status")["has_unconfirmed_recovery"]
         client.run_client("audit")
@@ -81,3 +80,18 @@ def test_confirmation_needs_every_cell_and_a_restore_of_an_earlier_backup_undoes
         assert_denied_as_unconfirmed(operator.create_client(), document)
         operator.run_command(*CONFIRM)
         assert operator.get_decision(document, "user:bob") == "deleted"
+
+
+def test_cells_are_added_before_and_after_a_confirmation() -> None:
+    with start_operator(shard_count=3) as operator:
+        operator.run_command("cluster", "add-gateway")
+        operator.cluster.run_client("set-parent", "plan", "team")
+        operator.cluster.run_client("delete", "team")
+        operator.recover_cell(0)
+        operator.run_command("cluster", "add-cell")
+        assert_denied_as_unconfirmed(operator.cluster, "plan")
+        operator.run_command(*CONFIRM)
+        assert operator.get_decision("plan", "user:bob") == "deleted"
+        operator.run_command("cluster", "replace", "--node", operator.list_members(1)[0])
+        operator.run_command("cluster", "add-cell")
+        assert operator.get_decision("plan", "user:bob") == "deleted"

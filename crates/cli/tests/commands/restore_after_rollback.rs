@@ -66,7 +66,12 @@ fn preview_records_a_fence_that_no_backup_has_seen() {
     assert_unknown_time(&preview.expect_json(2), &shards);
     lose_all_disks(&cluster);
     assert_unknown_time(&cluster.run_command(PREVIEW).expect_json(2), &shards);
-    assert_unknown_time(&restore_and_start(&cluster), &shards);
+    for _ in 0..2 {
+        let report = restore_and_start(&cluster);
+        assert_unknown_time(&report, &shards);
+        assert_eq!(report["needs_confirmation"], true);
+        lose_all_disks(&cluster);
+    }
 }
 
 #[test]

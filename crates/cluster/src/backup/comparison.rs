@@ -20,6 +20,14 @@ use crate::wait::block_on;
 use crate::{ClusterDirectory, ClusterError};
 
 pub(super) const OBSERVED_HEADS_FILE: &str = "restore-preview.toml";
+/// Holds the heads of the last restored backup that had rolled-back shards, and those shards.
+const RESTORED_FENCES_FILE: &str = "restored-fences.toml";
+
+#[derive(Serialize, Deserialize)]
+struct RestoredFences {
+    log_roots: Vec<Hash>,
+    shards: Vec<u8>,
+}
 
 /// The last head of each shard that a preview has fetched.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -71,6 +79,34 @@ impl ClusterDirectory {
         write_toml(&self.path.join(OBSERVED_HEADS_FILE), observed)
     }
 
+    /// Records the rolled-back shards of `backup`, since the findings of a preview end with its restore.
+    pub(super) fn save_restored_fences(&self, backup: &VerifiedBackup) -> Result<(), ClusterError> {
+        let shards = Vec::from_iter(backup.get_rolled_back_shards().iter().map(|shard| shard.0));
+        if shards.is_empty() {
+            return Ok(());
+        }
+        let fences = RestoredFences { log_roots: backup.list_log_roots(), shards };
+        write_toml(&self.path.join(RESTORED_FENCES_FILE), &fences)
+    }
+
+    /// Returns the shards that an earlier restore of `backup` has reported as rolled back.
+    pub fn load_restored_fences(&self, backup: &VerifiedBackup) -> Result<ShardMask, ClusterError> {
+        let path = self.path.join(RESTORED_FENCES_FILE);
+        let fences: Option<RestoredFences> =
+            is_present(&path)?.then(|| read_toml(&path)).transpose()?;
+        let shards = fences
+            .filter(|it| it.log_roots == backup.list_log_roots())
+            .map(|it| it.shards)
+            .unwrap_or_default();
+        Ok(backup
+            .heads
+            .manifest()
+            .shards()
+            .iter()
+            .filter(|shard| shards.contains(&shard.0))
+            .collect())
+    }
+
     /// Replaces the head in `observed` of each shard that certifies one within `timeout`. Of the
     /// other shards, only heads that `backup` lacks stay, since the rest may hide later writes.
     ///
@@ -117,6 +153,10 @@ impl ClusterDirectory {
 }
 
 impl VerifiedBackup<'_> {
+    fn list_log_roots(&self) -> Vec<Hash> {
+        self.heads.heads().iter().map(|head| head.log_root).collect()
+    }
+
     /// Compares each of the `observed` heads with the backup.
     pub fn compare_heads(
         &self,

@@ -89,8 +89,10 @@ impl ClusterDirectory {
         // Clients from the time of an older backup cannot decode a chained manifest.
         manifest.is_chained = (manifest.is_chained || backup.heads.manifest().is_chained)
             && backup.cross_shard.get_format_version() >= FormatVersion::V5;
-        manifest.has_unconfirmed_recovery =
-            manifest.is_chained && backup.heads.manifest().has_unconfirmed_recovery;
+        // A rollback loses moves as a recovery does.
+        manifest.has_unconfirmed_recovery = manifest.is_chained
+            && (backup.heads.manifest().has_unconfirmed_recovery
+                || !backup.get_rolled_back_shards().is_empty());
         manifest.validate()?;
         if let MovePhase::Copying(cell) = &previous.move_phase {
             self.discard_cell(cell)?;
@@ -124,6 +126,7 @@ impl ClusterDirectory {
             self.delete_identity(replacement.retired.id)?;
         }
         self.save_restored_heads(&manifest, &backup.heads)?;
+        self.save_restored_fences(backup)?;
         let marker = build_marker(&trusted, backup);
         write_file_atomically(&self.path.join(MARKER_FILE), &marker, FileAccess::Private)?;
         // This also ends an unfinished replacement, whose manifest the new one extends.

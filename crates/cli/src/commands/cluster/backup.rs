@@ -22,6 +22,8 @@ use crate::values::{parse_duration, parse_node_id};
 
 const LOSS_WARNING: &str = "A restore loses later writes. Before you admit users, repeat every narrowing since then: revocations of access and of \
     credentials, lower roles, earlier expiries, blocks, trash, suspensions, deletions, moves and restrictions.";
+pub(super) const CONFIRMATION_ADVICE: &str = "Repeat the lost moves, and then run `cluster recover --confirm`. Until then, a document in a deleted folder \
+    is denied, and its status is unavailable.";
 const BACKFILL_ADVICE: &str = "A restore leaves the indexes incomplete. Run `cluster upgrade` once the nodes are up; \
     until then, listings are refused, and a denial beside a group with many subgroups is slow or fails.";
 const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are from different instants. Until those narrowings are \
@@ -195,7 +197,9 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
             print_diagnostic(&format!("warning: the cluster's heads are not saved: {error}"));
         }
     }
-    backup.add_rolled_back_shards(observed.get_fenced_shards());
+    backup.add_rolled_back_shards(
+        observed.get_fenced_shards() | cluster.load_restored_fences(&backup)?,
+    );
     let (mut lines, mut json) = describe_backup(&backup);
     json["is_older_than_last_backup"] = json!(warn_of_newer_backup(&cluster, &store));
     json["restored"] = json!(arguments.yes);
@@ -230,7 +234,9 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     let summary = cluster.restore_backup(&backup, &arguments.destroyed)?;
     json["nodes"] = json!(Vec::from_iter(summary.manifest.members().map(|member| member.id)));
     json["newer_head_files"] = json!(summary.newer_head_files);
+    json["needs_confirmation"] = json!(summary.manifest.has_unconfirmed_recovery);
     lines.extend(list_next_steps(&cluster, &summary)?);
+    lines.extend(summary.manifest.has_unconfirmed_recovery.then(|| CONFIRMATION_ADVICE.to_owned()));
     Ok(Report::new(lines.join("\n"), json))
 }
 

@@ -13,7 +13,7 @@ use freshledger_protocol::NodeId;
 use serde_json::{Value, json};
 
 use super::add_cell::join_values;
-use super::backup::format_time;
+use super::backup::{CONFIRMATION_ADVICE, format_time};
 use super::upgrade::backfill_indexes;
 use crate::cluster_arguments::{DirectoryArgument, build_launcher};
 use crate::exit::ExitStatus;
@@ -24,8 +24,6 @@ const LOSS_WARNING: &str = "A recovery loses every write that only the other dis
     and move of these shards since their last write; see docs/guide/runbook.md.";
 const OLD_FORMAT_WARNING: &str = "Stop any job that purges deleted documents until then. Before `cluster upgrade`, a lost move can make a \
     document count as deleted.";
-const CONFIRMATION_ADVICE: &str = "Repeat the lost moves, and then run `cluster recover --confirm`. Until then, a document in a deleted folder \
-    is denied, and its status is unavailable.";
 const CONFIRMATION_REQUEST: &str = "Nothing was changed. Destroy every copy of the old members' signing.key, tls.pem and identities/ outside \
     this directory. Then confirm that and the loss with --yes.";
 
