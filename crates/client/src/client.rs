@@ -113,12 +113,16 @@ impl Client {
     }
 
     /// Creates the client with which a gateway [relays](Self::relay_request) its rounds. `tls` presents
-    /// the node's certificate.
-    pub fn for_gateway(parts: ClientParts, tls: ClientTls) -> Self {
+    /// the node's certificate, and `executor` runs its connections.
+    pub fn for_gateway(
+        parts: ClientParts,
+        tls: ClientTls,
+        executor: tokio::runtime::Handle,
+    ) -> Self {
         let mut state = ClientState::new(parts, None);
         state.node_tls = Some(tls);
         let state = Arc::new(state);
-        let runtime = Arc::new(TokioRuntime::new(Arc::clone(&state)));
+        let runtime = Arc::new(TokioRuntime::new(Arc::clone(&state), Some(executor)));
         state.routes.update_inputs(|inputs| inputs.route = Route::Direct);
         Self::new(state, ClientOptions::default(), runtime)
     }
@@ -184,7 +188,7 @@ impl Client {
 
     fn on_tokio(parts: ClientParts, options: ClientOptions) -> Self {
         let state = Arc::new(ClientState::new(parts, options.coordinator));
-        Self::new(Arc::clone(&state), options, Arc::new(TokioRuntime::new(state)))
+        Self::new(Arc::clone(&state), options, Arc::new(TokioRuntime::new(state, None)))
     }
 
     fn new(state: Arc<ClientState>, options: ClientOptions, runtime: Arc<dyn Runtime>) -> Self {

@@ -286,6 +286,7 @@ fn open_context(
             &dialer.manifests.get_newest().signed,
             &dialer.tls,
             count_client_threads(config, manifest, host_share) / THREADS_PER_GATEWAY_WORKER,
+            CLIENT_THREAD_NICENESS,
         )?,
         metrics,
     };

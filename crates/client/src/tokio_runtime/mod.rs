@@ -11,6 +11,7 @@ use std::time::{Instant, SystemTime};
 
 use freshledger_transport::ClientTls;
 use futures_util::future::BoxFuture;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,14 +27,16 @@ use crate::state::ClientState;
 /// Dropping it closes the connections.
 pub(crate) struct TokioRuntime {
     state: Arc<ClientState>,
+    /// Runs the tasks, instead of the runtime of the first call.
+    executor: Option<Handle>,
     /// The tasks start with the first call, so a client can be created outside a runtime. The queue
     /// holds at most one step for each waiting call.
     driver: OnceLock<(UnboundedSender<Step>, [AbortOnDropHandle<()>; 3])>,
 }
 
 impl TokioRuntime {
-    pub(crate) fn new(state: Arc<ClientState>) -> Self {
-        Self { state, driver: OnceLock::new() }
+    pub(crate) fn new(state: Arc<ClientState>, executor: Option<Handle>) -> Self {
+        Self { state, executor, driver: OnceLock::new() }
     }
 }
 
@@ -63,6 +66,7 @@ impl Runtime for TokioRuntime {
 
     fn submit_step(&self, step: Step) {
         let (steps, _) = self.driver.get_or_init(|| {
+            let _guard = self.executor.as_ref().map(Handle::enter);
             let (sender, receiver) = unbounded_channel();
             let engine = Engine::new(
                 Arc::clone(&self.state),

@@ -36,7 +36,7 @@ use crate::{NodeConfig, NodeError};
 
 /// File descriptors that clients cannot take: two connections to each cell, and those of the metrics.
 const RESERVED_FILE_COUNT: u64 = 512;
-/// A worker takes about two thirds of the CPU time of a call, and TLS and the encodings the rest.
+/// A worker takes about three quarters of the CPU time of a call, and its client's connection the rest.
 const WORKERS_PER_4_THREADS: usize = 3;
 const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -46,7 +46,7 @@ pub(crate) fn run_gateway(config: NodeConfig, metrics: Metrics) -> Result<(), No
     let thread_count = config.clients.thread_count.map_or_else(available_parallelism, Ok)?.get();
     let manifest = SignedManifest::load(&config.manifest_file)?;
     let worker_count = thread_count * WORKERS_PER_4_THREADS / 4;
-    let gateway = GatewayHandle::new(&config, &manifest, &tls, worker_count)?;
+    let gateway = GatewayHandle::new(&config, &manifest, &tls, worker_count, 0)?;
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
     let required = 2 * RESERVED_FILE_COUNT;
     if limit < required {

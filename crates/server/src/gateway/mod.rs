@@ -25,8 +25,8 @@ use tokio::sync::mpsc::unbounded_channel;
 pub(crate) use self::dedicated::run_gateway;
 pub(crate) use self::metrics::register_statistics;
 use self::worker::{Input, Worker, update_manifests};
-use crate::NodeConfig;
 use crate::events::CompletionSender;
+use crate::{NodeConfig, NodeError};
 
 /// How long a relayed query may take.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,7 +36,7 @@ const LOAD_UNIT_ITEM_COUNT: usize = 128;
 
 /// The way to a node's gateway. It connects to a cell only when a call needs that cell.
 pub(crate) struct GatewayHandle {
-    /// Each merges the calls of its own share of the connections, on one thread at a time.
+    /// Each merges the calls of its own share of the connections.
     workers: Vec<Worker>,
     /// That of the first worker. It holds the newest manifest that any worker has used.
     pub(crate) upstream: Client,
@@ -45,12 +45,14 @@ pub(crate) struct GatewayHandle {
 }
 
 impl GatewayHandle {
+    /// Starts `worker_count` threads, whose niceness exceeds the caller's by `added_niceness`.
     pub(crate) fn new(
         config: &NodeConfig,
         manifest: &SignedManifest,
         tls: &NodeTls,
         worker_count: usize,
-    ) -> Result<Self, FileError> {
+        added_niceness: i32,
+    ) -> Result<Self, NodeError> {
         let manifest = TrustedManifest::open(&config.root_public_key, manifest.clone())
             .map_err(|error| FileError::new(&config.manifest_file, error))?;
         let heads = SavedHeads::new(manifest, []);
@@ -60,8 +62,8 @@ impl GatewayHandle {
             seeds: config.seeds.clone(),
         };
         let build_worker =
-            |_| Worker::new(Client::for_gateway(parts.clone(), tls.build_gateway_connector()));
-        let workers = Vec::from_iter((0..worker_count.max(1)).map(build_worker));
+            |_| Worker::new(parts.clone(), tls.build_gateway_connector(), added_niceness);
+        let workers = (0..worker_count.max(1)).map(build_worker).collect::<Result<Vec<_>, _>>()?;
         Ok(Self { upstream: workers[0].upstream.clone(), workers, endpoints: Mutex::default() })
     }
 
@@ -69,7 +71,7 @@ impl GatewayHandle {
         self.workers.iter().map(|worker| worker.upstream.clone()).collect()
     }
 
-    /// Runs the workers on the current runtime.
+    /// Lets the workers take calls.
     pub(crate) fn spawn_tasks(&self) {
         self.workers.iter().for_each(|worker| worker.spawn_task(self.list_clients()));
     }

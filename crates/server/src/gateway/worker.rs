@@ -1,20 +1,27 @@
-//! The task that runs one [`Gateway`], with its own connections to the cells.
+//! The thread that runs one [`Gateway`], with its own connections to the cells.
+//!
+//! A step of a round can take tens of milliseconds. On a shared runtime it would block the sockets of
+//! clients, and its round's memory would move between the caches of several cores.
 
 use std::collections::HashMap;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use freshledger_client::{Client, RelayEvent, RelayedRequest};
+use freshledger_client::{Client, ClientParts, RelayEvent, RelayedRequest};
 use freshledger_gateway::{
     CallId, ConnectionId, Gateway, IncomingCall, Output, RequestId, Statistics, UpstreamRequest,
 };
 use freshledger_protocol::SignedManifest;
 use freshledger_service::Completion;
+use freshledger_transport::ClientTls;
 use freshledger_verifier::TrustedManifest;
 use freshledger_wire::Request;
 use parking_lot::Mutex;
+use rustix::process::{getpriority_process, setpriority_process};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
 
@@ -40,6 +47,8 @@ impl Input {
 }
 
 pub(super) struct Worker {
+    /// Until the worker is dropped.
+    runtime: Option<Runtime>,
     inputs: UnboundedSender<Input>,
     /// Until [`Self::spawn_task`] takes it.
     receiver: Mutex<Option<UnboundedReceiver<Input>>>,
@@ -52,11 +61,20 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    pub(super) fn new(upstream: Client) -> Self {
+    /// Starts a thread whose niceness exceeds the caller's by `added_niceness`.
+    pub(super) fn new(parts: ClientParts, tls: ClientTls, added_niceness: i32) -> io::Result<Self> {
+        let niceness = getpriority_process(None)? + added_niceness;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("gateway")
+            .on_thread_start(move || _ = setpriority_process(None, niceness))
+            .enable_all()
+            .build()?;
+        let upstream = Client::for_gateway(parts, tls, runtime.handle().clone());
         let (inputs, receiver) = unbounded_channel();
         let (statistics, queued_item_count) = Default::default();
-        let receiver = Mutex::new(Some(receiver));
-        Self { inputs, receiver, upstream, statistics, queued_item_count }
+        let (runtime, receiver) = (Some(runtime), Mutex::new(Some(receiver)));
+        Ok(Self { runtime, inputs, receiver, upstream, statistics, queued_item_count })
     }
 
     /// `clients` get each newer manifest that this worker's finds.
@@ -72,7 +90,8 @@ impl Worker {
             statistics: Arc::clone(&self.statistics),
             queued_item_count: Arc::clone(&self.queued_item_count),
         };
-        tokio::spawn(driver.run(self.receiver.lock().take().expect("a worker runs once")));
+        let receiver = self.receiver.lock().take().expect("a worker runs once");
+        self.runtime.as_ref().expect("the worker is not dropped").spawn(driver.run(receiver));
     }
 
     pub(super) fn send_input(&self, input: Input) {
@@ -87,6 +106,13 @@ impl Worker {
 
     pub(super) fn get_statistics(&self) -> Statistics {
         *self.statistics.lock()
+    }
+}
+
+impl Drop for Worker {
+    /// A task of another runtime may drop it, and must not block.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
