@@ -14,6 +14,7 @@ use super::leaves::read_leaves;
 use super::primitives::Reader;
 use super::reads::ReadReader;
 use super::state_proof::read_state_proof;
+use super::upper_cache::UpperCache;
 use super::{
     ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, DEPENDENT_PROOFS_TAG,
     Dictionary, HeadEncoding, OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG,
@@ -35,6 +36,7 @@ pub struct ResponseDecoder {
     shard_count: u8,
     state: ConnectionState,
     cache: ReceivedCache,
+    upper_cache: UpperCache,
     dictionary: Dictionary,
     /// Each stays until the connection has carried a larger head of its shard.
     declared_frontiers: Vec<(ShardId, Arc<Frontier>)>,
@@ -198,8 +200,13 @@ impl ResponseDecoder {
         let mut proofs = Vec::with_capacity(count.into());
         for _ in 0..count {
             let shard = reader.read_value()?;
-            let state_proof =
-                read_state_proof(reader, &mut self.cache, bytes_max, |id| ids.push(id))?;
+            let state_proof = read_state_proof(
+                reader,
+                (&mut self.cache, &mut self.upper_cache),
+                shard,
+                bytes_max,
+                |id| ids.push(id),
+            )?;
             bytes_max = bytes_max.saturating_sub(state_proof.len());
             let (reads, hints) = Default::default();
             proofs.push(ShardProof { shard, reads, state_proof, hints });
@@ -223,7 +230,13 @@ impl ResponseDecoder {
         let (mut proofs, mut bytes_max) = (Vec::new(), RESPONSE_BYTES_MAX);
         for _ in 0..proof_count {
             let shard = reader.read_value()?;
-            let proof = read_state_proof(reader, &mut self.cache, bytes_max, drop)?;
+            let proof = read_state_proof(
+                reader,
+                (&mut self.cache, &mut self.upper_cache),
+                shard,
+                bytes_max,
+                drop,
+            )?;
             bytes_max = bytes_max.saturating_sub(proof.len());
             proofs.push((shard, proof));
         }
@@ -264,8 +277,13 @@ impl ResponseDecoder {
     ) -> Result<ShardAnswer, DecodeError> {
         let shard = reader.read_value()?;
         let mut answer = self.read_head(reader, shard)?;
-        answer.state_proof =
-            read_state_proof(reader, &mut self.cache, context.proof_bytes_max, drop)?;
+        answer.state_proof = read_state_proof(
+            reader,
+            (&mut self.cache, &mut self.upper_cache),
+            shard,
+            context.proof_bytes_max,
+            drop,
+        )?;
         let request = context.requests.iter().find(|request| request.shard == shard);
         if let Some(request) = request.filter(|_| answer.head.state_root == OMITTED_ROOT) {
             let mut queries = Vec::with_capacity(2 * request.reads.len());

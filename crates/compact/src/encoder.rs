@@ -13,6 +13,7 @@ use super::leaves::write_leaves;
 use super::primitives::Writer;
 use super::reads::ReadWriter;
 use super::state_proof::{may_prove_parent, write_state_proof};
+use super::upper_cache::{UpperCache, has_upper_hash};
 use super::{
     ABSENT_SUBTREE_HASHES, CALL_PART_TAG, COMPACT_TAG, ConnectionState, DEPENDENT_PROOFS_TAG,
     HeadEncoding, OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
@@ -36,6 +37,7 @@ const ROOTLESS_PROOF_BYTES_MAX: usize = 3_072;
 pub struct ResponseEncoder {
     state: ConnectionState,
     cache: SentCache,
+    upper_cache: UpperCache,
     /// The checksum of each frontier that the client has declared since the shard's last link.
     declared_frontiers: BTreeMap<ShardId, u64>,
     /// Whether frames omit what follows from their request.
@@ -119,18 +121,20 @@ impl ResponseEncoder {
         for ShardProof { shard, state_proof, hints, .. } in proofs {
             writer.write_value(shard);
             let (parts, cache) = (&hints.state_proof_parts, Some(&mut self.cache));
-            write_state_proof(writer, state_proof, parts, cache, |id| ids.push(id));
+            write_state_proof(writer, state_proof, parts, cache, None, |id| ids.push(id));
         }
         let mut read_writer = ReadWriter::new(checks, &ids);
         proofs.iter().for_each(|proof| read_writer.write_reads(writer, &proof.reads));
     }
 
-    /// Shortens the records of a follow-up that proves a parent. Other follow-ups are too small to gain.
-    fn encode_ancestor_proofs(&self, frame: &ResponseFrame) -> Option<Vec<u8>> {
+    /// Shortens the records of a follow-up that proves a parent or goes to a gateway. Other follow-ups are too small to gain.
+    fn encode_ancestor_proofs(&mut self, frame: &ResponseFrame) -> Option<Vec<u8>> {
         let Response::StateProofs(proofs, ProofParts(parts)) = &frame.response else { return None };
         let pairs = proofs.iter().zip(parts);
         if proofs.len() != parts.len()
-            || !pairs.clone().any(|((_, proof), parts)| may_prove_parent(proof, parts))
+            || !pairs
+                .clone()
+                .any(|((_, proof), parts)| has_upper_hash(parts) || may_prove_parent(proof, parts))
         {
             return None;
         }
@@ -140,7 +144,8 @@ impl ResponseEncoder {
         writer.write_varint(proofs.len() as u64);
         for ((shard, proof), parts) in pairs {
             writer.write_value(shard);
-            write_state_proof(&mut writer, proof, parts, None, drop);
+            let upper_slots = self.upper_cache.begin_proof(*shard, parts);
+            write_state_proof(&mut writer, proof, parts, None, upper_slots, drop);
         }
         Some(writer.0)
     }
@@ -168,7 +173,9 @@ impl ResponseEncoder {
         writer.write_value(&head.shard);
         self.write_head(writer, answer);
         let parts = &answer.hints.state_proof_parts;
-        write_state_proof(writer, &answer.state_proof, parts, Some(&mut self.cache), drop);
+        let (cache, upper_slots) =
+            (Some(&mut self.cache), self.upper_cache.begin_proof(head.shard, parts));
+        write_state_proof(writer, &answer.state_proof, parts, cache, upper_slots, drop);
         let has_leaves =
             !(write_leaf_indexes.is_empty() && leaves.is_empty() && leaves_proof.is_empty());
         writer.write_value(&has_leaves);

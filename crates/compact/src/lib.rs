@@ -11,7 +11,10 @@
 //!   a fork still arrives whole. The declared frontier at `linked_size` is the dictionary of a
 //!   `HeadProof`. The head `4 Declared { epoch: Var, linked_size: Var, added_size: Var, state_root: Hash,
 //!   extension: Hash.. }` extends it, and sets the connection's frontier.
-//! - A `StateProofs` that holds a parent is `{ id: u64, tag: u8 = 253, credit: Var, proofs: List<{ shard: u8,
+//! - A segment of kind 7 occurs only on a gateway's connection to a cell. It has a `u16` slot among 8,192
+//!   that each shard has, all zero at first, and the proof continues with that slot's hash. If 8,192 is
+//!   added to the slot, a new hash for it follows.
+//! - A `StateProofs` for a gateway, or one that holds a parent, is `{ id: u64, tag: u8 = 253, credit: Var, proofs: List<{ shard: u8,
 //!   state_proof: Segments }> }`.
 //! - A `CallPart` is `{ id: u64, tag: u8 = 252, credit: Var, round, refused, decided: List<Var>, heads, proofs }`,
 //!   and then each proof's reads. Each of `heads` is a `CompactFrame` from its `nonce_root` on. A read's
@@ -30,6 +33,7 @@ mod primitives;
 mod reads;
 mod record;
 mod state_proof;
+mod upper_cache;
 
 use std::sync::{Arc, LazyLock};
 

@@ -8,7 +8,8 @@ use super::cache::{ReceivedCache, SentCache};
 use super::primitives::{Reader, Writer};
 use super::reads::RecordId;
 use super::record::{read_entry, read_header, write_entry, write_header};
-use freshledger_protocol::{DecodeError, Entry, Header, Principal, decode};
+use super::upper_cache::{UpperCache, UpperSlots};
+use freshledger_protocol::{DecodeError, Entry, Header, Principal, ShardId, decode};
 use freshledger_protocol::{EXTENSION_BIT, PARENT_FLAG};
 
 const KIND_BITS: u32 = 3;
@@ -20,6 +21,7 @@ const KIND_HEADER: u64 = 3;
 const KIND_ENTRY: u64 = 4;
 const KIND_NEW: u64 = 5;
 const KIND_NEW_HASH: u64 = 6;
+const KIND_UPPER_HASH: u64 = 7;
 
 /// The length of a header with a version and no parent.
 const HEADER_BYTES: usize = 18;
@@ -54,11 +56,14 @@ pub(super) fn write_state_proof(
     proof: &[u8],
     parts: &[ProofPart],
     mut cache: Option<&mut SentCache>,
+    mut upper_slots: Option<&mut UpperSlots>,
     mut visit_id: impl FnMut(RecordId),
 ) {
     let mut start = 0;
     for part in parts {
-        let (ProofPart::Hash { offset } | ProofPart::Value { offset, .. }) = *part;
+        let (ProofPart::Hash { offset }
+        | ProofPart::UpperHash { offset, .. }
+        | ProofPart::Value { offset, .. }) = *part;
         let Some(literal) = proof.get(start..offset) else { continue };
         let part_bytes = match (part, &mut cache) {
             (&ProofPart::Value { has_literal_key, .. }, cache) => write_value(
@@ -69,6 +74,13 @@ pub(super) fn write_state_proof(
                 cache.as_deref_mut(),
                 &mut visit_id,
             ),
+            (&ProofPart::UpperHash { position, .. }, _) => {
+                proof[offset..].first_chunk().zip(upper_slots.as_mut()).map(|(hash, slots)| {
+                    write_literal(writer, literal, KIND_UPPER_HASH);
+                    slots.write_hash(writer, position, hash);
+                    hash.len()
+                })
+            }
             (_, Some(cache)) => (proof[offset..].first_chunk())
                 .map(|hash| write_cached(writer, literal, hash, hash, cache)),
             (_, None) => None,
@@ -196,10 +208,11 @@ fn write_record(
     Some(())
 }
 
-/// Reads a proof, and fails if it expands to more than `bytes_max`.
+/// Reads a proof of `shard`, and fails if it expands to more than `bytes_max`.
 pub(super) fn read_state_proof(
     reader: &mut Reader,
-    cache: &mut ReceivedCache,
+    (cache, upper_cache): (&mut ReceivedCache, &mut UpperCache),
+    shard: ShardId,
     bytes_max: usize,
     mut visit_id: impl FnMut(RecordId),
 ) -> Result<Vec<u8>, DecodeError> {
@@ -223,6 +236,7 @@ pub(super) fn read_state_proof(
                 proof.extend_from_slice(bytes);
             }
             KIND_CACHED => proof.extend_from_slice(cache.get_bytes(reader.read_varint()?)?),
+            KIND_UPPER_HASH => proof.extend_from_slice(upper_cache.read_hash(reader, shard)?),
             KIND_HEADER => {
                 let header = read_header(reader)?;
                 append_value(&mut proof, &header);

@@ -16,8 +16,8 @@ use freshledger_protocol::call::ShardProof;
 use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest};
 use freshledger_protocol::{LogLink, ObjectKey, ShardId, ShardMask};
 use freshledger_replica::prover::{
-    ProveError, ProvenShard, build_response, prefetch_for_proofs, prove_dependent_reads,
-    prove_shard,
+    HintOptions, ProveError, ProvenShard, build_response, prefetch_for_proofs,
+    prove_dependent_reads, prove_with_hints,
 };
 use freshledger_replica::{CertifiedRound, RequestHandle, ShardVersion};
 use freshledger_wire::{ProofParts, Response};
@@ -55,6 +55,8 @@ pub struct AnswerJob {
     pub linked_size: u64,
     /// The sizes from which a gateway needs further consistency proofs.
     pub link_sizes: Vec<u64>,
+    /// The hints that the connection can use.
+    pub hint_options: HintOptions,
 }
 
 impl AnswerJob {
@@ -65,7 +67,7 @@ impl AnswerJob {
         reader: &(impl LeafReader + ?Sized),
         access: PageAccess,
     ) -> Result<ShardAnswer, ProveError> {
-        let Self { request, version, write_leaf_indexes, linked_size, link_sizes } = self;
+        let Self { request, version, write_leaf_indexes, linked_size, link_sizes, .. } = self;
         let (shard, size, mut links) = (request.shard, version.head.size, Vec::new());
         for &from in link_sizes.iter().filter(|from| (1..size).contains(from)) {
             match prove_prefix(reader, from, size) {
@@ -74,8 +76,15 @@ impl AnswerJob {
                 Err(_) => {}
             }
         }
-        let mut answer =
-            prove_shard(request, version, write_leaf_indexes, *linked_size, reader, access)?;
+        let mut answer = prove_with_hints(
+            request,
+            version,
+            write_leaf_indexes,
+            *linked_size,
+            reader,
+            access,
+            self.hint_options,
+        )?;
         answer.hints.links = links;
         Ok(answer)
     }

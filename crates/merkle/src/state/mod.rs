@@ -39,6 +39,7 @@ pub use page_handle::{
 pub use partial::{PartialTrees, TreeId};
 pub use persistence::PageDiff;
 pub use prefetch::{prefetch_paths, prefetch_records};
+pub use proof_writer::ListedHashes;
 pub use queued_read::QueuedRead;
 pub use reclaim::drop_trees;
 pub use sorted_changes::SortedChanges;

@@ -12,12 +12,26 @@ pub(crate) fn trim_trailing_zeros(bytes: &[u8]) -> &[u8] {
     &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
 }
 
+/// The longest position of a [`ProofPart::UpperHash`]: an object's kind, and 11 bits of its digest.
+const UPPER_BIT_COUNT_MAX: u16 = 8 + 11;
+
+/// The hashes that a proof lists among its parts, so that its connection can omit repeated ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ListedHashes {
+    /// Each [`ProofPart::Hash`]. They change seldom, and so repeat even on a connection with few reads.
+    #[default]
+    OutsideDocuments,
+    /// Each [`ProofPart::UpperHash`]. They repeat if a connection reads about as often as the tree changes.
+    NearRoot,
+}
+
 /// Encodes a proof.
 ///
 /// In each method, `depth` is the length of the node's position, which the verifier knows.
 pub(crate) struct ProofWriter {
     bytes: Vec<u8>,
     parts: Vec<ProofPart>,
+    listed_hashes: ListedHashes,
     flag_byte_index: usize,
     /// The next flag's bit in the current flag byte, or 0 if that byte is full.
     flag_mask: u8,
@@ -25,9 +39,10 @@ pub(crate) struct ProofWriter {
 
 impl ProofWriter {
     /// Creates an empty proof that can hold `capacity` bytes.
-    pub(crate) fn with_capacity(capacity: usize) -> Self {
+    pub(crate) fn with_capacity(capacity: usize, listed_hashes: ListedHashes) -> Self {
         let parts = Vec::with_capacity(capacity / size_of::<Hash>());
-        Self { bytes: Vec::with_capacity(capacity), parts, flag_byte_index: 0, flag_mask: 0 }
+        let bytes = Vec::with_capacity(capacity);
+        Self { bytes, parts, listed_hashes, flag_byte_index: 0, flag_mask: 0 }
     }
 
     #[inline]
@@ -47,8 +62,14 @@ impl ProofWriter {
     /// prefix is the first `bit_count` bits of `key`.
     #[inline]
     pub(crate) fn write_hash(&mut self, hash: &Hash, key: &Key, bit_count: u16, side: usize) {
-        if key[0] & get_mask(bit_count)[0] != 0 || (bit_count < 8 && side == 1) {
-            self.parts.push(ProofPart::Hash { offset: self.bytes.len() });
+        let offset = self.bytes.len();
+        if self.listed_hashes == ListedHashes::OutsideDocuments {
+            if key[0] & get_mask(bit_count)[0] != 0 || (bit_count < 8 && side == 1) {
+                self.parts.push(ProofPart::Hash { offset });
+            }
+        } else if bit_count < UPPER_BIT_COUNT_MAX {
+            let prefix = u32::from_be_bytes([1, key[0], key[1], key[2]]) >> (24 - bit_count);
+            self.parts.push(ProofPart::UpperHash { offset, position: prefix << 1 | side as u32 });
         }
         self.bytes.extend_from_slice(hash);
     }

@@ -7,7 +7,7 @@ use super::node::Node;
 use super::page::{ResidentPage, Subtree};
 use super::pool::{NodeId, Pool, PoolBranch, PoolNode};
 use super::prefix::get_bit;
-use super::proof_writer::ProofWriter;
+use super::proof_writer::{ListedHashes, ProofWriter};
 use super::query::{ActiveSet, QueryTracker};
 use super::root::Root;
 use super::{Key, PageAccess, PageError, Prefix, ProofPart, Query, StateTree};
@@ -32,7 +32,7 @@ impl StateTree {
         queries: &[Query],
         access: PageAccess,
     ) -> Result<(Vec<u8>, Vec<ProofPart>), PageError> {
-        self.prove_and_visit(queries, access, &mut |_, _| {})
+        self.prove_and_visit(queries, access, ListedHashes::default(), &mut |_, _| {})
     }
 
     /// Like [`Self::prove_with_parts`], and passes each record of the result to `visitor`, in key order.
@@ -40,6 +40,7 @@ impl StateTree {
         &self,
         queries: &[Query],
         access: PageAccess,
+        listed_hashes: ListedHashes,
         visitor: &mut RecordVisitor<'_>,
     ) -> Result<(Vec<u8>, Vec<ProofPart>), PageError> {
         let Some(root) = &self.root_node else { return Ok((Vec::new(), Vec::new())) };
@@ -47,10 +48,12 @@ impl StateTree {
             self.read_ahead_pages(queries.iter().map(|query| query.first));
         }
         match root {
-            Root::Packed(node) => prove_from_root(node, &self.root_hash, queries, access, visitor),
+            Root::Packed(node) => {
+                prove_from_root(node, &self.root_hash, queries, access, listed_hashes, visitor)
+            }
             Root::Pool(pool) => {
                 let root = PooledNode { pool, id: pool.root.id };
-                prove_from_root(root, &self.root_hash, queries, access, visitor)
+                prove_from_root(root, &self.root_hash, queries, access, listed_hashes, visitor)
             }
         }
     }
@@ -62,13 +65,15 @@ pub(super) fn prove_from_root(
     root_hash: &Hash,
     queries: &[Query],
     access: PageAccess,
+    listed_hashes: ListedHashes,
     visitor: &mut RecordVisitor<'_>,
 ) -> Result<(Vec<u8>, Vec<ProofPart>), PageError> {
     let (tracker, active) = QueryTracker::new(queries);
     if active.is_empty() {
         return Ok((root_hash.to_vec(), Vec::new()));
     }
-    let writer = ProofWriter::with_capacity(CAPACITY_BYTES_PER_QUERY * queries.len());
+    let writer =
+        ProofWriter::with_capacity(CAPACITY_BYTES_PER_QUERY * queries.len(), listed_hashes);
     let mut prover = Prover { tracker, writer, access, visitor };
     prover.expand_node(root, 0, active)?;
     Ok(prover.writer.finish())

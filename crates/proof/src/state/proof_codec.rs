@@ -41,6 +41,13 @@ pub enum ProofPart {
         /// The offset of the hash.
         offset: usize,
     },
+    /// The hash of a subtree near the root. A proof lists either these or the former kind.
+    UpperHash {
+        /// The offset of the hash.
+        offset: usize,
+        /// A one, and then the bits of the subtree's position.
+        position: u32,
+    },
     /// A record's value.
     Value {
         /// The offset of the value's length.

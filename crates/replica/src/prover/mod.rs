@@ -9,7 +9,7 @@ mod leaves;
 
 use freshledger_compact::locate_writes;
 use freshledger_merkle::log::{self, LeafReader, ReadError};
-use freshledger_merkle::state::{PageAccess, PageError, Query, prefetch_paths};
+use freshledger_merkle::state::{ListedHashes, PageAccess, PageError, Query, prefetch_paths};
 use freshledger_protocol::Read;
 use freshledger_protocol::wire::{CertifiedResponse, EncodingHints, ShardAnswer, ShardRequest};
 
@@ -41,6 +41,15 @@ impl ProveError {
     }
 }
 
+/// Selects the [`EncodingHints`] of an answer, and nothing that is verified.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct HintOptions {
+    /// The hashes that the connection caches.
+    pub listed_hashes: ListedHashes,
+    /// Whether the recipient has no use for the ancestor chains and the linked documents.
+    pub omits_chains: bool,
+}
+
 /// Answers the validated `request` at `version`, whose log `reader` must hold.
 ///
 /// `write_leaf_indexes` has one element for each write. The consistency proof starts at
@@ -53,6 +62,20 @@ pub fn prove_shard(
     reader: &(impl LeafReader + ?Sized),
     access: PageAccess,
 ) -> Result<ShardAnswer, ProveError> {
+    let options = HintOptions::default();
+    prove_with_hints(request, version, write_leaf_indexes, linked_size, reader, access, options)
+}
+
+/// Like [`prove_shard`], with the hints that `options` select.
+pub fn prove_with_hints(
+    request: &ShardRequest,
+    version: &ShardVersion,
+    write_leaf_indexes: &[Option<u64>],
+    linked_size: u64,
+    reader: &(impl LeafReader + ?Sized),
+    access: PageAccess,
+    options: HintOptions,
+) -> Result<ShardAnswer, ProveError> {
     let head = version.head;
     let linked_size = linked_size.min(head.size);
     let consistency_proof = log::prove_prefix(reader, linked_size, head.size)?;
@@ -61,9 +84,11 @@ pub fn prove_shard(
     let (state_proof, state_proof_parts) = if queries.is_empty() {
         (Vec::new(), Vec::new())
     } else {
-        version
-            .state
-            .prove_and_visit(&queries, access, &mut |key, it| linked.add_record(key, it))?
+        version.state.prove_and_visit(&queries, access, options.listed_hashes, &mut |key, it| {
+            if !options.omits_chains {
+                linked.add_record(key, it);
+            }
+        })?
     };
     let ancestor_chains = linked.list_chains(&request.reads, &version.state);
 

@@ -95,7 +95,7 @@ impl<Address: Clone> Session<Address> {
         if !self.authorize_forwarded(now, backend, handle, &versions) {
             return;
         }
-        let is_gateway = self.is_gateway();
+        let (is_gateway, hint_options) = (self.is_gateway(), self.build_hint_options(false));
         let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
         let is_retained = match is_gateway {
             true => request.work.list_writes().next().is_none(),
@@ -120,7 +120,14 @@ impl<Address: Clone> Session<Address> {
                 certified_size.fetch_max(version.head.size, Ordering::Relaxed);
             }
             let UncertifiedShard { request, write_leaf_indexes, link_sizes, .. } = shard;
-            jobs.push(AnswerJob { request, version, write_leaf_indexes, linked_size, link_sizes });
+            jobs.push(AnswerJob {
+                request,
+                version,
+                write_leaf_indexes,
+                linked_size,
+                link_sizes,
+                hint_options,
+            });
         }
         if is_retained {
             // Without a lease, no later follow-up would be answered.

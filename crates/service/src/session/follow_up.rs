@@ -157,12 +157,14 @@ impl<Address: Clone> Session<Address> {
             .filter_map(|shard| self.find_version(now, backend, nonce, shard))
             .collect();
         let certified: ShardMask = versions.iter().map(|version| version.head.shard).collect();
+        let mut is_first = true;
         for retained in &mut self.retained_versions {
             if retained.nonce == nonce && !certified.is_empty() {
-                retained.has_answered_follow_up = true;
+                is_first &= !std::mem::replace(&mut retained.has_answered_follow_up, true);
                 retained.expires_at = now + RETENTION_DURATION;
             }
         }
+        let hint_options = self.build_hint_options(is_first);
         let refused = unanswered - certified - self.list_shards_in_rounds(nonce);
         let is_authorized = self.authorize_forwarded(now, backend, handle, &versions);
         let Some(Work::FollowUp { shards, .. }) =
@@ -178,6 +180,7 @@ impl<Address: Clone> Session<Address> {
             write_leaf_indexes: Vec::new(),
             linked_size: version.head.size,
             link_sizes: shard.link_sizes,
+            hint_options,
             version,
         });
         self.answers.push_batch(now, handle, None, jobs.collect(), 0);

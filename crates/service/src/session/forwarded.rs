@@ -6,9 +6,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use freshledger_merkle::state::ListedHashes;
 use freshledger_protocol::limits::SHARD_READS_MAX;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{CredentialRole, ShardId, SignedCredential};
+use freshledger_replica::prover::HintOptions;
 use freshledger_replica::{RequestHandle, ShardVersion, VerifiedCredential};
 use freshledger_wire::{Forwarded, ForwardedRequest, RequiredRole, Response, ResponseFrame};
 
@@ -76,6 +78,17 @@ fn assign_links(shards: &mut [UncertifiedShard], links: &[(ShardId, u64)]) -> Re
 impl<Address: Clone> Session<Address> {
     pub(super) fn is_gateway(&self) -> bool {
         self.credential.is_none()
+    }
+
+    /// The chains of a round's first follow-up would repeat those of its first step, unless they are stale.
+    pub(super) fn build_hint_options(&self, is_first_follow_up: bool) -> HintOptions {
+        match self.is_gateway() {
+            true => HintOptions {
+                listed_hashes: ListedHashes::NearRoot,
+                omits_chains: is_first_follow_up,
+            },
+            false => HintOptions::default(),
+        }
     }
 
     /// Validates and authorizes the request with `id`, and reports the credentials that it refuses.

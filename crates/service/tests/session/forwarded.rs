@@ -3,7 +3,7 @@
 use freshledger_protocol::wire::{Refusal, ShardRequest};
 use freshledger_protocol::{
     Command, Credential, CredentialId, CredentialRole, DocumentChange, LeafRead, LogLink, Nonce,
-    ShardId, ShardMask, Signed, SignedCredential, SigningKey, decode,
+    ObjectKey, ShardId, ShardMask, Signed, SignedCredential, SigningKey, decode,
 };
 use freshledger_service::Action;
 use freshledger_wire::schedule::Class;
@@ -169,4 +169,21 @@ fn follow_up_of_an_admitted_round_passes_a_full_window() {
     assert_eq!(harness.service.get_load().waiting_count, 1);
     send_forwarded(&mut harness, build_follow_up(credentials));
     assert!(matches!(take_responses(&mut harness)[..], [Response::StateProofs(..)]));
+}
+
+#[test]
+fn round_gets_ancestor_hints_with_every_response_but_that_to_its_first_follow_up() {
+    let (mut harness, chains) = (start_harness(), vec![vec![ObjectKey::for_membership(); 2]]);
+    harness.connections[GATEWAY].backend.hints.ancestor_chains.clone_from(&chains);
+    let credentials = vec![sign_credential(2, CredentialRole::Checker)];
+    send_forwarded(&mut harness, build_forwarded(build_reads(0, 1), credentials.clone()));
+    harness.complete_action(GATEWAY, 0, Some(5));
+    let hints = Response::AncestorHints(chains);
+    assert_eq!(take_responses(&mut harness)[0], hints);
+    for is_hinted in [false, true] {
+        send_forwarded(&mut harness, build_follow_up(credentials.clone()));
+        let mut responses = take_responses(&mut harness);
+        assert!(matches!(responses.pop(), Some(Response::StateProofs(..))));
+        assert_eq!(responses, is_hinted.then(|| hints.clone()).as_slice());
+    }
 }

@@ -82,6 +82,8 @@ impl FakeBackend {
     fn build_answer(&self, job: &AnswerJob) -> ShardAnswer {
         let shard = job.request.shard;
         let links = job.link_sizes.iter().map(|&from| LogLink { shard, from, proof: Vec::new() });
+        let mut hints = EncodingHints { links: links.collect(), ..self.hints.clone() };
+        hints.ancestor_chains.retain(|_| !job.hint_options.omits_chains);
         ShardAnswer {
             head: job.version.head,
             linked_size: job.linked_size,
@@ -90,7 +92,7 @@ impl FakeBackend {
             write_leaf_indexes: job.write_leaf_indexes.clone(),
             leaves: Vec::new(),
             leaves_proof: Vec::new(),
-            hints: EncodingHints { links: links.collect(), ..self.hints.clone() },
+            hints,
         }
     }
 }

@@ -1,10 +1,11 @@
 //! The compact encoding delivers exactly what the prover built, and omits what the client has.
 
 use freshledger_compact::{ResponseDecoder, ResponseEncoder};
+use freshledger_merkle::state::{ListedHashes, PageAccess, Query, StateTree};
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{EntryPosition, Header, ObjectKey, ObjectStatus, Read, encode};
+use freshledger_protocol::{EntryPosition, Header, ObjectKey, ObjectStatus, Read, ShardId, encode};
 use freshledger_verifier::ForkKind;
 use freshledger_wire::{ProofParts, Response, ResponseFrame};
 
@@ -213,4 +214,69 @@ fn follow_up_is_shortened_only_with_a_parent() {
         assert!(decode_frame(&payload[..payload.len() - 1]).is_err());
         assert!(decode_frame(&[&payload[..], &[0]].concat()).is_err());
     }
+}
+
+/// Returns a tree with the headers of 4,096 documents, and their keys.
+fn build_document_tree() -> (StateTree, Vec<Query>) {
+    let build_key = |index| ObjectKey::for_document(&build_id(&format!("d{index}")));
+    let keys = Vec::from_iter((0..4_096).map(|index| build_key(index).to_header_key()));
+    let tree = StateTree::new();
+    let mut editor = tree.edit();
+    keys.iter().for_each(|key| editor.insert(*key, &encode(&Header::default())).unwrap());
+    (editor.finish(), keys.into_iter().map(Query::for_key).collect())
+}
+
+fn build_gateway_frame(tree: &StateTree, shard: ShardId, query: Query) -> ResponseFrame {
+    let (proof, parts) = tree
+        .prove_and_visit(&[query], PageAccess::Load, ListedHashes::NearRoot, &mut |_, _| {})
+        .unwrap();
+    let response = Response::StateProofs(vec![(shard, proof)], ProofParts(vec![parts]));
+    ResponseFrame { id: 1, response, credit: Some(1) }
+}
+
+#[test]
+fn gateway_gets_each_unchanged_hash_near_the_root_once_and_every_proof_whole() {
+    let (mut tree, queries) = build_document_tree();
+    let (mut encoder, mut decoder) = (ResponseEncoder::for_prover(), ResponseDecoder::default());
+    let mut count_bytes = |tree: &StateTree, shard, query| {
+        let frame = build_gateway_frame(tree, ShardId(shard), query);
+        let payload = encoder.encode_frame(&frame);
+        assert_eq!(decoder.decode_frame(&payload, |_| None), Ok(frame));
+        payload.len()
+    };
+    let first_bytes = count_bytes(&tree, 3, queries[0]);
+    // A rare reader has no cache.
+    assert_eq!(count_bytes(&tree, 3, queries[0]), first_bytes);
+    queries.iter().for_each(|query| _ = count_bytes(&tree, 3, *query));
+    let cached_bytes = count_bytes(&tree, 3, queries[0]);
+    assert!(first_bytes - cached_bytes >= 10 * 29, "{first_bytes} and {cached_bytes} bytes");
+    assert_eq!(count_bytes(&tree, 4, queries[0]), first_bytes);
+
+    // Each write changes one hash beside the path.
+    for query in &queries[1..200] {
+        let mut editor = tree.edit();
+        editor.insert(query.first, b"changed").unwrap();
+        tree = editor.finish();
+        assert!(count_bytes(&tree, 3, queries[0]) <= cached_bytes + 32);
+    }
+}
+
+#[test]
+fn altered_frame_for_a_gateway_causes_no_panic_and_a_truncated_one_is_an_error() {
+    let (tree, queries) = build_document_tree();
+    let (mut encoder, mut decoder) = (ResponseEncoder::for_prover(), ResponseDecoder::default());
+    for query in &queries[..100] {
+        let payload = encoder.encode_frame(&build_gateway_frame(&tree, SHARD, *query));
+        decoder.decode_frame(&payload, |_| None).unwrap();
+    }
+    let frame = build_gateway_frame(&tree, SHARD, queries[100]);
+    let payload = encoder.encode_frame(&frame);
+    for index in 0..payload.len() {
+        assert!(decoder.clone().decode_frame(&payload[..index], |_| None).is_err(), "{index}");
+        let mut altered = payload.clone();
+        altered[index] ^= 0xff;
+        // The slot of a new hash does not affect its own frame, so the result may be the original.
+        drop(decoder.clone().decode_frame(&altered, |_| None));
+    }
+    assert_eq!(decoder.decode_frame(&payload, |_| None), Ok(frame));
 }

@@ -86,7 +86,8 @@ impl PartialTrees {
         if *root_hash == EMPTY_ROOT {
             return Some(Default::default());
         }
-        prove_from_root(root, root_hash, queries, PageAccess::CachedOnly, &mut |_, _| {}).ok()
+        let (access, listed_hashes) = (PageAccess::CachedOnly, Default::default());
+        prove_from_root(root, root_hash, queries, access, listed_hashes, &mut |_, _| {}).ok()
     }
 
     /// Returns the bytes of the nodes.
