@@ -30,6 +30,8 @@ pub(crate) const REQUEST_DELAY_MAX: Duration = Duration::from_millis(40);
 pub(crate) const SPACED_CALL_COUNT_MIN: usize = 4;
 /// With this many checks for each cell, the requests are a small part of a round's cost, and it does not wait.
 pub(crate) const UNSPACED_ITEM_COUNT_PER_CELL: usize = 96;
+/// The steps of restores precede those of other checks for at most this long.
+pub(crate) const DEFERRAL_MAX: Duration = Duration::from_millis(40);
 /// The requests of a lane to one cell that may await their first response, unless they are late.
 pub(crate) const CELL_REQUEST_COUNT_MAX: usize = 2;
 /// Rounds skip a shard that this many late requests of their lane wait for.

@@ -30,9 +30,9 @@ use self::results::RoundBuffers;
 use self::round::CheckRound;
 use crate::context::{Context, is_transient};
 use crate::tuning::{
-    ACTIVE_ROUND_COUNT_MAX, ATTEMPT_COUNT_MAX, IMMEDIATE_ATTEMPT_COUNT, LATE_REQUEST_COUNT_MAX,
-    REQUEST_DELAY_MAX, REQUEST_INTERVAL, REUSED_ROUND_COUNT_MAX, ROUND_ITEM_COUNT_MAX,
-    SPACED_CALL_COUNT_MIN, UNSPACED_ITEM_COUNT_PER_CELL,
+    ACTIVE_ROUND_COUNT_MAX, ATTEMPT_COUNT_MAX, DEFERRAL_MAX, IMMEDIATE_ATTEMPT_COUNT,
+    LATE_REQUEST_COUNT_MAX, REQUEST_DELAY_MAX, REQUEST_INTERVAL, REUSED_ROUND_COUNT_MAX,
+    ROUND_ITEM_COUNT_MAX, SPACED_CALL_COUNT_MIN, UNSPACED_ITEM_COUNT_PER_CELL,
 };
 use crate::upstream::LatencyEstimate;
 use crate::{CallId, RequestId};
@@ -117,6 +117,8 @@ pub(crate) struct Checks {
     hints: AncestorHints,
     /// Those of ended rounds. A fresh allocation of their size takes a page fault for each 4 KiB.
     free_buffers: Vec<RoundBuffers>,
+    /// Since when every flush has worked only for restores.
+    deferred_since: Option<Instant>,
 }
 
 impl Checks {
@@ -202,9 +204,32 @@ impl Checks {
     }
 
     /// Takes the next step of each round that is ready for it, and starts the rounds that are due.
+    ///
+    /// After any such work for restores, the other classes wait for the next flush, which is due at once.
+    /// The restores' requests then leave first, and the other work overlaps their round trip.
     pub(crate) fn advance_rounds(&mut self, context: &mut Context) {
-        let ready = self.rounds.iter().filter(|(_, round)| round.is_ready(context));
-        for id in Vec::from_iter(ready.map(|(id, _)| *id)) {
+        let round_count = context.statistics.round_count;
+        let step_count = self.take_steps(context, |class| class == Class::Restore);
+        self.start_rounds(context, Class::Restore);
+        let has_restore_work = step_count > 0 || context.statistics.round_count > round_count;
+        if has_restore_work
+            && context.now < *self.deferred_since.get_or_insert(context.now) + DEFERRAL_MAX
+        {
+            context.wake_at = Some(context.now);
+            return;
+        }
+        self.deferred_since = None;
+        self.take_steps(context, |class| class != Class::Restore);
+        let classes = Class::ALL.into_iter().filter(|class| *class != Class::Restore);
+        classes.for_each(|class| self.start_rounds(context, class));
+    }
+
+    /// Takes a step of each ready round whose class `is_selected`, and returns their number.
+    fn take_steps(&mut self, context: &mut Context, is_selected: fn(Class) -> bool) -> usize {
+        let ready =
+            self.rounds.iter().filter(|(_, it)| is_selected(it.class) && it.is_ready(context));
+        let ids = Vec::from_iter(ready.map(|(id, _)| *id));
+        for &id in &ids {
             let mut round = self.rounds.remove(&id).expect("it was just listed");
             let lane = &mut self.lanes[round.class];
             round.take_step(context, lane, &self.hints);
@@ -215,7 +240,7 @@ impl Checks {
                 self.free_buffers.extend(round.results.into_buffers());
             }
         }
-        Class::ALL.into_iter().for_each(|class| self.start_rounds(context, class));
+        ids.len()
     }
 
     fn start_rounds(&mut self, context: &mut Context, class: Class) {

@@ -3,10 +3,14 @@
 use std::time::Duration;
 
 use freshledger_gateway::{CallId, ConnectionId};
+use freshledger_protocol::call::CallKind;
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, NewParent, ObjectKey, Principal, Role, WriteBody,
+    DocumentChange, GroupChange, Identifier, NewParent, NodeId, ObjectKey, Principal, Role,
+    ShardMask, WriteBody,
 };
+use freshledger_verifier::{Goals, Query};
 use freshledger_wire::ForwardedRequest;
+use freshledger_wire::schedule::Class;
 
 use crate::harness::*;
 
@@ -267,4 +271,26 @@ fn large_call_gets_its_decided_checks_while_others_need_further_steps() {
     let call = harness.start_checks(1, &checks);
     harness.gateway.handle_disconnect(ConnectionId(1), &[CallId(call as u64)]);
     assert_eq!(harness.gateway.get_statistics().open_item_count, 0);
+}
+
+#[test]
+fn restores_precede_other_checks_for_a_bounded_time() {
+    let (mut harness, document, user) = (Harness::new(), find_document(0, 0), find_user(0, 0));
+    let query = Query::for_document(ObjectKey::for_document(&document), user.clone(), Goals::ALL);
+    let other = harness.start_checks(0, &[(&document, &user)]);
+    // Each flush starts a round of restores, or takes its step.
+    let has_read_request = [1, 2, 3, 4, 5].map(|client| {
+        let kind = CallKind::Checks(vec![query.to_item()], ShardMask::EMPTY);
+        harness.start_call(client, Class::Restore, kind, vec![query.clone()]);
+        for request in std::mem::take(&mut harness.requests) {
+            for response in harness.cells.answer_request(&request.forwarded) {
+                harness.gateway.handle_response(request.id, NodeId(1), response);
+            }
+        }
+        harness.flush_after(Duration::from_millis(10));
+        assert!(harness.requests.iter().any(|request| request.class == Class::Restore));
+        harness.requests.iter().any(|request| request.class == Class::Read)
+    });
+    assert_eq!(has_read_request, [false, false, false, false, true]);
+    assert_eq!(harness.finish_call(other), [DENIED]);
 }

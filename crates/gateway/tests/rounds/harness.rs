@@ -177,7 +177,22 @@ impl Harness {
         index
     }
 
+    /// Flushes until no further flush is due.
     pub(crate) fn flush(&mut self) {
+        self.flush_once();
+        while self.gateway.next_deadline() == Some(self.now) {
+            self.flush_once();
+        }
+    }
+
+    /// Advances time by `duration`, and flushes once.
+    pub(crate) fn flush_after(&mut self, duration: Duration) {
+        self.now += duration;
+        self.gateway.handle_time(self.now);
+        self.flush_once();
+    }
+
+    fn flush_once(&mut self) {
         self.gateway.flush();
         while let Some(output) = self.gateway.poll_output() {
             match output {

@@ -140,7 +140,10 @@ impl Driver {
     async fn run(mut self, mut receiver: UnboundedReceiver<Input>) {
         let (mut timer, mut inputs) = (pin!(sleep_until(Instant::now().into())), Vec::new());
         loop {
-            let deadline = self.gateway.next_deadline().map(Into::into);
+            let deadline = self.gateway.next_deadline();
+            // A timer would round a flush that is already due up to the next millisecond.
+            let is_due = deadline.is_some_and(|it| it <= Instant::now());
+            let deadline = deadline.filter(|_| !is_due).map(Into::into);
             // A timer that fires early costs less than one that is moved for each input.
             if let Some(deadline) =
                 deadline.filter(|it| timer.is_elapsed() || *it < timer.deadline())
@@ -150,6 +153,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 _ = receiver.recv_many(&mut inputs, INPUT_COUNT_MAX) => {}
+                () = std::future::ready(()), if is_due => {}
                 () = &mut timer, if deadline.is_some() => {}
             }
             self.gateway.handle_time(Instant::now());
