@@ -114,7 +114,7 @@ fn apply_operation(editor: &mut Editor, model: &mut Model, operation: Operation)
 }
 
 /// A repair must rebuild the bytes of each page from its records alone.
-fn assert_pages_are_canonical(tree: &StateTree) {
+pub(crate) fn assert_pages_are_canonical(tree: &StateTree) {
     for page in tree.list_pages(&KEY_MIN, usize::MAX) {
         let (prefix, mut actual, mut expected) = (page.summary().prefix, Vec::new(), Vec::new());
         let records = tree.scan(prefix.first_key(), &prefix.last_key(), usize::MAX).unwrap();
