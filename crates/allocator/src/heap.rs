@@ -30,6 +30,8 @@ static ARENAS: [Mutex<Arena>; ARENA_COUNT] = [const { Mutex::new(Arena::new()) }
 const COUNT_LAYOUT: Layout = Layout::new::<AtomicU32>();
 
 /// Immutable bytes in the heap, which clones share.
+// Without padding at its end, a page's handle fits in a smaller size class.
+#[repr(Rust, packed(4))]
 pub struct HeapBytes {
     block: NonNull<AtomicU32>,
     length: u16,
@@ -74,7 +76,7 @@ impl HeapBytes {
 
     fn get_reference_count(&self) -> &AtomicU32 {
         // SAFETY: `new` initialized the count, and the block stays allocated while it has an owner.
-        unsafe { self.block.as_ref() }
+        unsafe { { self.block }.as_ref() }
     }
 }
 

@@ -412,7 +412,7 @@ fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
                 "1 while disk space is short",
                 context.shards.check_growth().is_err().into(),
             ),
-            ("cache_budget_bytes", "Configured size of the page cache", cache.budget_bytes),
+            ("cache_budget_bytes", "Size limit of the page cache", cache.budget_bytes),
             ("cache_resident_bytes", "Stored pages in memory", cache.resident_bytes),
             ("cache_dirty_bytes", "Changed pages not yet written", cache.dirty_bytes),
         ],

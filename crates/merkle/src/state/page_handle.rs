@@ -135,6 +135,9 @@ pub struct PageHandle {
     summary: PageSummary,
 }
 
+// With its reference counts, a handle fills a size class of the allocator. The next one has 256 bytes.
+const _: () = assert!(size_of::<PageHandle>() + 2 * size_of::<usize>() <= 224);
+
 impl PageHandle {
     pub(super) fn new_dirty(
         page: ResidentPage,

@@ -297,6 +297,11 @@ impl Shards {
             })?;
         }
         shards.spawn_background_threads(thread_count)?;
+        if shards.context.settings.cache_mib.is_none() {
+            shards.spawn_thread("memory-check", move |context| {
+                cache_size::run_memory_check(context, host_share)
+            })?;
+        }
         shards.spawn_thread("shard-deletion", move |context| {
             deletion::run_deletions(context, &data_directory, released_shards)
         })?;

@@ -62,7 +62,7 @@ struct Clock {
 
 /// Bounds the memory of the state pages of all shards on a node.
 pub struct PageCache {
-    budget_bytes: u64,
+    budget_bytes: AtomicU64,
     clock: Mutex<Clock>,
     dirty_gauges: Mutex<Vec<Weak<DirtyBytes>>>,
     resident_bytes: AtomicU64,
@@ -79,7 +79,7 @@ impl PageCache {
     /// checkpoint before `dirty_bytes` reaches the other three quarters.
     pub fn new(budget_bytes: u64) -> Arc<Self> {
         Arc::new(Self {
-            budget_bytes,
+            budget_bytes: budget_bytes.into(),
             clock: Mutex::default(),
             dirty_gauges: Mutex::default(),
             resident_bytes: AtomicU64::new(0),
@@ -92,13 +92,18 @@ impl PageCache {
 
     /// The limit for all pages together.
     pub fn budget_bytes(&self) -> u64 {
-        self.budget_bytes
+        self.budget_bytes.load(Relaxed)
+    }
+
+    /// Lowers the limit to at most `budget_bytes`. Later admissions evict any excess.
+    pub fn lower_budget(&self, budget_bytes: u64) {
+        self.budget_bytes.fetch_min(budget_bytes, Relaxed);
     }
 
     /// Samples the gauges and counters.
     pub fn get_statistics(&self) -> CacheStatistics {
         CacheStatistics {
-            budget_bytes: self.budget_bytes,
+            budget_bytes: self.budget_bytes(),
             resident_bytes: self.resident_bytes.load(Relaxed),
             dirty_bytes: self.sum_dirty_bytes(),
             hit_count: self.hit_counters.iter().map(|counter| counter.0.load(Relaxed)).sum(),
@@ -132,8 +137,9 @@ impl PageCache {
     }
 
     fn sweep_queue(&self, clock: &mut Clock) {
+        let budget_bytes = self.budget_bytes();
         let resident_bytes_max =
-            self.budget_bytes.saturating_sub(clock.sampled_dirty_bytes).max(self.budget_bytes / 4);
+            budget_bytes.saturating_sub(clock.sampled_dirty_bytes).max(budget_bytes / 4);
         for step in 0..SWEEP_STEPS_MAX {
             let is_over_budget = self.resident_bytes.load(Relaxed) > resident_bytes_max;
             // A cache that never fills must still remove the entries of dropped pages.

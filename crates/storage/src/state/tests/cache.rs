@@ -22,6 +22,20 @@ fn hot_page_survives_a_scan_within_the_budget() {
 }
 
 #[test]
+fn lowered_budget_evicts_the_excess_and_cannot_be_raised() {
+    let (directory, _cache, mut store, tree) = create_store(0);
+    store.save_checkpoint(&write_records(&tree, 0..20_000, 1), b"").unwrap();
+    drop(store);
+    let cache = PageCache::new(u64::MAX);
+    let (_store, tree, _) = StateStore::open(directory.path(), &cache).unwrap();
+    (0..100).for_each(|index| _ = tree.get(&make_key(index)).unwrap());
+    let budget_bytes = cache.get_statistics().resident_bytes / 2;
+    [budget_bytes, u64::MAX].into_iter().for_each(|it| cache.lower_budget(it));
+    (100..2_000).for_each(|index| _ = tree.get(&make_key(index)).unwrap());
+    assert!((budget_bytes / 2..=budget_bytes).contains(&cache.get_statistics().resident_bytes));
+}
+
+#[test]
 fn cached_only_access_does_not_try_the_file_while_a_read_is_queued() {
     let (_directory, _cache, mut store, tree) = create_store(u64::MAX);
     let tree = write_records(&tree, 0..10, 1);
