@@ -17,6 +17,7 @@ use freshledger_storage::wal::{self, Wal};
 use freshledger_transport::FileError;
 
 use crate::context::NodeContext;
+use crate::copied_files::{has_changed_since_boot, sync_trees};
 use crate::marker_file::{MarkerFile, list_copies};
 use crate::{NodeConfig, NodeError};
 
@@ -81,6 +82,7 @@ pub(crate) fn recover_wal(
     start_file: Option<&MarkerFile>,
     fence_file: Option<&MarkerFile>,
 ) -> Result<RecoveredWal, NodeError> {
+    let may_be_unsynced = has_changed_since_boot(&get_wal_directory(config));
     let (wal, contents, mut replay) = replay_wal(config)?;
     let cluster_id = config.root_public_key.to_cluster_id();
     // A host uses a later identity only after it has deleted the earlier one's key.
@@ -128,6 +130,10 @@ pub(crate) fn recover_wal(
             None
         }
     };
+    // The process that wrote a current mark has synced the directory. A first start relies on no clock.
+    if mark.is_none() && (may_be_unsynced || wal.position().sequence <= FORMAT_RECORD_SEQUENCE) {
+        sync_trees([&config.data_directory])?;
+    }
     Ok(RecoveredWal { wal, replay, mark_file, mark })
 }
 

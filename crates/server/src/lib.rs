@@ -7,6 +7,7 @@
 mod clients;
 mod config;
 mod context;
+mod copied_files;
 mod core_loop;
 mod core_requests;
 mod data_directory;

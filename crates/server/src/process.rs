@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::clients::{BulkProvers, CLIENT_EVENT_INTERVAL, DiskReaders, accept_clients};
 use crate::context::NodeContext;
+use crate::copied_files::sync_configuration;
 use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{
     RecoveredWal, lock_data_directory, recover_wal, require_no_old_fence_record, watch_disk_space,
@@ -80,7 +81,7 @@ pub fn run_node(config: NodeConfig, is_vouched: bool) -> Result<NodeExit, NodeEr
     if let Err(error) = freshledger_transport::raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let result = match load_enrollment(&config) {
+    let result = match sync_configuration(&config).and_then(|()| load_enrollment(&config)) {
         Ok(Some(enrollment)) if enrollment.role == HostRole::Gateway => {
             run_gateway(config, metrics).map(|()| NodeExit::Stopped)
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use freshledger_transport::{FileError, NodeTls, TlsIdentity};
 
 use crate::NodeConfig;
+use crate::copied_files::sync_trees;
 use crate::metrics::Metrics;
 
 const TLS_IDENTITY_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,6 +42,7 @@ pub(crate) fn watch_tls_identity(
         if is_new || !is_loaded {
             attempted_contents = contents;
             let result = load_tls_identity(config).and_then(|identity| {
+                sync_trees([path])?;
                 tls.replace_identity(&identity).map_err(|error| FileError::new(path, error))
             });
             is_loaded = result.is_ok();

@@ -1,12 +1,13 @@
 //! A change of members, cells or learners survives a crash of the nodes or of the operator's host.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use freshledger_protocol::{Manifest, NodeId, ShardId, SignedManifest};
 use freshledger_transport::{PrivateKey, TextFile};
 use freshledger_wire::MovePlan;
+use walkdir::WalkDir;
 
 use crate::raw_connection::find_document;
 use crate::support::{
@@ -142,6 +143,41 @@ fn commands_sync_each_rename_and_removal_in_the_directory() {
         assert!(expected_paths.iter().all(|path| trace.contains(&format!("/{path}\n"))), "{trace}");
         fs::remove_file(&trace_path).unwrap();
     }
+}
+
+#[test]
+fn node_syncs_its_copied_files_before_it_starts_and_skips_its_data_after_a_restart() {
+    let (cluster, node) = (TestCluster::start_one_shard(), NodeId(1));
+    cluster.run_successfully("grant plan user:ann editor");
+    let (library, trace_path) =
+        (compile_library(&cluster, "traced_files"), cluster.path().join("trace"));
+    let directory = cluster.node_directory(node).canonicalize().unwrap();
+    let trace_start = || {
+        let preload_library = |command: &mut Command| {
+            command.env("LD_PRELOAD", &library).env("TRACE_FILE", &trace_path);
+        };
+        cluster.start_nodes(&[node], cluster.launcher(), preload_library).unwrap();
+        cluster.wait_until_active(TIMEOUT).unwrap();
+        cluster.kill_node(node).unwrap();
+        let trace = cluster.read_file("trace");
+        fs::remove_file(&trace_path).unwrap();
+        move |path: &Path| trace.contains(&format!("fsync {}\n", path.display()))
+    };
+    cluster.kill_node(node).unwrap();
+    // A new host has no runtime mark.
+    fs::remove_dir_all(cluster.load_node_config(node).unwrap().runtime_directory).unwrap();
+    let state_files = WalkDir::new(directory.join("data/shards")).into_iter();
+    let mut paths = Vec::from_iter(state_files.map(|entry| entry.unwrap().into_path()));
+    let names = ["node.toml", "manifest", "signing.key", "tls.pem", "data", "data/wal"];
+    paths.extend(names.map(|name| directory.join(name)));
+    paths.extend(directory.ancestors().take(3).map(PathBuf::from));
+    let is_synced = trace_start();
+    paths.retain(|path| !is_synced(path));
+    assert_eq!(paths, [] as [PathBuf; 0]);
+
+    let is_synced = trace_start();
+    assert!(is_synced(&directory.join("node.toml")));
+    assert!(!is_synced(&directory.join("data/shards/00/state/checkpoint")));
 }
 
 /// Returns a stopped cluster with learner 6, whose restore has saved only the directory's manifest.
