@@ -248,3 +248,20 @@ D1 was shown on real processes. The rest comes from reading, which missed the [d
 | The moves out of the trusted crates | `verifier` depends only on `protocol` and `proof`, and `planner`'s sequencer cannot accept a head. The order of a role's check, the barrier and the check of each listed item are new duties of `client`. |
 
 Not read: the pool's editing, hashing and packing, and the SIMD rounds, which have tests against models; the compact encoding of references; the healing policy; the agent's endpoints; the audit of the indexes; the benchmark's workloads.
+
+## Review of the write pool
+
+An independent model read the editor, the pool's expansion, hashing and packing, the page builder, `AppendVec` and the SIMD rounds at `902f1a09`. **It found no wrong root, no unsoundness and no unbounded memory.**
+
+| Suspicion | Why it holds |
+| --- | --- |
+| A removed subtree's new branches are still hashed | Their hashes go to an unused edge of the first branch, and a removed unary branch drops its children, so no node has two parents. |
+| A descent resumes on the last key's path and compares no prefix | Each slot records the bits that chose it. An insertion truncates the path at the first bit that differs from the key that the descent reached. |
+| An opened page keeps the weight of a packed node | That only keeps its parent from being one block. Packing then merges the two pages, with the canonical bytes. |
+| The 16-bit line and the 14-bit page index overflow | Each change first tests the size, and the largest, a range removal at full depth, adds under 512 KiB. An opened page counts as at least 256 bytes. |
+| Two versions append to one buffer | A claim needs the exact frozen length. An abandoned or sibling successor drops only its own tail, or copies. |
+| A CPU lacks AVX-512 | The features are detected at run time, and only transmutes of equal size are unsafe beside that call. |
+| Retained versions pin memory | Each pins one pool, and a pool is replaced after about 900 writes. [Measured](memory-outside-the-cache.md), 64 shards held up to 379 MiB. |
+
+The existing tests never removed a record from a full pool, and never called `unpack_block`. `batches_that_fill_the_pool_match_the_model` now does, with forks, evictions and a concurrent reader, against a naive tree.
+It passed with 400 seeds on a CPU with AVX-512. Its three regular seeds and the test of the lanes passed under Valgrind's memcheck, whose CPU has no AVX-512. Miri was not installed, and no read error was injected.
