@@ -16,6 +16,7 @@ An entry whose decision was replaced says so below its title.
 | [write-expiry](write-expiry.md) | A narrowing rejects older grants to its object, unless they carry a short expiry. | A paused grant cannot undo a revocation. |
 | [recovery](recovery.md) | A node with an old or empty disk recovers from three peers before it votes. | Two of five disks may be bad. |
 | [one-recovery](one-recovery.md) | Every loss starts a new generation with new keys. | Resets and fence records left consensus, but the code did not shrink. |
+| [unconfirmed-recovery](unconfirmed-recovery.md) | After a recovery, an inherited deletion only denies until an operator confirms. | A lost move makes no application purge a live document. |
 | [design-membership](design-membership.md) | Voters sign their successors into a chain, and promote spares. | A cell heals without the root key or an operator. |
 | [state-tree](state-tree.md) | The state is a binary trie whose branches commit to their prefixes. | A proof has 735 bytes against Jellyfish's 1,518, and ranges are provably complete. |
 | [compact-state](compact-state.md) | Pages are packed in blocks with one stored hash each. | A cached grant takes about 50 bytes instead of 251. |
@@ -257,6 +258,7 @@ Bugs:
 - [lost-credential-revocations](lost-credential-revocations.md): a recovered cell lacks a revocation or a notice that another cell holds.
 - [lost-filter-marks](lost-filter-marks.md): a recovered cell allowed a deleted account.
 - [paused-filter-writes](paused-filter-writes.md): a deletion or an activation that was paused across a recovery.
+- [stored-writes](stored-writes.md): a stored write could undo a revocation after a recovery.
 
 ## Backup and restore
 

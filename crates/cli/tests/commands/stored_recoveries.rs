@@ -17,6 +17,8 @@ use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_unti
 const FIXTURES: Fixtures = Fixtures("tests/fixtures/recoveries");
 /// Each cell has one shard, and the second one is rolled back.
 const SHARD_COUNT: u8 = 2;
+/// From format 5 on, this file names a document whose folder was deleted before the recovery.
+const DELETED_CHILD_FILE: &str = "deleted-child";
 const LEAKED_CLIENT: &str = "heads --config clients/leaked/client.toml";
 
 #[test]
@@ -77,6 +79,8 @@ fn write_fixture(path: &Path) {
          grant {recovered} user:eve editor; grant {recovered} {account} editor; \
          credential revoke leaked --dir ."
     ));
+    cluster.run_script("set-parent child bin; delete bin");
+    cluster.write_file(DELETED_CHILD_FILE, "child");
     copy_disks(&cluster, &SECOND_CELL, "data", "old");
     cluster.run_script(&format!("revoke {recovered} user:eve; {BACKUP}"));
     copy_disks(&cluster, &SECOND_CELL, "data", "current");
@@ -121,6 +125,12 @@ fn check_fixture(cluster: TestCluster) {
     check_decisions("commenter");
     cluster.run_script("audit");
     check_decisions("commenter");
+    if let Ok(child) = std::fs::read_to_string(cluster.path().join(DELETED_CHILD_FILE)) {
+        let command = format!("check {child} user:bob");
+        assert_eq!(cluster.run_json(&command).expect_json(1)["reason"], "unconfirmed_deletion");
+        cluster.run_script("cluster recover --dir . --confirm");
+        assert_eq!(cluster.run_json(&command).expect_json(1)["decision"], "deleted");
+    }
 
     // No client with a newer head calls the cell, so only the hosts' files can stop it.
     let members = cluster.load_manifest().unwrap().cells[1].members.clone();
