@@ -442,7 +442,7 @@ Bugs:
 - [exit-before-last-thread](exit-before-last-thread.md): a node counted as stopped while its last thread held its ports.
 - [port-release-timeout](port-release-timeout.md): a restart gave up on a port after one second.
 
-## Tests, simulators and the manual
+## Tests, code structure and the manual
 
 - [promise-tests](promise-tests.md): the tests and broken variants of each promise, and of other systems' reported failures.
 - [independent-check](independent-check.md): the promises on 20 machines, elections that a slow disk prevented, and tests of gateways, spares, hierarchies, listings, required roles and recovery.
@@ -461,6 +461,8 @@ Bugs:
 - [intermittent-failures](intermittent-failures.md): five tests that failed by chance, and which causes were confirmed.
 - [ci](ci.md): the dependency audit, the parallel test runner, and where the time of `.ci/run` goes.
 - [manual-budget](manual-budget.md): how the manual took in new features without growing.
+- [import-cycles](import-cycles.md): how the cycles between modules were found and removed.
+- [simulated-listings](simulated-listings.md): how the simulator checks listings.
 
 Bugs:
 
