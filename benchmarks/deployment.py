@@ -221,21 +221,15 @@ class Daemon:
             os.close(descriptor)
 
 
-def start_archive(
-    daemon: Daemon, node: Node, program: str, listen_ip: str, second_volume: Path | None
-) -> None:
+def start_archive(daemon: Daemon, node: Node, program: str, listen_ip: str) -> None:
     """Starts the SeaweedFS server that holds the old leaves of `node`."""
     daemon.directory.mkdir(parents=True)
     (daemon.directory / "s3.json").write_text(json.dumps({"identities": [S3_IDENTITY]}))
-    directories = [daemon.directory]
-    if second_volume:
-        directories.append(second_volume / daemon.directory.name)
-        directories[1].mkdir(parents=True)
     options = f"""-ip=127.0.0.1 -ip.bind=127.0.0.1 -master.peers=none -master.telemetry=false
         -master.volumeSizeLimitMB=256 -volume.max=0 -volume.minFreeSpace=0 -s3
         -s3.ip.bind={listen_ip} -s3.config=s3.json -s3.port.iceberg=0 -s3.localSocket=s3.sock
         -filer.localSocket=filer.sock""".split()
-    options += [f"-dir={','.join(map(str, directories))}", f"-master.dir={daemon.directory}"]
+    options += [f"-dir={daemon.directory}", f"-master.dir={daemon.directory}"]
     for index, service in enumerate(["s3", "filer", "master", "volume"]):
         port = node.archive_port + index
         options += [f"-{service}.port={port}", f"-{service}.port.grpc={port + 4}"]

@@ -47,18 +47,21 @@ class Scenario:
     share: float = 1.0
 
 
+# It is meant for `init --dataset hierarchy`, which also selects the large restores.
+SECOND_TARGET = Scenario(
+    client_count=30_000,
+    fleet_client_count=30_000,
+    check_rate=1_000_000,
+    has_floor=True,
+    slow_node_ids=(1, 3),
+)
 SCENARIOS = {
     "headline": Scenario(has_floor=True),
     "one-slow": Scenario(slow_node_ids=(1,)),
     "two-slow": Scenario(slow_node_ids=(1, 3)),
-    # It is meant for `init --dataset hierarchy`, which also selects the large restores.
-    "second-target": Scenario(
-        client_count=30_000,
-        fleet_client_count=30_000,
-        check_rate=1_000_000,
-        has_floor=True,
-        slow_node_ids=(1, 3),
-    ),
+    "second-target": SECOND_TARGET,
+    "second-instant": replace(SECOND_TARGET, arrival_seconds=0),
+    "second-cold": replace(SECOND_TARGET, has_floor=False, is_cold=True),
     "instant": Scenario(arrival_seconds=0, has_floor=True),
     "instant-alone": Scenario(arrival_seconds=0, check_rate=0, write_rate=0, has_floor=True),
     "no-writes": Scenario(client_count=4_000, arrival_seconds=10, write_rate=0),
@@ -137,7 +140,7 @@ class Host:
     def install_processes(self, is_built: bool, is_vouched: bool = False) -> None:
         for node, daemon in self.archives.items():
             program, listen_ip = self.options.s3_program, self.deployment.listen_ip
-            start_archive(daemon, node, program, listen_ip, self.options.log_directory)
+            start_archive(daemon, node, program, listen_ip)
         for node in self.archives:
             wait_for_archive(node)
         self.wait_for_hosts("archiving")
@@ -230,7 +233,7 @@ class Host:
             --check-rate={int(scenario.check_rate * scale)}
             --write-rate={int(scenario.write_rate * scale)} --warmup={WARMUP_SECONDS}s""".split()
         command += ["--wait-for-start", f"--output={output}"]
-        command += [] if scenario.has_floor else ["--no-floor"]
+        command += [] if scenario.has_floor and not self.options.no_floor else ["--no-floor"]
         host_ids = json.loads(self.host_ids_path.read_text())
         for node in deployment.list_live_nodes():
             command.append(f"--probe={host_ids.get(str(node.id), node.id)}={node.probe_address}")
@@ -318,7 +321,7 @@ def parse_options() -> argparse.Namespace:
     run.add_argument("steps", nargs="+", type=parse_step, help=STEPS_HELP)
     run.add_argument("--host", required=True, help="this host, as named to `init`")
     run.add_argument("--work-directory", type=parse_path, required=True, help="this host's data")
-    run.add_argument("--log-directory", type=parse_path, help="a second volume for logs and S3")
+    run.add_argument("--log-directory", type=parse_path, help="a second volume for the logs")
     run.add_argument("--output-directory", type=parse_path, default=Path.cwd())
     run.add_argument("--s3-program", default="weed", help="SeaweedFS, for --s3-archive")
     run.add_argument(
@@ -328,6 +331,7 @@ def parse_options() -> argparse.Namespace:
         default=[],
         help="for `freshledger-bench herd`, as in --generator-option=--route=direct",
     )
+    run.add_argument("--no-floor", action="store_true", help="halves the time of a scenario")
     run.add_argument("--label", default="run", help="begins the names of the reports")
     return parser.parse_args()
 
