@@ -305,7 +305,7 @@ An independent model read every removed line of a test or checker, and compared 
 | --- | --- | --- |
 | `c912ce1b`: the gateway's harness takes a check without its document's read for undecided | A gateway that returns a contended check without any record. | Restored, as the outcome `WithoutRecords`. |
 | `67001ed2`: the observer exempts the leaves of every other credential, not only resets | A write under a wrong credential, in any run. | Restored for shards that have had no recovery. |
-| `a469c918`: the client's tests of over 16 groups run in format 4 | A bound on rounds or memory in format 5, where only one of them runs too. | Restored in `batches.rs`, on a ledger with reverse records: the rounds, the starts in each, and that no read repeats. It shows a difference. An upward check takes a third round, so up to 640 checks are unfinished, against 256 in format 4; 611 was the most seen. A round has at most 640 reads, against 66,306. |
+| `a469c918`: the client's tests of over 16 groups run in format 4 | A bound on rounds or memory in format 5, where only one of them runs too. | Restored in `batches.rs`, on a ledger with reverse records: the rounds, the starts in each, and that no read repeats. It shows a difference. An upward check takes a third round, so up to 640 checks are unfinished, against 256 in format 4; 610 was the most seen. A round has at most 640 reads, against 66,306. |
 | `7a5407a1`: a new agent meets the second rollback in `test_fork_reports.py` | An agent that reports only its first fork. | Restored there: one agent meets a rollback of each of two cells, and must fence both. |
 | `7a5407a1`: the source with old manifests recovers from a current directory while the new cell is down | Nothing new. With an old directory too, it is a known issue, now without a test. | Restored, as an expected failure in `test_known_recoveries.py`. |
 | `b40b8c95`, `021b881e`: up to 35 further seeds may end the backfill, and hierarchy seeds get an upgrade of 8 s | That the first 60 seeds no longer end one. | Replaced in `listings.rs`: each of 40 scripted upgrades must end its backfill, beside writes and a crash, and then list every document. The runs that the seeds had before `021b881e` are not restored. |
