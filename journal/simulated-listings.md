@@ -24,7 +24,8 @@ It does not cover links, listings of granted groups, or a token across a recover
 
 ## Results
 
-450 random seeds passed: 150 direct, 150 through gateways, and 150 beside expiries and required roles. The first 300 finished 3,988
+850 random seeds passed: 150 direct, 150 through gateways, 150 beside expiries and required roles, and 100 each without hierarchies,
+with replacements, with learners and with new cells. The first 300 finished 3,988
 listings with 3,710 required items, and 433 items that changed meanwhile. They found no bug.
 
 All five broken variants of listings fail a script. In 30 random seeds with faults, `TruncatedRange` failed 3, `NewRecordAsCandidate` 2,
