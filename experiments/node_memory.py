@@ -39,7 +39,9 @@ def find_node_status(config_path: Path) -> Path:
 def read_cache_mib(config_path: Path) -> int:
     address = tomllib.loads(config_path.read_text())["metrics_listen_address"]
     with urllib.request.urlopen(f"http://{address}/metrics") as response:
-        values = re.findall(r"(?m)^\w+_cache_(?:resident|dirty)_bytes (.*)", response.read().decode())
+        values = re.findall(
+            r"(?m)^\w+_cache_(?:resident|dirty)_bytes (.*)", response.read().decode()
+        )
     return int(sum(map(float, values))) >> 20
 
 
@@ -78,4 +80,6 @@ def measure_phases(programs: Path, record_count: int, settings: list[str], direc
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary:
-        measure_phases(Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3:], Path(temporary) / "cluster")
+        measure_phases(
+            Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3:], Path(temporary) / "cluster"
+        )

@@ -13,7 +13,7 @@ A node's peak RSS was 1.1 to 3 times that of 0.3.0. At full size, anything that 
 | 4 million | 0.3.0 | 603 (177) | 850 (176) | 896 (249) | 1,098 (234) |
 | | now | 1,280 (355) | 1,562 (339) | 1,475 (424) | 1,466 (420) |
 
-**The difference is the grant index in the cache, and 200 to 550 MiB that do not grow with the records.** A herd adds less than in 0.3.0.
+**The difference is the grant index in the cache, and 400 to 550 MiB that do not grow with the records.** A herd adds less than in 0.3.0.
 
 ## Where it goes
 `experiments/allocation-sampler.patch` sampled the live allocations of a node with 3 million records, and their call stacks. MiB:
@@ -51,3 +51,7 @@ That is 5% more beside the index, where 10% is allowed. The memory outside the c
 | Adjust the budget continuously | The heap returns no memory, so an eviction during a herd would cost hits and free nothing. |
 
 The remaining 15% must cover a herd, and records that are added once the cache is full. A restart then chooses a smaller cache.
+With the constants scaled to a node of 800 MiB, all five nodes of a load stopped their caches at 135 of 267 MiB, and stayed there. The limit was not run at full size for this entry.
+
+## Not changed
+A profile of `load` is flat: SHA-256 has 18%, the kernel's clearing of new pages 6%, and no other function 5%. Its excess over 0.3.0 is [the index](bulk-load.md).
