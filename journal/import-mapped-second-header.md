@@ -11,9 +11,12 @@ document's column, which covers a second header with unknown names, such as `id,
 An independent model then showed that `ID,STATE`, `parent_id,id` and `document_id,status` were still read as rows. The comparison now ignores letter case, and a row is also refused
 if its document and another imported field are column names, with or without the suffix `_id`.
 
-A header with other names, such as `folder,key` below `document,parent`, equals the valid row that moves the document `folder` into `key`. Such a row is now refused if no other row names either id as a parent, and
+A header with other names, such as `folder,key` below `document,parent`, equals the valid row that moves the document `folder` into `key`. Such a row was then refused if no other row named either id as a parent, and
 either both consist of common column words, or both lack digits while over two thirds of the table's rows have digits in both ids. The second rule covers any language, in a table of generated ids.
 With `old` and `new` among those words, four tests' ordinary rows were refused, so they are not.
+
+An independent model then showed four valid files that this refused and release 0.3.0 imports: `Finance,root` above `Reports,Finance`, an empty `Archive,root`, a named folder with one named document, and the single row `page,folder`.
+A suspected row is now accepted if a chain of shared ids links it to an unsuspected row, as a document or a parent. So is the last row, since no row below it can be misread.
 
 Still open: a header of other words, in a table whose ids are words too. Nothing in the file tells it from a row.
 

@@ -64,7 +64,7 @@ struct SortedRows {
     has_subgroups: bool,
     has_grants: bool,
     has_memberships: bool,
-    /// The parents for which [`SuspectedHeaders::is_reference`] holds.
+    /// The results of [`SuspectedHeaders::list_references`].
     referenced_ids: HashSet<Identifier>,
 }
 
@@ -99,9 +99,8 @@ pub(crate) fn validate_file(
     let shard_rows = map_in_parallel(queues, |queue| {
         sort_rows(queue.into_inner(), *conflict_policy, now, &parent_lines, &headers)
     })?;
-    headers.require_references(
-        &shard_rows.iter().flat_map(|it| it.referenced_ids.clone()).collect(),
-    )?;
+    headers
+        .require_references(shard_rows.iter().flat_map(|it| it.referenced_ids.clone()).collect())?;
     progress.total_row_count.get_or_init(|| shard_rows.iter().map(|it| it.row_count).sum());
     let has_dependent_entries = shard_rows.iter().any(|it| it.has_subgroups)
         || shard_rows.iter().any(|it| it.has_grants)
@@ -209,9 +208,8 @@ fn sort_rows(
             row = resolve_conflict(row, later, policy, now)?;
         }
         row_count += 1;
+        referenced_ids.extend(headers.list_references(&row));
         if let Some(parent) = row.find_parent().cloned() {
-            referenced_ids
-                .extend(headers.is_reference(&parent, row.position).then(|| parent.clone()));
             record_parent_line(&mut parent_lines.lock(), parent, row.position);
         }
         if let Some(Value::Entry(role, _)) = row.value {

@@ -185,11 +185,18 @@ fn unreferenced_row_of_column_names_or_of_words_among_generated_ids_is_refused()
         import_with_line(lines, "").expect_error(2, "line 4: the row looks like the header");
         import_with_line(lines, " --verbatim-ids").expect_json(0);
     }
-    for lines in
-        ["shared,root\nd8,shared", "page,folder\nd8,folder", "plan,team\nmemo,hr\nq1,hr\nq2,it"]
-    {
+    for lines in [
+        "shared,root\nd8,shared",
+        "page,folder\nd8,folder",
+        "plan,team\nmemo,hr\nq1,hr\nq2,it",
+        "Finance,root\nReports,Finance\nf1,Reports",
+        "Archive,root\nSales,root\nf1,Sales",
+        "welcome,onboarding\nonboarding,f1",
+    ] {
         import_with_line(lines, "").expect_json(0);
     }
+    cluster.write_file("table", "document,parent\npage,folder\n");
+    cluster.run_successfully("import table --dry-run");
     cluster.write_file("lines", r#"{"document": "folder", "parent": "key"}"#.to_owned() + "\n");
     cluster.run_successfully("import lines");
 }

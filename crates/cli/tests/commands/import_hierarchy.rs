@@ -325,11 +325,11 @@ async fn untrash_follows_the_deletions_in_its_folder() {
 #[test]
 fn document_whose_move_is_rejected_counts_for_the_depth_of_its_folder() {
     let cluster = TestCluster::start();
-    import_tree(&cluster, &(build_chain("f", 1..=99) + " child1,folder,"), "", 0);
-    cluster.run_script("delete gone; grant child1 anyone owner; heads --save cursor");
-    let summary = import_tree(&cluster, "folder,f99, child1,gone,", " --since cursor", 1);
+    import_tree(&cluster, &(build_chain("f", 1..=99) + " child,folder,"), "", 0);
+    cluster.run_script("delete gone; grant child anyone owner; heads --save cursor");
+    let summary = import_tree(&cluster, "folder,f99, child,gone,", " --since cursor", 1);
     assert_eq!(summary["rejected_lines"], json!([2, 3]));
-    assert_eq!(cluster.check_access("child1 anyone"), "owner");
+    assert_eq!(cluster.check_access("child anyone"), "owner");
 }
 
 #[test]

@@ -1,16 +1,16 @@
 //! Finds the header of a second table whose names the import does not know, below a table of parents.
 //!
 //! Such a header is also a valid row, and the rows after it may have their columns in another order. A
-//! row is taken for one if no other row names either of its ids as a parent, and both are made of
-//! common column names, or both are words while the table's other ids have digits.
+//! row is suspected if both its ids are made of common column names, or both are words while the table's
+//! other ids have digits. It is refused if rows follow it, and no id links it to an unsuspected row.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use freshledger_protocol::Identifier;
 
 use super::Row;
 use crate::ImportError;
-use crate::record::{Object, Value};
+use crate::record::{Object, Record, Value};
 
 const COLUMN_WORDS: &str = "ancestor child container descendant dest destination dir directory doc document \
     entity entry file fk folder from guid id identifier item key location name node object owner \
@@ -34,11 +34,13 @@ pub(crate) struct HeaderDetector {
     digit_row_count: u64,
     mixed_row_count: u64,
     word_row_count: u64,
+    last_line_number: u64,
     candidates: Vec<Candidate>,
 }
 
 impl HeaderDetector {
     pub(crate) fn record_row(&mut self, row: &Row) {
+        self.last_line_number = self.last_line_number.max(row.line_number);
         let (Object::Document(document), [_, Some((_, Value::Parent(Some(parent), _)))]) =
             (&row.object, &row.values)
         else {
@@ -67,7 +69,8 @@ impl HeaderDetector {
 pub(crate) struct SuspectedHeaders {
     candidates: Vec<Candidate>,
     line_numbers: HashSet<u64>,
-    ids: HashSet<Identifier>,
+    /// The indexes of the `candidates` that name each id.
+    candidate_indexes: HashMap<Identifier, Vec<usize>>,
 }
 
 impl SuspectedHeaders {
@@ -79,32 +82,42 @@ impl SuspectedHeaders {
         let are_words_unusual = word_row_count <= WORD_ROW_COUNT_MAX
             && sum_counts(|it| it.digit_row_count)
                 > 2 * (word_row_count + sum_counts(|it| it.mixed_row_count));
+        let last_line_number = detectors.iter().map(|it| it.last_line_number).max();
         let candidates = detectors.into_iter().flat_map(|detector| detector.candidates);
+        let candidates = candidates.filter(|it| Some(it.line_number) != last_line_number);
         let candidates =
             Vec::from_iter(candidates.filter(|it| it.has_column_words || are_words_unusual));
-        Self {
-            line_numbers: candidates.iter().map(|it| it.line_number).collect(),
-            ids: candidates.iter().flat_map(|it| it.ids.clone()).collect(),
-            candidates,
+        let mut candidate_indexes = HashMap::<_, Vec<_>>::new();
+        for (index, candidate) in candidates.iter().enumerate() {
+            for id in candidate.ids.clone() {
+                candidate_indexes.entry(id).or_default().push(index);
+            }
         }
+        let line_numbers = candidates.iter().map(|it| it.line_number).collect();
+        Self { candidates, line_numbers, candidate_indexes }
     }
 
-    /// Returns whether `parent`, in the row at `line_number`, shows that a suspected name is an id.
-    pub(crate) fn is_reference(&self, parent: &Identifier, line_number: u64) -> bool {
-        self.ids.contains(parent) && !self.line_numbers.contains(&line_number)
+    /// Lists the suspected names that `row` shows to be ids.
+    pub(crate) fn list_references(&self, row: &Record) -> Vec<Identifier> {
+        if self.candidates.is_empty() || self.line_numbers.contains(&row.position) {
+            return Vec::new();
+        }
+        let ids = row.key.find_document().into_iter().chain(row.find_parent().cloned());
+        ids.filter(|id| self.candidate_indexes.contains_key(id)).collect()
     }
 
-    /// Fails for the first of the rows that has none of `referenced_ids`.
+    /// Fails for the first of the rows that no chain of shared ids links to one of `referenced_ids`.
     pub(crate) fn require_references(
-        &self,
-        referenced_ids: &HashSet<Identifier>,
+        mut self,
+        mut referenced_ids: Vec<Identifier>,
     ) -> Result<(), ImportError> {
-        let headers = self
-            .candidates
-            .iter()
-            .filter(|it| !it.ids.iter().any(|id| referenced_ids.contains(id)));
-        let line_number = headers.map(|it| it.line_number).min();
-        line_number.map_or(Ok(()), |line_number| {
+        while let Some(id) = referenced_ids.pop() {
+            for index in self.candidate_indexes.remove(&id).unwrap_or_default() {
+                self.line_numbers.remove(&self.candidates[index].line_number);
+                referenced_ids.extend(self.candidates[index].ids.clone());
+            }
+        }
+        self.line_numbers.into_iter().min().map_or(Ok(()), |line_number| {
             Err(ImportError::at_line(line_number, OTHER_HEADER_REASON))
         })
     }
