@@ -21,7 +21,7 @@ While the bit is set, no call reports an inherited deletion:
 | Call | Result |
 | --- | --- |
 | A check or a restore | `denied`, with the reason `unconfirmed_deletion` |
-| A status, a saved proof, a move without the override | Unavailable |
+| A status, a saved proof, a move without the override, the children of a deleted folder | Unavailable |
 | `reconcile` | Unavailable, so that no cursor passes a deletion that may be real |
 
 A document's own deletion and an inherited trash are reported as before. A call counts the bit if it was set at its start or is set at its end, because its reads may precede the repeated move.

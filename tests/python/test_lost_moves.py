@@ -82,6 +82,26 @@ def test_confirmation_needs_every_cell_and_a_restore_of_an_earlier_backup_undoes
         assert operator.get_decision(document, "user:bob") == "deleted"
 
 
+def test_children_of_a_deleted_folder_are_listed_only_after_the_confirmation() -> None:
+    with start_operator() as operator:
+        for child, parent in (("plan", "drafts"), ("drafts", "team"), ("memo", "shared")):
+            operator.cluster.run_client("set-parent", child, parent)
+        operator.cluster.run_client("delete", "team")
+        operator.recover_cell(0)
+        operator.run_command("cluster", "upgrade")
+
+        def list_children(folder: str) -> list[str]:
+            children = operator.create_client().run_client("list-children", folder)["documents"]
+            return [child["document"] for child in children]
+
+        assert list_children("shared") == ["memo"]
+        for folder in ("team", "drafts"):
+            refusal = operator.cluster.run_client("list-children", folder, exit_codes=(3,))
+            assert "cluster recover --confirm" in refusal["message"]
+        operator.run_command(*CONFIRM)
+        assert [list_children("team"), list_children("drafts")] == [["drafts"], ["plan"]]
+
+
 def test_cells_are_added_before_and_after_a_confirmation() -> None:
     with start_operator(shard_count=3) as operator:
         operator.run_command("cluster", "add-gateway")

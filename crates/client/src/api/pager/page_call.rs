@@ -12,15 +12,18 @@ use freshledger_protocol::{
     CredentialRole, Identifier, ObjectKey, Principal, Read, Role, ShardId, UnixTime, encode,
 };
 use freshledger_verifier::{
-    CheckDriver, CheckResult, CheckStep, DecidingGrant, Goals, Query, ResultSet,
+    CheckDriver, CheckResult, CheckStep, DecidingGrant, Decision, DenialReason, Goals, Query,
+    ResultSet,
 };
 use freshledger_wire::schedule::Class;
 
 use super::items::BuildItem;
-use crate::Error;
 use crate::api::checks::CheckCall;
+use crate::api::deletion_filter::DeletionFilter;
+use crate::api::unwrap_single;
 use crate::call::CallContext;
 use crate::job::{CallItem, Work};
+use crate::{Error, Unavailable};
 
 /// A page of more items is background work.
 const INTERACTIVE_ITEM_COUNT_MAX: u32 = 256;
@@ -58,6 +61,7 @@ impl<'a> PageCall<'a> {
         let CallContext { runtime, deadline, .. } = self.context;
         let fill_deadline =
             runtime.get_time() + (deadline - runtime.get_time()) / FILL_TIME_DIVISOR;
+        let deletion_filter = DeletionFilter::new(self.context.state);
         let (position, now) = self.begin_page(position).await?;
         self.context.has_started = true;
         let mut request = PageRequest { query: self.query.clone(), position, limit: self.limit };
@@ -72,8 +76,24 @@ impl<'a> PageCall<'a> {
                 Some(next) if request.limit > 0 && runtime.get_time() < fill_deadline => {
                     request.position = next
                 }
-                next => return Ok((items, next)),
+                next if items.is_empty() || !deletion_filter.is_active() => {
+                    return Ok((items, next));
+                }
+                next => return self.refuse_deleted_parent().await.map(|()| (items, next)),
             }
+        }
+    }
+
+    /// Fails if the query lists the children of a deleted folder, which an application would purge.
+    async fn refuse_deleted_parent(&self) -> Result<(), Error> {
+        let ListingQuery::Children(parent) = self.query else { return Ok(()) };
+        let check = PlannedCheck::for_status(ObjectKey::for_document(parent));
+        let result = unwrap_single(CheckCall::new(self.context, [check]).run_steps().await)?;
+        match (result.decision, result.reason) {
+            (Decision::Deleted, _) | (_, Some(DenialReason::UnconfirmedDeletion)) => {
+                Err(Unavailable::UnconfirmedDeletion.into())
+            }
+            _ => Ok(()),
         }
     }
 
