@@ -14,8 +14,8 @@ use crate::bulk_window::BulkWindow;
 use crate::disk_limit::DiskLimit;
 use crate::fair_queue::{FairQueue, WaitingRequest};
 use crate::tuning::{
-    CALL_WINDOW_MIN, CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, HERD_WEIGHT, MEMORY_BYTES_MAX,
-    NOMINAL_ROUND_DURATION, WINDOW_MIN,
+    CALL_WINDOW_MIN, CALL_WINDOW_MIN_PER_WORKER, CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT,
+    HERD_WEIGHT, MEMORY_BYTES_MAX, NOMINAL_ROUND_DURATION, WINDOW_MIN,
 };
 use crate::window::{SegmentCounts, Window};
 
@@ -102,8 +102,14 @@ impl<Address> Admission<Address> {
     /// Creates the admission of a gateway's calls.
     pub(crate) fn for_calls(window_max: usize) -> Self {
         let admission = Self::new(window_max);
-        admission.window.lock().size_min = CALL_WINDOW_MIN;
+        admission.set_worker_count(1);
         admission
+    }
+
+    /// Sets the least window of calls for a gateway with `worker_count` workers.
+    pub(crate) fn set_worker_count(&self, worker_count: usize) {
+        self.window.lock().size_min =
+            CALL_WINDOW_MIN.max(worker_count * CALL_WINDOW_MIN_PER_WORKER);
     }
 
     pub(crate) fn get_window_size(&self) -> usize {

@@ -88,6 +88,13 @@ impl<Address: Clone> Service<Address> {
         self
     }
 
+    /// Sizes the window of calls for a gateway with `worker_count` workers.
+    #[must_use]
+    pub fn with_worker_count(self, worker_count: usize) -> Self {
+        self.call_window.set_worker_count(worker_count);
+        self
+    }
+
     /// Must be called every [`SERVICE_TICK_INTERVAL`](crate::SERVICE_TICK_INTERVAL).
     pub fn handle_tick(&self, now: Instant, segments: SegmentCounts) {
         self.delays.lock().record_segments(segments);
@@ -197,5 +204,28 @@ impl<Address: Clone> Service<Address> {
         let result = update(&mut members);
         self.has_member_change.store(!members.outdated_watchers.is_empty(), Ordering::Relaxed);
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WINDOW_MAX_DEFAULT;
+
+    #[test]
+    fn least_window_of_calls_grows_with_the_workers_up_to_the_maximum() {
+        let compute_mib = |worker_count| {
+            let service = Service::<()>::new(ServiceConfig {
+                shard_count: 1,
+                hosted_shards: ShardMask::EMPTY,
+                window_bytes_max: WINDOW_MAX_DEFAULT,
+                spare_count_max: 1,
+                waiting_call_count_max: 1,
+            })
+            .with_worker_count(worker_count);
+            service.handle_tick(Instant::now(), SegmentCounts::default());
+            service.call_window.get_window_size() >> 20
+        };
+        assert_eq!([0, 2, 6, 24].map(compute_mib), [8, 8, 18, 32]);
     }
 }

@@ -89,6 +89,8 @@ pub(crate) const REDIRECT_DIVISOR: usize = 10;
 
 /// The least window of a gateway's calls, about 4,000 checks. With fewer, each costs the cells more.
 pub(crate) const CALL_WINDOW_MIN: usize = 8 << 20;
+/// The same for each worker of a larger gateway, which ends about this much in 300 ms.
+pub(crate) const CALL_WINDOW_MIN_PER_WORKER: usize = 3 << 20;
 /// Calls may be delayed by this many times [`QUEUE_DELAY_MAX`]. Each takes several trips to the cells,
 /// which a smaller window does not shorten; see `journal/gateways-and-healing-at-full-size.md`.
 pub(crate) const CALL_DELAY_FACTOR: u32 = 6;

@@ -67,7 +67,7 @@ pub(crate) fn run_gateway(config: NodeConfig, metrics: Metrics) -> Result<(), No
         pauses: Mutex::default(),
         metrics,
         tls,
-        service: Arc::new(service),
+        service: Arc::new(service.with_worker_count(worker_count)),
         format_version: watch::Sender::new(FormatVersion::NEWEST),
         is_enrolled: AtomicBool::new(false),
     });
