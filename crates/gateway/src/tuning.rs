@@ -23,7 +23,7 @@ pub(crate) const SPACING_FACTOR: u32 = 6;
 pub(crate) const SPACING_MAX: Duration = Duration::from_millis(120);
 /// Each request of a round with several calls delays its lane's next round by this long. A request costs
 /// its two ends as much CPU time as several checks, and a round in a hierarchy sends about 80.
-pub(crate) const REQUEST_INTERVAL: Duration = Duration::from_micros(600);
+pub(crate) const REQUEST_INTERVAL: Duration = Duration::from_millis(1);
 /// The longest such delay.
 pub(crate) const REQUEST_DELAY_MAX: Duration = Duration::from_millis(40);
 /// Only a round of this many calls suggests that a wait would gather more.

@@ -244,7 +244,7 @@ fn rounds_of_several_calls_limit_the_rate_of_requests() {
         }
     }
     let request_count = harness.gateway.get_statistics().request_count;
-    assert!((150..=175).contains(&request_count), "{request_count} requests in 100 ms");
+    assert!((90..=110).contains(&request_count), "{request_count} requests in 100 ms");
     assert_eq!(harness.finish_call(1_599), [VIEWER]);
     // The calls of a single caller never wait.
     for _ in 0..100 {
