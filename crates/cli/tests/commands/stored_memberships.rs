@@ -20,6 +20,11 @@ const FIXTURES: Fixtures = Fixtures("tests/fixtures/memberships");
 const OLD_CONFIG_PATH: &str = "old-reader/client.toml";
 
 #[test]
+fn memberships_of_all_versions_open_with_their_contents() {
+    FIXTURES.check_released(check_fixture);
+}
+
+#[test]
 fn membership_fixture_of_this_version_opens_with_its_contents() {
     FIXTURES.check_new(write_fixture, check_fixture);
 }
