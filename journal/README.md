@@ -305,6 +305,7 @@ Bugs:
 - [server-cpu](server-cpu.md): cheaper hints, proofs and writes, profiles beside the floors, and why the CPU is not halved.
 - [bulk-load](bulk-load.md): building shards before their first start, with a deferred index; bytes for each record.
 - [restart-time](restart-time.md): bounding the replay after a restart.
+- [memory-outside-the-cache](memory-outside-the-cache.md): what a node's memory holds beside its cache, and when the cache stops growing.
 
 Bugs:
 
@@ -339,6 +340,7 @@ Bugs:
 - [silent-archive](silent-archive.md): a node whose object store does not answer.
 - [slow-archive](slow-archive.md): a slow object store failed every read.
 - [s3-statuses](s3-statuses.md): S3 statuses that were misread.
+- [unsynced-copies](unsynced-copies.md): a power loss emptied files that had just been copied to a host.
 
 ## Formats and upgrades
 
