@@ -265,3 +265,24 @@ An independent model read the editor, the pool's expansion, hashing and packing,
 
 The existing tests never removed a record from a full pool, and never called `unpack_block`. `batches_that_fill_the_pool_match_the_model` now does, with forks, evictions and a concurrent reader, against a naive tree.
 It passed with 400 seeds on a CPU with AVX-512. Its three regular seeds and the test of the lanes passed under Valgrind's memcheck, whose CPU has no AVX-512. Miri was not installed, and no read error was injected.
+
+## Review of the release's last changes
+
+An independent model read the product changes from `902f1a09` to `bfffaadd`, apart from the pure moves. **It found one regression, E1, and no lost write, fork or stuck cluster.** It also fixed E2, which the promise check had shown.
+
+| | Severity | Execution | Resolution |
+| --- | --- | --- | --- |
+| E1 | medium | `import` refused four ordinary tables of parents as having a second header, such as named top folders above generated ids. Release 0.3.0 imports each. | [Fixed](import-mapped-second-header.md), with those tables as tests. An isolated row of two words among ids with digits still needs `--verbatim-ids`. |
+| E2 | medium | Before `cluster recover --confirm`, `list-children` of a deleted folder named a document whose move was lost. The manual offers that call for purges. | Such a listing is unavailable until then. `test_children_of_a_deleted_folder_are_listed_only_after_the_confirmation` covers an own and an inherited deletion. |
+| E3 | limit | After an interrupted `--confirm`, the status advises `cluster add-cell --cancel` for the held cells. That completes a confirmation which is already signed. | Left. The operator has asserted it, and the status also names `--confirm`. |
+| E4 | limit | A client's first call after the confirmation can still withhold a deletion, because it began under the old manifest. | Left. Its second call was right for each of five commands, on one cell and with a gateway. |
+| E5 | low | If another cell has a shard without any leaf, a recovery ends with `needs_backfill`. | Left. It prints the remedy, `cluster upgrade`. |
+| E6 | limit | A send of a stored write stops after five new epochs. If its head's epoch came from a link that only lost hosts knew, a recovery during the call adds fewer. From reading. | Left. A call that begins after the recovery proves the head, unless five such links make the epochs equal. |
+
+| Mechanism | What was run on real processes, once each |
+| --- | --- |
+| Padding | An import of 350,000 long grants to one shard made 116,736 leaves. Its repetition, a history, a listing, `reconcile`, `changes`, a replacement, a recovery and two audits were right. Three new nodes beside two of 0.3.0 added no padding to over 60 MB of large writes, and the old program audited that log. After the upgrade, nodes that were killed between padded imports stayed active, and the audit and a backup passed. |
+| The confirmation | Seven of eight runs of `--confirm` were killed, before and after the holds and the signature. A repetition ended each, also after a second recovery, and left no hold. `cluster status` names a forgotten confirmation. No metric does. |
+| Gateways | 380,000 checks in batches of up to 1,000, beside writes and a killed voter, matched a model. No gateway counted an invalid response, so the cache of upper hashes stayed equal at both ends. |
+
+Only read: the proof of a stored write's base, the sync of copied files, the cache's limit, and the least window of calls.

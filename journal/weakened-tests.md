@@ -326,3 +326,19 @@ An independent model read every removed line of a test or checker, and compared 
 
 The outside history checker's adaptation to format 5 keeps its checks of P1, P2, R4, R6 and R7. It is looser in three places. It follows `previous_leaf_index` through index leaves, and drops them from a history, without knowing their document.
 It accepts `has_departures` for any move or deletion, without a record. And it excuses the narrowings of a batch with an undecidable short link, as the agent's reference has since 0.3.0. It models none of format 5's features, and `--late-filter` no longer runs.
+
+## A review of `902f1a09` to `bfffaadd`
+
+An independent model read the removed and changed lines of the tests and checkers. It ran no mutation.
+
+| Change | Verdict |
+| --- | --- |
+| `379e1dd2`: a test of depths imports `child1`, not `child` | **Weaker, and restored.** The new input hid that `import` refused a valid file. |
+| `124b941e`: the test of local leaves has a limit of 128 MiB, not 4 | It replaces an expected failure, and asserts the bound that the product now states. A lower limit does not hold for large writes. |
+| `04faf824`: after a confirmation, the agent's decision is awaited, and a new client reconciles | Looser in time only, in a test of that day. An agent that never learns the manifest still fails. No test now has a command-line client with the unconfirmed manifest; by hand, its second call was right. |
+| `c1260972`: tests, the simulator and the fault test call `from_write_unchecked` | As strict: it is the former conversion. Only `stored_writes.rs` and the import's tests reach `from_write`. |
+| `fbf77262`, `de0adda9` | As strict: another exact count, and a range that follows the new interval. |
+| `38a11fb7`: 8 seeds of listings in each range, not 12 | Fewer runs of a test of that day. It also makes CI select two tests of broken variants. |
+| `b26f4830`, `cf8445ce`, `27bc1d3c`, `2643e567`, `951208b1` | Stricter. Expected failures became tests, and the partial trees must also reject a bad proof beside a good one. |
+| `aec7506a`: the gateway's harness flushes until no flush is due | No assertion changed. The server's worker does the same. |
+| `0f0234a8`, `29e6feef`, the removals of import cycles | They move code, or change how a test is set up. |
