@@ -281,7 +281,7 @@ An independent model read the product changes from `902f1a09` to `bfffaadd`, apa
 
 | Mechanism | What was run on real processes, once each |
 | --- | --- |
-| Padding | An import of 350,000 long grants to one shard made 116,736 leaves. Its repetition, a history, a listing, `reconcile`, `changes`, a replacement, a recovery and two audits were right. Three new nodes beside two of 0.3.0 added no padding to over 60 MB of large writes, and the old program audited that log. After the upgrade, nodes that were killed between padded imports stayed active, and the audit and a backup passed. |
+| Padding | An import of 350,000 long grants to one shard made 116,736 leaves. Its repetition, a history, a listing, `reconcile`, `changes`, a replacement, a recovery and two audits were right. Three new nodes beside two of 0.3.0 added no padding to about 38 MB of large writes, and the old program audited that log. After the upgrade, nodes that were killed between padded imports stayed active, and the audit and a backup passed. |
 | The confirmation | Seven of eight runs of `--confirm` were killed, before and after the holds and the signature. A repetition ended each, also after a second recovery, and left no hold. `cluster status` names a forgotten confirmation. No metric does. |
 | Gateways | 380,000 checks in batches of up to 1,000, beside writes and a killed voter, matched a model. No gateway counted an invalid response, so the cache of upper hashes stayed equal at both ends. |
 
