@@ -1,0 +1,1 @@
+"""Records clients' calls on a cluster under faults, and checks them against the promises."""
