@@ -14,7 +14,7 @@ from .scenarios import SCENARIOS, Options, record_scenario
 # Every process of a run ends with this one.
 NAMESPACE_COMMAND = ["setpriv", "--pdeathsig", "KILL"]
 NAMESPACE_COMMAND += ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
-REQUIRED_PROMISES = "P1 P2 P3 P4 P5 R1 R4 R6 R7 R8 W1 W5 W7 W8 L1 L2 L3 A1 A2 G2 I1 U8"
+REQUIRED_PROMISES = "P1 P2 P3 P4 P5 R1 R4 R6 R7 R8 W1 W5 W7 W8 LS1 LS2 LS3 A1 A2 G2 I1 U8"
 REQUIRED_COVERAGE = [
     *(f"decisions {it}" for it in ("allowed", "blocked", "deleted", "trashed", "expired")),
     *(f"decisions through {it}" for it in ("an agent", "a restored agent", "the CLI")),

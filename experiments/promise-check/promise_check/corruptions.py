@@ -119,17 +119,17 @@ READ_CORRUPTIONS: list[tuple[str, str, str, Corruption]] = [
     ("denial for a deletion", "read", "R8", partial(replace_decision, "deleted", "denied")),
     ("deletion for a denial", "read", "W1", partial(replace_decision, "no_grant", "deleted")),
     ("omitted entry", "read", "W7", omit_entry),
-    *((f"omission in {it}", "listing", "L2", partial(omit_item, it)) for it in FOREIGN_ITEMS),
+    *((f"omission in {it}", "listing", "LS2", partial(omit_item, it)) for it in FOREIGN_ITEMS),
     *(
         (
             f"excess in {name}",
             "listing",
-            "P4" if "role" in item else "L1",
+            "P4" if "role" in item else "LS1",
             partial(insert_item, name, item),
         )
         for name, item in FOREIGN_ITEMS.items()
     ),
-    ("repeated page", "listing", "L3", repeat_page),
+    ("repeated page", "listing", "LS3", repeat_page),
 ]
 TIMELINE_CORRUPTIONS: list[tuple[str, str, str, Corruption]] = [
     ("answer replayed after 500 ms", "read", "R1", replay_answer),

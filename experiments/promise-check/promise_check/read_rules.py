@@ -149,9 +149,9 @@ class ReadRules:
     def check_listing(self, listing: Json) -> None:
         pages, query = listing["pages"], listing["body"]
         names = Counter(get_item_id(item) for page in pages for item in page["items"])
-        self.require(max(names.values(), default=1) == 1, "L3", "an item repeats", listing)
+        self.require(max(names.values(), default=1) == 1, "LS3", "an item repeats", listing)
         is_bounded = all(len(page["items"]) <= query["limit"] for page in pages)
-        self.require(is_bounded and not listing["is_endless"], "L3", "too long", listing)
+        self.require(is_bounded and not listing["is_endless"], "LS3", "too long", listing)
         for page in pages:
             for item in page["items"]:
                 self.check_item(listing, page, item)
@@ -161,7 +161,7 @@ class ReadRules:
         self.report.coverage["listings of several pages"] += len(pages) > 1
         view = View(self.timeline, Mode.UNCHANGED, pages[0]["start"], pages[-1]["end"])
         for name in self.list_required_items(listing["endpoint"], query, view):
-            self.require(name in names, "L2", f"the listing omits {name}", listing)
+            self.require(name in names, "LS2", f"the listing omits {name}", listing)
 
     def check_item(self, listing: Json, page: Json, item: Json) -> None:
         query, name = listing["body"], get_item_id(item)
@@ -185,7 +185,7 @@ class ReadRules:
                 and not certain.has_access(document, principal, rank + 1)
                 and self.matches_filters(query, document, 1, view)
             )
-        self.require(is_possible, "L1", f"no state gives the item {item}", listing)
+        self.require(is_possible, "LS1", f"no state gives the item {item}", listing)
 
     def matches_filters(self, query: Json, document: str, rank: int, view: View) -> bool:
         if "under" in query and query["under"] not in view.list_ancestors(document)[1:]:

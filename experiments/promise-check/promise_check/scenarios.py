@@ -299,7 +299,7 @@ class Run:
                 f"{host.log_path}: exit codes {host.unexpected_exit_codes}, panic={has_panicked}"
             )
             cluster.record_assertion(
-                not host.unexpected_exit_codes and not has_panicked, "C5", message
+                not host.unexpected_exit_codes and not has_panicked, "crash", message
             )
         for cell in cluster.status["cells"]:
             cluster.count_event("replacements", len(cell.get("replacements", ())))
