@@ -51,6 +51,7 @@ def check_history(history: History) -> tuple[Report, Timeline]:
     for shard, log in history.logs.items():
         is_contiguous = [leaf["index"] for leaf in log] == list(range(len(log)))
         report.require_condition(is_contiguous, "P3", f"the log of shard={shard} has a gap")
+        report.coverage["padding leaves"] += sum(leaf["kind"] == "padding" for leaf in log)
     timeline = Timeline(history, report)
     WriteRules(history, timeline, report).check_writes()
     ReadRules(history, timeline, report).check_reads()

@@ -9,7 +9,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -158,7 +158,13 @@ class Client:
     def save_writes(self, *writes: Json) -> bool:
         return all("error" not in it for it in self.send_writes(list(writes)))
 
-    def read_listing(self, endpoint: str, body: Json, uses_cli: bool = False) -> None:
+    def read_listing(
+        self,
+        endpoint: str,
+        body: Json,
+        uses_cli: bool = False,
+        on_page: Callable[[], object] = lambda: None,
+    ) -> None:
         """Read each page from a random agent, and repeat a failed page up to three times."""
         pages: list[Json] = []
         token: Json = {}
@@ -178,6 +184,7 @@ class Client:
             pages.append({"start": call["start"], "end": call["end"], "items": items})
             token = {"page_token": response.get("next_page_token")}
             is_complete = not token["page_token"]
+            on_page()
         self.recorder.append_record(
             "listing",
             endpoint=endpoint,

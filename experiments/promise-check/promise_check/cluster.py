@@ -17,6 +17,7 @@ thread_count = 2
 [settings.storage]
 cache_mib = 64
 apply_thread_count = 2
+local_leaves_mib = 1
 checkpoint_interval_seconds = {checkpoint_seconds}
 """
 AGENT_TIMEOUTS = ["5s", "2s", "1s"]

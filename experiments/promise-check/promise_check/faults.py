@@ -197,6 +197,26 @@ def revive_retired_voters(cluster: Cluster) -> None:
     isolate_stale_hosts(cluster, paused)
 
 
+def restore_old_configuration(cluster: Cluster) -> None:
+    """Reunite four voters of a past epoch: two that were replaced, and two with old disks."""
+    voters = cluster.list_hosts("voter", select_cell(cluster))
+    retired, restored = voters[:2], voters[2:4]
+    for host in restored:
+        host.save_image()
+    stop_hosts(cluster, retired)
+    sleep_randomly(cluster, 8, 9)
+    cluster.require_progress(cluster.has_five_voters, "H1", "promotion", 60)
+    sleep_randomly(cluster)
+    stop_hosts(cluster, restored, cluster.random.choice(["kill", "reboot"]))
+    others = [host for host in cluster.nodes.values() if host not in voters[:4]]
+    set_link_faults(dropped=list_links(voters[:4] + cluster.restore_hosts, others))
+    for host in restored:
+        replace_disk(cluster, host, "old", ".")
+    for host in voters[:4]:
+        host.start_process()
+    sleep_randomly(cluster, 4, 5)
+
+
 def add_cell(cluster: Cluster) -> None:
     """Run `cluster add-cell`, with pauses of any nodes and kills of the command."""
     hosts, topology = cluster.plan_cell(len(cluster.status["cells"]))

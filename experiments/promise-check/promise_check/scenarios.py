@@ -34,7 +34,7 @@ class Run:
         self.cluster = Cluster(options.directory, options.program, options.seed)
         self.workloads: list[subprocess.Popen[bytes]] = []
 
-    def start_workload(self, stage: str = "new") -> None:
+    def start_workload(self, stage: str = "new", has_large_writes: bool = False) -> None:
         self.cluster.wait_for_recovery()
         self.cluster.start_clients()
         self.cluster.set_stage(stage)
@@ -42,6 +42,7 @@ class Run:
         self.workloads = [
             subprocess.Popen([*map(str, command), name, str(self.options.seed)])
             for name in OPERATIONS
+            if has_large_writes or name != "padding"
         ]
         time.sleep(4)
 
@@ -66,12 +67,20 @@ class Run:
         self.add_spares_and_gateways("ab")
         self.start_workload()
         episodes = [*faults.EPISODES, faults.interrupt_promotion, faults.isolate_clients_from_cells]
+        episodes.append(faults.restore_old_configuration)
         faults.run_episodes(self.cluster, episodes, self.options.seconds)
 
     def run_one_cell(self) -> None:
         self.cluster.start_cells(1, 4)
         self.start_workload()
         faults.run_episodes(self.cluster, faults.EPISODES, self.options.seconds)
+
+    def run_large_writes(self) -> None:
+        self.cluster.start_cells(1, 2)
+        self.add_spares_and_gateways("ab")
+        self.start_workload(has_large_writes=True)
+        episodes = [*faults.EPISODES, faults.interrupt_promotion, faults.restore_old_configuration]
+        faults.run_episodes(self.cluster, episodes, self.options.seconds)
 
     def run_four_cells(self) -> None:
         """The voters are the gateways."""
@@ -309,6 +318,7 @@ SCENARIOS: dict[str, Callable[[Run], None]] = {
     "gateways": Run.run_gateways,
     "one_cell": Run.run_one_cell,
     "four_cells": Run.run_four_cells,
+    "large_writes": Run.run_large_writes,
     "zone_loss": Run.run_zone_loss,
     "successions": Run.run_successions,
     "added_cell": Run.run_added_cell,

@@ -323,6 +323,53 @@ def race_role_loss(client: Client) -> None:
             future.result()
 
 
+def race_pages(client: Client) -> None:
+    """Change a small, densely shared tree between the pages of its listings."""
+    if client.settings["stage"] != "new":
+        return time.sleep(0.5)
+    generator, prefix, build = client.random, client.create_id(), build_document_write
+    documents, user = [f"{prefix}-{index}" for index in range(14)], f"user:{prefix}"
+    groups = [f"group:{prefix}-{index}" for index in range(4)]
+
+    def build_move(index: int) -> Json:
+        parent, is_restricted = generator.choice(documents[:index]), generator.random() < 0.2
+        return build(documents[index], "set_parent", parent=parent, no_inherit=is_restricted)
+
+    def build_write() -> Json:
+        index, level = generator.randrange(1, 14), generator.randrange(4)
+        document, grantee = generator.choice(documents), generator.choice([user, *groups])
+        member = generator.choice([user, *groups[level + 1 :]])
+        return generator.choice(
+            [
+                *[build(document, "grant", principal=grantee, role=generator.choice(ROLES))] * 4,
+                *[build_group_write(groups[level], "add", member)] * 2,
+                build_group_write(groups[level], "remove", member),
+                build(document, "revoke", principal=grantee),
+                build_move(index),
+            ]
+        )
+
+    client.send_writes([*map(build_move, range(1, 14)), *(build_write() for _ in range(25))])
+    for _ in range(10):
+        document, role = generator.choice(documents), generator.choice(ROLES[:3])
+        query = {"principal": user, "role": role}
+        endpoint, body = generator.choice(
+            [
+                *[("list-documents", query)] * 4,
+                ("list-documents", {**query, "shared": True}),
+                ("list-documents", {**query, "under": documents[0]}),
+                ("list-principals", {"document": document, "role": role}),
+                ("list-groups", {"principal": user}),
+            ]
+        )
+        client.read_listing(
+            endpoint,
+            {**body, "limit": generator.choice([1, 2, 4])},
+            on_page=lambda: client.send_writes([build_write(), build_write()]),
+        )
+        time.sleep(0.1)
+
+
 def write_bulk(client: Client) -> None:
     writes = []
     for index in client.random.sample(range(2000), 60):
@@ -394,11 +441,19 @@ def check_large_hierarchy(client: Client) -> None:
         time.sleep(0.5)
 
 
+def write_large_leaves(client: Client) -> None:
+    """Make a shard pad its log, which soon passes the duplicate window and archives segments."""
+    changes = [{"action": "revoke", "principal": f"service:{it:0250}"} for it in range(400)]
+    client.send_writes([{"kind": "document", "document": "bulk", "changes": changes}] * 3)
+    time.sleep(0.2)
+
+
 OPERATIONS: dict[str, list[Callable[[Client], None]]] = {
     "rotations": [*[rotate_conditions] * ROTATION_COUNT, *[read_rotation] * 3],
     "random": [*[write_randomly] * 4, *[read_randomly] * 2, *[list_randomly] * 3],
     "races": [race_deletion, race_role_loss, restore_client],
-    "large": [check_large_hierarchy, write_bulk],
+    "large": [check_large_hierarchy, race_pages, write_bulk],
+    "padding": [write_large_leaves],
 }
 
 
