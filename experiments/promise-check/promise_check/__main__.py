@@ -23,7 +23,7 @@ REQUIRED_COVERAGE = [
     "allows through nested groups",
     "allows through over 8 groups or 20 folders",
     "denials whose path existed only at separate instants",
-    "restricted documents read",
+    "decisions of restricted documents",
     "races of moves and deletions",
     "writes rejected as missing_role",
 ]

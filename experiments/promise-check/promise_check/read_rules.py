@@ -72,6 +72,9 @@ class ReadRules:
         required_rank, rank = RANKS[query["role"]], RANKS.get(result["role"], 0)
         certain, separate = (self.create_view(it, call) for it in (Mode.CERTAIN, Mode.SEPARATE))
         self.count_decision(call, result)
+        self.report.coverage["decisions of restricted documents"] += certain.has_value(
+            ("parent", document), lambda link: link and link.is_restricted
+        )
         if self.deletion_times.get(document, inf) < call["start"]:
             message = f"{document} is {decision} after a call reported it as deleted"
             self.require(decision == "deleted", "R8", message, call)
@@ -135,7 +138,6 @@ class ReadRules:
         is_equal = status == "deleted" or actual == (entries, blocked, link)
         message = f"expected {status} {entries} {blocked} {link}"
         self.require(is_equal and response["status"] == status, "W7", message, call)
-        self.report.coverage["restricted documents read"] += bool(link and link.is_restricted)
 
     def check_membership(self, call: Json) -> None:
         principal, is_member = call["body"]["principal"], call["response"]["member"]

@@ -44,7 +44,7 @@ class Run:
             for name in OPERATIONS
             if has_large_writes or name != "padding"
         ]
-        time.sleep(4)
+        time.sleep(8)
 
     def stop_workload(self) -> None:
         self.cluster.heal_faults()
@@ -216,7 +216,7 @@ class Run:
         cluster.set_stage("new")
         cluster.add_node("gateway", "a")
         cluster.wait_for_recovery()
-        faults.run_episodes(cluster, [faults.pause_briefly, *cluster.random.sample(episodes, 3)], 0)
+        faults.run_episodes(cluster, episodes, 0)
 
     def upgrade_agents(self, agents: list[Host]) -> None:
         for host in agents:
