@@ -158,3 +158,83 @@ Two recoveries from only a spare lost acknowledged writes, all after the positio
 
 Not checked: power loss, nodes and gateways that lie (R9), wrong clocks, hung or full disks, S3, `survey` on real hosts, a recovery during a move, and capacity.
 The checker verifies no proof itself, and does not require an item's records to have held at one instant (R4).
+
+## The promises of release 0.4.0
+
+An independent model wrote [a check](../experiments/promise-check) from the brief, the manual and the agent's OpenAPI description. It read neither the
+product's source nor its safety arguments in this journal. The check is meant to be repeated on each release's last commit.
+
+### Promises and rules
+
+The ids of the first seven rows are those of the [protocol](../docs/internals/protocol.md). The others name the manual's promises in the check's output.
+
+| Id | Promise | Rule |
+| --- | --- | --- |
+| P1, R6 | An acknowledged write survives, and only a certificate acknowledges it. | After a reboot of all nodes, the log has the receipt's leaf, with the call's content and below the receipt's head. |
+| P2, P4, R5 | A read reflects every acknowledged write, and no decision is cached. | An allow has a possible path. A denial or a lower role has no path that held during the whole call. |
+| P3 | No fork and no rollback. | Heads of one size are equal, none exceeds the final log, and `audit` accepts the head files of the agents. |
+| P5 | No answer without a majority. | No call that lies within a cell's outage returns a head of that cell. |
+| R1 to R3 | A head has every write that a majority had applied, acknowledged or not. | No size is below one that any earlier call returned, also beside lagging minorities and old disks. |
+| R4 | An allow's records held at one instant. | The intervals of time and of log sizes of all records on one path intersect. |
+| R7 to R9 | No late widening, deletions are final, and gateways forge nothing. | No widening follows a narrowing that began after its deadline. A document that was reported as deleted, or was below a deleted folder, stays deleted. All rules hold beside a gateway that lies. |
+| W1 | Deletion, trash, suspension, blocks, restrictions and expiry decide in the manual's order. | Each decision's reason was possible during the call. |
+| W5, W7, W8, G2 | A write is atomic, applies at most once, and has no effect if refused. An `acl` is one version. | A replay of the log gives each outcome, and each `acl` at its size. |
+| W10 | `revoke-all` leaves no earlier grant. | No grant is unchanged across the call. |
+| LS1 to LS3 | The four listings are fresh, complete and without repetitions, and they end. | Each item was possible during its page. Each item with an unchanged path is present. |
+| A1, A2 | `--require-role` needs the role, and its loss stops the actor within the manual's bounds. | The role was possible within 650 ms before the leaf. No leaf follows the bound, for seven ways to lose it. |
+| C2, C3, H1, H2 | A cell serves without a zone, recovers, replaces voters by spares, and spreads again. | Each happens within a timeout of 30 to 150 s. |
+| G1, I1, U8, crash | An outage is no decision, exit codes are as listed, and `audit` passes. | Also, no verification fails among honest nodes, and no process exits or panics. |
+
+The manual also promises things about imports, `reconcile`, `changes`, credentials, backups, archives, overload and speed. This check has no rule for those.
+
+### Method
+
+Every node and client host has a network namespace. Three agents, agents that start from an old backup, and the CLI send about 20 streams of calls. Each write has a unique actor, which
+locates it in the final log. The log's order, and the sizes that all calls returned, bound the time at which each leaf took effect. One evaluator then answers whether a path was possible at one instant,
+possible at separate instants, or certain. The streams are:
+
+- random writes on 36 documents, 8 nested groups and 6 users, with expiries of up to 3 s, and deadlines from 20 ms;
+- three paths of ten records, of which one is broken before another is restored;
+- three moves that race one or two deletions, and an actor who writes while she loses her role;
+- hierarchies with 16 levels of groups, 60 of folders and 150 group grants, and listings with two writes after each page.
+
+Two controls show that the check can fail. Every passing run corrupts its own history in 28 ways, each on up to 200 records, and fails unless the rules report each way. And a real rollback of all
+five disks must be reported: one gave 992 lost writes, 742 stale allows and 2,023 stale heads.
+
+### Results
+
+No fault run showed a wrong answer, a lost write, a stalled cell or a crash. The three complete runs used four cores of a busy machine, for about seven minutes each. They included an older
+history check by another model, which adds wrong clocks, corrupt disks, learners, `import`, `reconcile` and `changes`. It passed too, with a patch that accepts the index leaves, `has_departures` and partial batches of format 5.
+
+| Commit | Build | Seed | Acknowledged writes | Decisions | Complete listings | Deletion races | Replacements | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 902f1a09 | release | 21 | 115,019 | 142,973 | 6,797 | 399 | 12 | 0 |
+| ae4f19fa | debug | 61 | 114,560 | 137,017 | 5,879 | 273 | 17 | 0 |
+| de0adda9 | debug | 71 | 150,927 | 184,513 | 9,051 | 487 | 18 | 0 |
+
+The last had 35 old and 14 empty disks, eight stops of all nodes, and an upgrade that was interrupted four times. In 7,368 of its denials, each record of a path was possible during the call, but never all at once.
+
+The first version of one rule was wrong. It forbade any move after an ancestor's deletion, but a move in flight may end within the deleted folder. The rule now requires that the document stays deleted.
+The run on ae4f19fa failed only because no `acl` happened to read a restricted document; that count now uses decisions. Clients choose voters as gateways too, so two mock gateways injected only 13 faults in 40 s. The scenario now has nine.
+
+Single scripts, which are not in the repository, found no wrong answer in these cases:
+
+- moves below a deleted folder in a cycle or 1,800 levels up, groups 14 to 19 levels up, and equal ids of different kinds;
+- an expiry on each edge of a path, for a client whose clock is an hour slow, and revoked credentials beside a gateway;
+- 758 altered or replayed requests and responses between the CLI and a gateway;
+- 34 calls after a recovery had lost a move out of a deleted folder, also after `cluster replace`, `add-cell` and a restore.
+
+| Find | State |
+| --- | --- |
+| Below a trashed folder, an `untrash` that changed nothing let a write with `--require-role` grant access, or move the document out. | Fixed in 73e3160a. |
+| Before `cluster recover --confirm`, `list-children` of a deleted folder listed a document whose move out was lost. The manual purges folders that way. | Fixed in 697eac6f. |
+| `document-status` says `active` if the deleted ancestor is over 100 levels up. Checks deny the document, and a move is refused as deleted. | Reported, and not repeated since 902f1a09. |
+
+### Blind spots
+
+- The check verifies no signature or proof itself, and relies on the clients and `audit`. It sees R2 and R3 only by their effects, and no voter or spare lies.
+- The mock gateway changes bytes and replays frames. It builds no valid proof of other records, so it cannot test that anchors are bound to their round.
+- Disks are in memory, so no fault drops an unsynced write, and none is slow, full or corrupt. The network has losses but no delay, because the kernel lacked `netem`.
+- All clocks in the fault runs are right. No stream uses links, `if_version`, AuthZEN or learners.
+- A call that overlaps writes accepts several answers. So the rules missed 17% of the denials that the last run corrupted into allows.
+- The load is a few hundred writes per second, on at most four cells.

@@ -352,7 +352,7 @@ def race_pages(client: Client) -> None:
     client.send_writes([*map(build_move, range(1, 14)), *(build_write() for _ in range(25))])
     for _ in range(10):
         document, role = generator.choice(documents), generator.choice(ROLES[:3])
-        query = {"principal": user, "role": role}
+        query: Json = {"principal": user, "role": role}
         endpoint, body = generator.choice(
             [
                 *[("list-documents", query)] * 4,
