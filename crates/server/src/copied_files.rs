@@ -13,7 +13,7 @@ use freshledger_transport::{ENROLLMENT_FILE, FileError, IDENTITIES_DIRECTORY, LE
 use walkdir::WalkDir;
 
 use crate::NodeConfig;
-use crate::generation::GENERATION_FILE;
+use crate::marker_file::GENERATION_FILE;
 
 /// The file system commits concurrent syncs together.
 const THREAD_COUNT: usize = 32;

@@ -18,11 +18,9 @@ use crate::data_directory::{
 };
 use crate::host::load_optional;
 use crate::host_share::HostShare;
+use crate::marker_file::GENERATION_FILE;
 use crate::shards::{ShardsConfig, StoppedShards};
 use crate::{NodeConfig, NodeError};
-
-/// The name of a host's [`GenerationStart`], beside its manifest.
-pub const GENERATION_FILE: &str = "generation";
 
 /// What a stopped host holds.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -39,7 +39,8 @@ mod wal_writer;
 pub use config::{ClientSettings, ConfigError, NodeConfig, compute_archive_digest};
 pub use data_directory::{LOCK_TIMEOUT, format_node, get_wal_directory};
 pub use error::NodeError;
-pub use generation::{DiskSurvey, GENERATION_FILE, GenerationStart, survey_disk};
+pub use generation::{DiskSurvey, GenerationStart, survey_disk};
+pub use marker_file::GENERATION_FILE;
 pub use process::{NodeExit, run_node};
 pub use shards::{
     ArchiveSettings, NodeBuilder, ShardBuildError, ShardBuilder, ShardError, StorageSettings,

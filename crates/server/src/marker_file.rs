@@ -11,6 +11,9 @@ use freshledger_transport::{FileAccess, FileError, write_file_atomically};
 
 use crate::NodeConfig;
 
+/// The name of a host's [`GenerationStart`](crate::GenerationStart), beside its manifest.
+pub const GENERATION_FILE: &str = "generation";
+
 /// It is not in `node.toml`, because that file returns with the volume.
 const HOST_DIRECTORY_VARIABLE: &str = "FRESHLEDGER_HOST_DIRECTORY";
 
