@@ -161,7 +161,7 @@ The checker verifies no proof itself, and does not require an item's records to 
 
 ## The promises of release 0.4.0
 
-An independent model wrote [a check](../experiments/promise-check) from the brief, the manual and the agent's OpenAPI description. It read neither the
+An independent model wrote [a check](../experiments/promise-check) from the project's requirements, the manual and the agent's OpenAPI description. It read neither the
 product's source nor its safety arguments in this journal. The check is meant to be repeated on each release's last commit.
 
 ### Promises and rules
