@@ -32,6 +32,11 @@ pub(crate) struct HerdOptions {
     /// Give the clients old heads without their frontiers, as in a backup of an older client
     #[arg(long)]
     no_frontiers: bool,
+    // Off by default, because shared heads warm the nodes' caches of a long log. Turn it on for an
+    // overload, whose preparation it cuts from minutes to a second. See journal/goodput.md.
+    /// The clients of one process share this many backups' old heads [default: each has its own]
+    #[arg(long, value_name = "COUNT", conflicts_with = "interface", value_parser = value_parser!(u64).range(1..=10_000_000))]
+    backups: Option<u64>,
     /// Send the checks of --interface agent with `omit_versions`
     #[arg(long)]
     omit_versions: bool,
@@ -60,6 +65,7 @@ impl HerdOptions {
             has_large_working_sets: self.large_working_sets,
             interface: self.interface,
             has_frontiers: !self.no_frontiers,
+            backup_count: self.backups,
             omits_versions: self.omit_versions,
         };
         self.run.build_plan(Benchmark::Herd(herd), self.arrival_window.max(Duration::from_secs(1)))

@@ -137,6 +137,9 @@ pub(crate) struct Herd {
     pub(crate) interface: Interface,
     #[serde(default)]
     pub(crate) has_frontiers: bool,
+    /// The distinct backups in one process, if its clients share them.
+    #[serde(default)]
+    pub(crate) backup_count: Option<u64>,
     #[serde(default)]
     pub(crate) omits_versions: bool,
 }

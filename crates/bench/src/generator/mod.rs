@@ -72,6 +72,8 @@ pub(crate) struct Generator<S: System> {
     is_herd_running: AtomicBool,
     /// The benchmark's own sessions. They stay connected until the run ends.
     sessions: Mutex<Vec<Arc<S::Session>>>,
+    /// That of the sessions which were closed earlier.
+    closed_traffic: Mutex<Traffic>,
     fleet: Vec<Arc<S::Session>>,
     reads: Mutex<StreamMeasurement>,
     writes: Mutex<StreamMeasurement>,
@@ -105,6 +107,7 @@ impl<S: System> Generator<S> {
             run: start..start + plan.duration,
             is_herd_running: AtomicBool::new(matches!(plan.benchmark, Benchmark::Herd(_))),
             sessions: Mutex::default(),
+            closed_traffic: Mutex::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),
             revocations: Mutex::default(),
@@ -140,6 +143,7 @@ impl<S: System> Generator<S> {
             background_listings: std::mem::take(&mut generator.background_listings.lock()),
             traffic: sum_traffic(&generator.sessions.lock())
                 .combine_with(warmup_traffic, u64::saturating_sub)
+                .combine_with(*generator.closed_traffic.lock(), u64::saturating_add)
                 .combine_with(process_traffic, u64::saturating_add),
             fleet_traffic: sum_traffic(&generator.fleet)
                 .combine_with(warmup_fleet_traffic, u64::saturating_sub),
@@ -190,7 +194,7 @@ impl<S: System> Generator<S> {
                         generator.sample_checks(herd.get_working_set_size(client_index), &mut rng);
                     let (answers, session) =
                         generator.system.restore_client(client_index, &checks, &trace).await;
-                    generator.sessions.lock().extend(session.map(Arc::new));
+                    session.into_iter().for_each(|it| generator.keep_session(it, answers.is_ok()));
                     classify_answers(&checks, answers)
                 };
                 let outcome = generator.run_bounded(scheduled, restore).await;
@@ -201,6 +205,15 @@ impl<S: System> Generator<S> {
         clients.join_all().await;
         self.is_herd_running.store(false, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Closes the `session` of a failed restore, of which an overload has enough to fill the memory.
+    fn keep_session(&self, session: S::Session, is_ready: bool) {
+        if is_ready {
+            return self.sessions.lock().push(Arc::new(session));
+        }
+        let (closed_traffic, traffic) = (&mut *self.closed_traffic.lock(), session.get_traffic());
+        *closed_traffic = closed_traffic.combine_with(traffic, u64::saturating_add);
     }
 
     async fn run_stream(

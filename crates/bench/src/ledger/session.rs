@@ -34,8 +34,9 @@ pub(crate) struct LedgerSystem {
     /// What a client would find beside its head file.
     pub(super) route_hints: Option<RouteHints>,
     pub(super) dataset: Dataset,
-    /// The heads in each herd client's backup, by client index.
+    /// The heads in each herd client's backup, by client index modulo `backup_period`.
     pub(super) old_heads: HashMap<u64, Backup>,
+    backup_period: u64,
 }
 
 impl LedgerSystem {
@@ -49,9 +50,11 @@ impl LedgerSystem {
         // A backup's route file tells whether its server's checks have met hierarchies.
         let documents = 0..dataset.document_count.min(ROUTE_SAMPLE_COUNT);
         client.check_many(&Vec::from_iter(documents.map(|it| format_key(&dataset, it, 0)))).await;
-        let mut old_heads = HashMap::new();
+        let (mut old_heads, mut backup_period) = (HashMap::new(), u64::MAX);
         if let Benchmark::Herd(herd) = plan.benchmark {
-            let client_indexes: Vec<_> = part.list_indexes(herd.client_count).collect();
+            backup_period = herd.backup_count.map_or(u64::MAX, |count| count * part.count);
+            let client_indexes =
+                Vec::from_iter(part.list_indexes(herd.client_count.min(backup_period)));
             old_heads =
                 fetch_old_heads(&parts.credential, &heads, &client_indexes, plan.dataset.seed)
                     .await?;
@@ -72,6 +75,7 @@ impl LedgerSystem {
             route_hints: client.find_route_hints(),
             dataset,
             old_heads,
+            backup_period,
         })
     }
 
@@ -111,7 +115,8 @@ impl System for LedgerSystem {
         trace: &CallTrace,
     ) -> (Result<Answers, CallError>, Option<LedgerSession>) {
         let session = self.create_session(client_index);
-        let (client, backup) = (session.client.with_trace(trace), &self.old_heads[&client_index]);
+        let client = session.client.with_trace(trace);
+        let backup = &self.old_heads[&(client_index % self.backup_period)];
         client.pin_heads(backup.heads.iter().copied()).expect("a new client has no head");
         client.add_frontiers(backup.frontiers.iter().cloned());
         let mut restored = client.restore(&format_checks(&self.dataset, checks)).await;
