@@ -134,7 +134,7 @@ impl<Address: Clone> Session<Address> {
             let has_lease =
                 |job: &AnswerJob| backend.find_applied_version(job.request.shard).is_some();
             let deadline = request.deadline.filter(|_| jobs.iter().any(has_lease));
-            self.retain_versions(now, nonce, deadline, &jobs);
+            self.retain_versions(now, nonce, deadline, follows_reads, &jobs);
         }
         let round = Some(BatchRound { round, nonce_index, follows_reads });
         self.answers.push_batch(now, handle, round, jobs, repeat_count);

@@ -34,6 +34,8 @@ pub(super) struct RetainedVersions {
     deadline: Instant,
     certified_at: Instant,
     has_answered_follow_up: bool,
+    /// Whether the response has had the proofs that a first follow-up would ask for.
+    follows_reads: bool,
     _memory: Reservation,
 }
 
@@ -83,6 +85,7 @@ impl<Address: Clone> Session<Address> {
         now: Instant,
         nonce: Nonce,
         deadline: Option<Instant>,
+        follows_reads: bool,
         jobs: &[AnswerJob],
     ) {
         let count_max = match self.is_gateway() {
@@ -107,6 +110,7 @@ impl<Address: Clone> Session<Address> {
             deadline: deadline.unwrap_or(now).min(now + WAIT_TIMEOUT),
             certified_at: now,
             has_answered_follow_up: false,
+            follows_reads,
             _memory: budget.reserve(Class::Restore, jobs.len() * HEAD_COST),
         });
     }
@@ -125,13 +129,18 @@ impl<Address: Clone> Session<Address> {
                 return true;
             }
             retained.expires_at = now + RETENTION_DURATION;
-            let is_follow_up =
-                |work: &Work| matches!(work, Work::FollowUp { nonce, .. } if *nonce == retained.nonce);
-            let is_expected = !retained.has_answered_follow_up
+            let has_nonce = |work: &Work| match work {
+                Work::FollowUp { nonce, .. } => *nonce == retained.nonce,
+                Work::Certified { nonce, .. } => retained.follows_reads && *nonce == retained.nonce,
+                _ => false,
+            };
+            let is_expected = !(retained.has_answered_follow_up || retained.follows_reads)
                 || *disk_busy_at >= Some(retained.certified_at)
-                || requests.values().any(|request| is_follow_up(&request.work));
+                || requests.values().any(|request| has_nonce(&request.work));
             let leaf_counts = retained.versions.iter().map(count_later_leaves);
-            is_expected && now < retained.deadline && leaf_counts.sum::<u64>() < RETENTION_LEAF_COUNT_MAX
+            is_expected
+                && now < retained.deadline
+                && leaf_counts.sum::<u64>() < RETENTION_LEAF_COUNT_MAX
         });
     }
 
