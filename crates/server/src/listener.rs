@@ -1,11 +1,15 @@
 //! Listening sockets, and the eviction of the connections that they accepted.
 
 use std::collections::{HashMap, VecDeque};
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
@@ -50,9 +54,25 @@ pub(crate) fn bind_listener(
 
 /// Returns the next connection, retrying after errors.
 pub(crate) async fn accept_connection(listener: &TcpListener) -> TcpStream {
+    retry_accept(|| listener.accept()).await.0
+}
+
+/// Like [`accept_connection`], but the nonblocking socket is not yet registered with a runtime.
+pub(crate) async fn accept_unregistered(
+    listener: &std::net::TcpListener,
+    registration: &AsyncFd<BorrowedFd<'_>>,
+) -> std::net::TcpStream {
+    let accept = |_: &BorrowedFd<'_>| {
+        let (stream, _) = listener.accept()?;
+        stream.set_nonblocking(true).map(|()| stream)
+    };
+    retry_accept(|| registration.async_io(Interest::READABLE, accept)).await
+}
+
+async fn retry_accept<T, F: Future<Output = io::Result<T>>>(accept: impl Fn() -> F) -> T {
     loop {
-        match listener.accept().await {
-            Ok((stream, _)) => return stream,
+        match accept().await {
+            Ok(connection) => return connection,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;

@@ -20,7 +20,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
-use crate::clients::{BulkProvers, CLIENT_EVENT_INTERVAL, DiskReaders, accept_clients};
+use crate::clients::{BulkProvers, CLIENT_EVENT_INTERVAL, DiskReaders, start_acceptor};
 use crate::context::NodeContext;
 use crate::copied_files::sync_configuration;
 use crate::core_loop::{Clock, CoreLoop};
@@ -347,13 +347,8 @@ fn start_client_runtime(
         .enable_all()
         .build()?;
     let _guard = runtime.enter();
-    let listener = TcpListener::from_std(client_listener)?;
-    tokio::spawn(accept_clients(
-        Arc::clone(context),
-        config.root_public_key,
-        listener,
-        connections_max,
-    ));
+    let root_key = config.root_public_key;
+    start_acceptor(Arc::clone(context), root_key, client_listener, connections_max)?;
     context.gateway.spawn_tasks();
     tokio::spawn(tick_service(Arc::clone(context)));
     tokio::spawn(serve_monitoring(TcpListener::from_std(metrics_listener)?, Arc::clone(context)));

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_service::SERVICE_TICK_INTERVAL;
-
-use crate::clients::{ClientHost, read_segment_counts};
+use crate::clients::{ClientHost, read_segment_counts, wait_for_tick};
 use crate::context::NodeContext;
 
 /// Background reads slow down once a read for a client has waited this long for a thread.
@@ -18,9 +16,7 @@ pub(crate) async fn tick_service(context: Arc<NodeContext>) {
     }
     let mut known = Default::default();
     loop {
-        let due_at = Instant::now() + SERVICE_TICK_INTERVAL;
-        tokio::time::sleep_until(due_at.into()).await;
-        context.service.handle_wakeup_delay(due_at.elapsed());
+        context.service.handle_wakeup_delay(wait_for_tick().await);
         context.update_gateway(&mut known);
         context.pauses.lock().handle_tick(Instant::now());
         let disk_delays = context.disk_readers.handle_tick(Instant::now());

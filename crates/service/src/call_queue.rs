@@ -13,7 +13,7 @@ use freshledger_wire::schedule::{CallHeader, CallNotice, NOTICE_INTERVAL_MAX};
 
 use crate::tuning::{
     CALL_MARGIN_DIVISOR, CALL_MARGIN_MAX, CALL_TIMEOUT_MAX, NOTICE_INTERVAL_MIN, OVERLOAD_DURATION,
-    RANK_SPREAD, SERVICE_TICK_INTERVAL, SHORT_QUEUE_TICK_COUNT,
+    QUEUE_SLACK_FACTOR, RANK_SPREAD, SERVICE_TICK_INTERVAL, SHORT_QUEUE_TICK_COUNT,
 };
 
 /// Which call goes first.
@@ -49,6 +49,8 @@ pub(crate) struct CallQueue<Address> {
     /// The calls that have left without an admission, until their connections are told.
     rejections: VecDeque<(Address, RequestHandle, CallNotice)>,
     refused_at: Option<Instant>,
+    /// The last refusal of a call that could not begin in time.
+    overloaded_at: Option<Instant>,
     /// The calls that have begun in each recent tick, the present one first.
     recent_counts: [usize; SHORT_QUEUE_TICK_COUNT],
     count_max: usize,
@@ -56,8 +58,18 @@ pub(crate) struct CallQueue<Address> {
 
 impl<Address> CallQueue<Address> {
     pub(crate) fn new(count_max: usize) -> Self {
-        let (calls, indexes, origin, rejections, refused_at, recent_counts) = Default::default();
-        Self { calls, indexes, origin, rejections, refused_at, recent_counts, count_max }
+        let (calls, indexes, origin, rejections, recent_counts) = Default::default();
+        let (refused_at, overloaded_at) = (None, None);
+        Self {
+            calls,
+            indexes,
+            origin,
+            rejections,
+            refused_at,
+            overloaded_at,
+            recent_counts,
+            count_max,
+        }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -81,15 +93,24 @@ impl<Address> CallQueue<Address> {
         self.refused_at.is_some_and(|at| now < at + OVERLOAD_DURATION)
     }
 
-    fn choose_order(&self, now: Instant) -> Order {
+    /// Returns how long the waiting calls take to begin at the recent rate.
+    fn estimate_drain_time(&self) -> Duration {
         let recent_count: usize = self.recent_counts.iter().sum();
         let recent_duration = SERVICE_TICK_INTERVAL * SHORT_QUEUE_TICK_COUNT as u32;
-        let drain_time = recent_duration.mul_f64(self.len() as f64 / recent_count.max(1) as f64);
+        recent_duration.mul_f64(self.len() as f64 / recent_count.max(1) as f64)
+    }
+
+    /// Returns the time until the last call expires.
+    fn compute_longest_wait(&self, now: Instant) -> Duration {
         let last_expiry = self.get_index(Order::Expiry).last().zip(self.origin);
-        if self.len() <= recent_count {
+        last_expiry.map_or(Duration::ZERO, |((expiry, _), origin)| origin + *expiry - now)
+    }
+
+    fn choose_order(&self, now: Instant) -> Order {
+        if self.len() <= self.recent_counts.iter().sum() {
             Order::Expiry
         } else if self.is_refusing(now)
-            || last_expiry.is_some_and(|((expiry, _), origin)| origin + *expiry < now + drain_time)
+            || self.estimate_drain_time() > self.compute_longest_wait(now)
         {
             Order::Rank
         } else {
@@ -97,36 +118,56 @@ impl<Address> CallQueue<Address> {
         }
     }
 
-    /// Queues `call`. If that exceeds the limit, the call of the highest rank is refused.
+    /// Returns whether calls have just expired, or the queue is over its limit and older than a burst.
+    fn is_overload_lasting(&self, now: Instant, elapsed: Duration) -> bool {
+        let has_waited = |&(expiry, handle): &(Duration, RequestHandle)| {
+            elapsed + compute_wait_timeout(self.calls[&handle].0.header)
+                >= expiry + OVERLOAD_DURATION
+        };
+        self.overloaded_at.is_some_and(|at| now < at + OVERLOAD_DURATION)
+            || (self.len() > self.count_max
+                && self.get_index(Order::Expiry).first().is_some_and(has_waited))
+    }
+
+    /// Queues `call`. If that exceeds the limit, or what can begin in a lasting overload, the call of the highest
+    /// rank is refused.
     pub(crate) fn push_call(
         &mut self,
         now: Instant,
         handle: RequestHandle,
         call: WaitingCall<Address>,
     ) {
-        let expiry = now + compute_wait_timeout(call.header) - *self.origin.get_or_insert(now);
+        let elapsed = now - *self.origin.get_or_insert(now);
+        let expiry = elapsed + compute_wait_timeout(call.header);
         let offset = RANK_SPREAD * call.header.rank / u32::MAX;
         let keys = [expiry, expiry + offset, offset];
         self.indexes.iter_mut().zip(keys).for_each(|(index, key)| _ = index.insert((key, handle)));
         self.calls.insert(handle, (call, keys));
-        if let Some(&(_, last)) = self.get_index(Order::Rank).last()
-            && self.len() > self.count_max
+        let &(_, last) = self.get_index(Order::Rank).last().expect("a call was just inserted");
+        if self.is_overload_lasting(now, elapsed)
+            && self.estimate_drain_time()
+                > self.compute_longest_wait(now).mul_f64(QUEUE_SLACK_FACTOR)
         {
+            let expiry = self.calls[&last].1[Order::Expiry as usize];
+            self.refuse_late_call(now, last, expiry.saturating_sub(elapsed));
+        } else if self.len() > self.count_max {
             self.refuse_call(now, last, NOTICE_INTERVAL_MAX / 4);
         }
     }
 
     /// Returns the time until the next notice for a call. Each costs two packets, but a client notices a
     /// silent node only then. It must still have time for another one, unless an overload has already
-    /// [postponed](Self::postpone_old_calls) its call behind all others.
+    /// [postponed](Self::postpone_old_calls) its call behind all others, or has queued more
+    /// calls than can begin in its wait.
     pub(crate) fn compute_notice_interval(&self, now: Instant, handle: RequestHandle) -> Duration {
         let Some(((call, keys), origin)) = self.calls.get(&handle).zip(self.origin) else {
             return NOTICE_INTERVAL_MIN;
         };
         let remaining = origin + keys[Order::Expiry as usize] - now;
-        let is_postponed =
-            self.is_refusing(now) && remaining <= compute_wait_timeout(call.header) / 2;
-        let interval = if is_postponed { remaining + SERVICE_TICK_INTERVAL } else { remaining / 2 };
+        let wait_timeout = compute_wait_timeout(call.header);
+        let is_last = self.is_refusing(now)
+            && (remaining <= wait_timeout / 2 || self.estimate_drain_time() >= wait_timeout);
+        let interval = if is_last { remaining + SERVICE_TICK_INTERVAL } else { remaining / 2 };
         interval.clamp(NOTICE_INTERVAL_MIN, NOTICE_INTERVAL_MAX)
     }
 
@@ -149,6 +190,16 @@ impl<Address> CallQueue<Address> {
         );
     }
 
+    /// Refuses a call that cannot begin in its `remaining_wait`. Its client returns only after that.
+    fn refuse_late_call(&mut self, now: Instant, handle: RequestHandle, remaining_wait: Duration) {
+        // The expiry of a far shorter timeout does not show that the other calls will expire.
+        let wait_timeout = compute_wait_timeout(self.calls[&handle].0.header);
+        if 2 * wait_timeout >= self.compute_longest_wait(now) {
+            self.overloaded_at = Some(now);
+        }
+        self.refuse_call(now, handle, remaining_wait + CALL_MARGIN_MAX);
+    }
+
     /// Returns a call that was refused or redirected, or that can no longer finish.
     pub(crate) fn pop_rejection(
         &mut self,
@@ -158,7 +209,7 @@ impl<Address> CallQueue<Address> {
             self.get_index(Order::Expiry).first().zip(self.origin)
             && now >= origin + expiry
         {
-            self.refuse_call(now, handle, CALL_MARGIN_MAX);
+            self.refuse_late_call(now, handle, Duration::ZERO);
         }
         self.rejections.pop_front()
     }

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use crate::tuning::{
     ANNOUNCEMENT_TIMEOUT, CALL_COUNT_MIN, CLAIM_WINDOW_COUNT, HANDSHAKE_CLAIM_MAX,
-    SHORT_QUEUE_TICK_COUNT,
+    IDLE_WAKEUP_DELAY_MAX, SHORT_QUEUE_TICK_COUNT,
 };
 
 #[derive(Clone, Copy, Default)]
@@ -24,16 +24,28 @@ struct Costs {
     is_anonymous: bool,
 }
 
+impl Costs {
+    /// Returns all that the call still needs, or 0 while it has no request in the node.
+    fn get_active_cost(self) -> usize {
+        if self.unanswered > 0 { self.announced + self.unanswered } else { 0 }
+    }
+}
+
+#[derive(Default)]
 struct State {
     /// Each claim with the time of its last change.
     entries: BTreeMap<u64, (Costs, Instant)>,
     last_id: u64,
-    total: Costs,
+    /// The sums of the entries' announced and active costs.
+    announced_total: usize,
+    active_total: usize,
     /// The sum of [`Self::compute_limited_cost`] over the entries.
     limited_total: usize,
     /// The cost that was answered in each recent tick, the present one first.
     answered_costs: [usize; SHORT_QUEUE_TICK_COUNT],
     window_size: usize,
+    /// Whether sockets wait for a thread. Requests that the node has not read may then be in them.
+    has_run_queue: bool,
 }
 
 impl State {
@@ -48,16 +60,16 @@ impl State {
 
     fn insert_entry(&mut self, id: u64, costs: Costs, now: Instant) {
         self.limited_total += self.compute_limited_cost(costs);
-        self.total.announced += costs.announced;
-        self.total.unanswered += costs.unanswered;
+        self.announced_total += costs.announced;
+        self.active_total += costs.get_active_cost();
         self.entries.insert(id, (costs, now));
     }
 
     fn remove_entry(&mut self, id: u64) -> Costs {
         let costs = self.entries.remove(&id).map(|(costs, _)| costs).unwrap_or_default();
         self.limited_total -= self.compute_limited_cost(costs);
-        self.total.announced -= costs.announced;
-        self.total.unanswered -= costs.unanswered;
+        self.announced_total -= costs.announced;
+        self.active_total -= costs.get_active_cost();
         costs
     }
 }
@@ -68,9 +80,7 @@ pub(crate) struct Claims(Arc<Mutex<State>>);
 
 impl Claims {
     pub(crate) fn new(window_size: usize) -> Self {
-        let (entries, last_id, total, limited_total, answered_costs) = Default::default();
-        let state = State { entries, last_id, total, limited_total, answered_costs, window_size };
-        Self(Arc::new(state.into()))
+        Self(Arc::new(State { window_size, ..State::default() }.into()))
     }
 
     pub(crate) fn add_claim(&self, now: Instant, announced: usize, is_anonymous: bool) -> Claim {
@@ -84,16 +94,23 @@ impl Claims {
     pub(crate) fn has_capacity(&self) -> bool {
         let state = &*self.0.lock();
         // The announced calls may all wait for other cells. If they came at once, they would form only
-        // a short queue.
-        let is_underused = state.total.unanswered < state.window_size
-            && state.total.announced < state.answered_costs.iter().sum();
+        // a short queue. A large call sends its requests in turn, so one that has begun counts whole.
+        let is_underused = !state.has_run_queue
+            && state.active_total < state.window_size
+            && state.announced_total < state.answered_costs.iter().sum();
         is_underused || state.limited_total < CALL_COUNT_MIN * state.get_cost_max()
+    }
+
+    /// Takes the newest wait of a socket's task for a thread.
+    pub(crate) fn set_wakeup_delay(&self, delay: Duration) {
+        self.0.lock().has_run_queue = delay > IDLE_WAKEUP_DELAY_MAX;
     }
 
     /// Adopts `window_size`, and drops the announcements of idle clients.
     pub(crate) fn handle_tick(&self, now: Instant, window_size: usize) {
         let state = &mut *self.0.lock();
-        (state.total, state.limited_total, state.window_size) = (Costs::default(), 0, window_size);
+        (state.announced_total, state.active_total, state.limited_total) = (0, 0, 0);
+        state.window_size = window_size;
         for (id, (costs, updated_at)) in std::mem::take(&mut state.entries) {
             if costs.unanswered > 0 || now < updated_at + ANNOUNCEMENT_TIMEOUT {
                 state.insert_entry(id, costs, updated_at);

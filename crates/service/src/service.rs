@@ -139,6 +139,7 @@ impl<Address: Clone> Service<Address> {
     pub fn handle_wakeup_delay(&self, delay: Duration) {
         self.admission.set_wakeup_delay(delay);
         self.call_window.set_wakeup_delay(delay);
+        self.calls.claims.set_wakeup_delay(delay);
     }
 
     /// Takes [`DiskQueue::compute_delay`](crate::DiskQueue::compute_delay) of each class. Each tick uses

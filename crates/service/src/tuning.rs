@@ -63,6 +63,10 @@ pub(crate) const CALL_COUNT_MIN: usize = 4;
 pub(crate) const HANDSHAKE_CLAIM_MAX: usize = 4 << 20;
 /// A client without an unanswered request keeps its announced cost for this long.
 pub(crate) const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(200);
+/// A node whose sockets wait longer for a thread has no idle capacity for further restores.
+pub(crate) const IDLE_WAKEUP_DELAY_MAX: Duration = Duration::from_millis(20);
+/// In a lasting overload, the queue holds the calls that can begin before they expire, and this many times that.
+pub(crate) const QUEUE_SLACK_FACTOR: f64 = 1.25;
 /// The most by which its rank postpones a call. It far exceeds the differences between a call's
 /// arrivals in its cells.
 pub(crate) const RANK_SPREAD: Duration = Duration::from_secs(2);

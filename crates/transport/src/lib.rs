@@ -3,6 +3,7 @@
 //! The cluster's Ed25519 root key is the only certificate authority.
 
 mod call_notices;
+mod client_handshake;
 mod connect;
 mod file_limit;
 mod files;
@@ -13,6 +14,7 @@ mod resolver;
 mod socket;
 mod tls;
 
+pub use client_handshake::{ClientHandshake, wait_for_input};
 pub use connect::ConnectStep;
 pub use file_limit::raise_file_limit;
 pub use files::{
@@ -23,7 +25,7 @@ pub use files::{
 pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};
 pub use resolver::{find_pending_step, resolve_address};
-pub use socket::{Socket, connect_client_socket, delay_acknowledgements, get_send_queue_size};
-pub use tls::{
-    ClientHandshake, ClientTls, NodeTls, TlsError, TlsStream, get_remote_node, read_greeting,
+pub use socket::{
+    Socket, connect_client_socket, delay_acknowledgements, get_send_queue_size, register_socket,
 };
+pub use tls::{ClientTls, NodeTls, TlsError, TlsStream, get_remote_node, read_greeting};

@@ -2,13 +2,14 @@
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::connect::connect_any_address;
@@ -62,6 +63,13 @@ pub fn get_send_queue_size(socket: &impl AsRawFd) -> io::Result<u64> {
     }
 }
 
+/// Registers `socket` for input with the current runtime, until the result is dropped.
+#[expect(unsafe_code, reason = "tokio has no safe registration of a borrowed descriptor")]
+pub fn register_socket(socket: &impl AsFd) -> io::Result<AsyncFd<BorrowedFd<'_>>> {
+    // SAFETY: the borrow keeps the descriptor open and unchanged for the lifetime of the result.
+    Ok(unsafe { AsyncFd::register_with_interest(socket.as_fd(), Interest::READABLE) }?)
+}
+
 /// The stream below TLS.
 ///
 /// rustls reads 4 KiB at a time, which would cost a restoring client about 100 system calls. After
@@ -74,6 +82,8 @@ pub struct Socket {
     offset: usize,
     was_last_read_full: bool,
     has_received: bool,
+    /// Tokio learns that a new socket is writable only at its next poll, for which the first write does not wait.
+    has_sent: bool,
     /// Whether a write after the first received byte stays in the kernel until a later write, for
     /// at most 200 ms. A client's last handshake message then shares a packet with its first request.
     pub(crate) is_reply_corked: bool,
@@ -102,6 +112,7 @@ impl Socket {
             offset: 0,
             was_last_read_full: false,
             has_received: false,
+            has_sent: false,
             is_reply_corked: false,
         })
     }
@@ -155,9 +166,10 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        let is_corked = self.is_reply_corked && self.has_received;
         #[cfg(target_os = "linux")]
-        if self.is_reply_corked && self.has_received {
-            let flags = libc::MSG_MORE | libc::MSG_NOSIGNAL;
+        if !std::mem::replace(&mut self.has_sent, true) || is_corked {
+            let flags = if is_corked { libc::MSG_MORE } else { 0 } | libc::MSG_NOSIGNAL;
             match SockRef::from(&self.stream).send_vectored_with_flags(slices, flags) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),

@@ -18,20 +18,22 @@ use rustls::client::{ResolvesClientCert, Resumption, WantsClientCert, WebPkiServ
 use rustls::pki_types::UnixTime;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{
-    Acceptor, ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier,
+    ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier,
 };
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, SignatureScheme};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsAcceptor, TlsConnector};
+use tokio_rustls::{StartHandshake, TlsAcceptor, TlsConnector};
 
-use crate::call_notices::{decode_header, encode_header, encode_notice, read_notice};
+use crate::call_notices::{encode_header, read_notice};
 use crate::connect::connect_any_address;
 use crate::identity::{build_server_name, build_trust_anchor, parse_node_id};
 use crate::provider::PROVIDER;
-use crate::{ConnectStep, FrameReader, Socket, TlsIdentity, append_frame, resolve_address};
+use crate::{
+    ClientHandshake, ConnectStep, FrameReader, Socket, TlsIdentity, append_frame, resolve_address,
+};
 
 /// A node encrypts this much before it writes. rustls's 64 KiB would split a restore's response.
 const CLIENT_WRITE_BYTES_MAX: usize = 256 << 10;
@@ -176,31 +178,6 @@ fn explain_handshake_error(error: io::Error) -> io::Error {
     }
 }
 
-/// A client's connection, of which the node has read only the `ClientHello`.
-pub struct ClientHandshake(StartHandshake<Socket>);
-
-impl ClientHandshake {
-    /// Waits for the first message on `stream`.
-    pub async fn read_hello(stream: TcpStream) -> io::Result<Self> {
-        LazyConfigAcceptor::new(Acceptor::default(), Socket::for_client(stream)?).await.map(Self)
-    }
-
-    /// Returns the header of the restore for which the client connects.
-    pub fn find_call_header(&self) -> Option<CallHeader> {
-        self.0.client_hello().alpn()?.find_map(decode_header)
-    }
-
-    /// Sends `notice` to a client that has stated a header.
-    pub async fn send_notice(&mut self, notice: CallNotice) -> io::Result<()> {
-        self.0.io.write_all(&encode_notice(notice)).await
-    }
-
-    /// Returns once the client has closed the connection, or has sent more than TLS permits here.
-    pub async fn wait_for_close(&mut self) {
-        drop(self.0.io.stream.peek(&mut [0]).await);
-    }
-}
-
 /// A node's TLS configuration for clients and peers. Clones share one replaceable certificate.
 #[derive(Debug, Clone)]
 pub struct NodeTls {
@@ -286,15 +263,18 @@ impl NodeTls {
         stream: TcpStream,
         get_greeting: impl FnOnce() -> Greeting,
     ) -> io::Result<TlsStream> {
-        self.finish_handshake(ClientHandshake::read_hello(stream).await?, get_greeting).await
+        self.finish_handshake(ClientHandshake::read_hello(stream.into_std()?).await?, get_greeting)
+            .await
     }
 
     /// The part of [`Self::accept_client_with_greeting`] that costs CPU time.
     pub async fn finish_handshake(
         &self,
-        ClientHandshake(start): ClientHandshake,
+        ClientHandshake { hello, stream }: ClientHandshake,
         get_greeting: impl FnOnce() -> Greeting,
     ) -> io::Result<TlsStream> {
+        let start =
+            StartHandshake::from_parts(hello, Socket::for_client(TcpStream::from_std(stream)?)?);
         let is_offered =
             |protocol| start.client_hello().alpn().into_iter().flatten().any(|it| it == protocol);
         let greeting = if is_offered(GATEWAY_PROTOCOL) {

@@ -102,10 +102,10 @@ async fn call_header_and_notices_precede_the_handshake() {
     let header = CallHeader { rank: 1, cost: 2, timeout_ms: 3, is_redirected: true };
     let expected = [4, 5].map(|next_notice_ms| CallNotice::Queued { next_notice_ms });
     let accept_client = async {
-        let mut handshake = ClientHandshake::read_hello(far).await?;
+        let mut handshake = ClientHandshake::read_hello(far.into_std()?).await?;
         assert_eq!(handshake.find_call_header(), Some(header));
         for notice in expected {
-            handshake.send_notice(notice).await?;
+            handshake.send_notice(notice)?;
         }
         server.finish_handshake(handshake, Greeting::default).await
     };

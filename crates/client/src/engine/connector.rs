@@ -23,7 +23,7 @@ use super::context::{Action, Context};
 use super::timers::Timer;
 use super::tuning::{
     CALL_HANDSHAKE_DELAY, CONNECT_BACKOFF, CONNECT_TIME_FACTOR, HANDSHAKE_DELAY,
-    IDLE_CONNECT_TIME_MAX, LOCAL_CONNECT_TIME_MAX, NOTICE_DELAY_MAX,
+    IDLE_CONNECT_TIME_MAX, LOCAL_CONNECT_TIME_MAX, NOTICE_DELAY_MAX, REFUSAL_DELAY_MAX,
 };
 
 /// The zones of a deployment.
@@ -155,14 +155,16 @@ impl Connector {
             Some(&mut Stage::Queued { connect_time }) => connect_time,
             _ => return,
         };
-        let to_delay = |ms: u32| NOTICE_INTERVAL_MAX.min(Duration::from_millis(ms.into()));
+        let to_delay = |ms: u32, delay_max| Duration::from_millis(ms.into()).min(delay_max);
         let (own_stage, preferred_node, delay) = match notice {
-            CallNotice::Queued { next_notice_ms } => {
-                (Stage::Queued { connect_time }, node, to_delay(next_notice_ms) + NOTICE_DELAY_MAX)
-            }
+            CallNotice::Queued { next_notice_ms } => (
+                Stage::Queued { connect_time },
+                node,
+                to_delay(next_notice_ms, NOTICE_INTERVAL_MAX) + NOTICE_DELAY_MAX,
+            ),
             CallNotice::Refused { retry_after_ms } => {
                 let backoff = CONNECT_BACKOFF.compute_delay(0, &mut context.rng);
-                (Stage::Untried, node, to_delay(retry_after_ms) + backoff)
+                (Stage::Untried, node, to_delay(retry_after_ms, REFUSAL_DELAY_MAX) + backoff)
             }
             CallNotice::Redirected(peer) if !std::mem::replace(&mut self.has_moved_call, true) => {
                 (Stage::Failed, peer, Duration::ZERO)

@@ -92,6 +92,9 @@ pub(super) const HANDSHAKE_DELAY: Duration = Duration::from_millis(5);
 pub(super) const CALL_HANDSHAKE_DELAY: Duration = Duration::from_millis(30);
 /// A node's notice for a queued handshake may be this late, so that TCP can send it again.
 pub(super) const NOTICE_DELAY_MAX: Duration = Duration::from_millis(500);
+/// The longest wait after a refusal of a handshake, which is not authenticated. It is the default timeout
+/// of a call, so a node can refuse a restore for good.
+pub(super) const REFUSAL_DELAY_MAX: Duration = Duration::from_secs(10);
 /// A restore's connected cells wait for the handshakes of its other cells for its remaining time
 /// divided by this. The call ends with its slowest cell anyway.
 pub(super) const GREETING_TIME_DIVISOR: u32 = 8;

@@ -12,22 +12,22 @@ use freshledger_protocol::limits::REQUEST_BYTES_MAX;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardMask, decode};
 use freshledger_service::{Action, AdmittedCall, Completion, Session};
-use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream, get_remote_node};
+use freshledger_transport::{
+    ClientHandshake, FrameError, FrameReader, FrameWriter, TlsStream, get_remote_node,
+};
 use freshledger_wire::{Hello, RequestFrame, Response, ResponseFrame, WIRE_VERSION};
 use tokio::io::{ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::coop;
 use tokio::time::{Sleep, sleep, timeout};
 
 use super::credentials::Credentials;
-use super::handshake::{HANDSHAKE_TIMEOUT, accept_handshake};
+use super::handshake::HANDSHAKE_TIMEOUT;
 use super::wire_versions::{
     build_outdated_client_refusal, check_request_version, check_wire_version, wait_until_outdated,
 };
 use super::{Caller, ClientHost, ConnectionBackend};
 use crate::events::CompletionSender;
-use crate::listener::EvictionEntry;
 
 /// After a refusal of the connection, the time that the client has to end its write and read.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,11 +57,13 @@ impl From<FrameError> for CloseReason {
 pub(super) async fn serve_connection(
     context: &Arc<impl ClientHost>,
     credentials: Arc<Credentials>,
-    stream: TcpStream,
-    eviction_entry: EvictionEntry,
+    handshake: Box<ClientHandshake>,
+    call: Option<AdmittedCall>,
 ) -> io::Result<()> {
     // Boxed, so that an established connection does not keep the memory of its handshake.
-    let (stream, call) = Box::pin(accept_handshake(&**context, stream, eviction_entry)).await?;
+    let handshake =
+        Box::pin(context.get_tls().finish_handshake(*{ handshake }, || context.build_greeting()));
+    let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     // Only a gateway's handshake has a client certificate.
     let gateway = get_remote_node(&stream).ok();
     let (reader, writer) = tokio::io::split(stream);

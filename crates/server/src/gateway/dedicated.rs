@@ -27,7 +27,9 @@ use tokio::sync::watch;
 
 use super::context::GatewayContext;
 use super::{GatewayHandle, register_statistics};
-use crate::clients::{CLIENT_EVENT_INTERVAL, ClientHost, accept_clients, read_segment_counts};
+use crate::clients::{
+    CLIENT_EVENT_INTERVAL, ClientHost, read_segment_counts, start_acceptor, wait_for_tick,
+};
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::monitoring::{encode_metrics, register_load, serve_routes};
@@ -93,7 +95,7 @@ async fn serve_ports(
 ) -> Result<(), NodeError> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let clients = TcpListener::from_std(bind_listener("listen_address", config.listen_address)?)?;
+    let clients = bind_listener("listen_address", config.listen_address)?;
     let monitoring = bind_listener("metrics_listen_address", config.metrics_listen_address)?;
     let router = Router::new()
         .route("/health", get(|| async { "healthy\n" }))
@@ -103,12 +105,7 @@ async fn serve_ports(
     context.gateway.spawn_tasks();
     context.gateway.upstream.open_connections();
     tokio::spawn(serve_routes(TcpListener::from_std(monitoring)?, router));
-    tokio::spawn(accept_clients(
-        Arc::clone(&context),
-        config.root_public_key,
-        clients,
-        connections_max,
-    ));
+    start_acceptor(Arc::clone(&context), config.root_public_key, clients, connections_max)?;
     tokio::spawn(tick_service(Arc::clone(&context)));
     tracing::info!(node = %config.id, "gateway started");
     tokio::spawn(follow_cluster(config, context));
@@ -122,9 +119,7 @@ async fn serve_ports(
 
 async fn tick_service(context: Arc<GatewayContext>) {
     loop {
-        let due_at = Instant::now() + SERVICE_TICK_INTERVAL;
-        tokio::time::sleep_until(due_at.into()).await;
-        context.service.handle_wakeup_delay(due_at.elapsed());
+        context.service.handle_wakeup_delay(wait_for_tick().await);
         context.pauses.lock().handle_tick(Instant::now());
         context.service.handle_tick(Instant::now(), read_segment_counts().unwrap_or_default());
         context.deliver_notifications();

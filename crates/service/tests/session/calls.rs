@@ -94,6 +94,70 @@ fn lasting_overload_prefers_calls_with_half_of_their_wait_left() {
 }
 
 #[test]
+fn call_that_cannot_begin_in_time_is_refused_at_once_but_only_after_one_has_expired() {
+    for (wait_ms, has_expired) in [(3_900, false), (4_000, true)] {
+        let mut harness = Harness::new(0);
+        let (_running, _oldest) = (fill_capacity(&harness), queue_handshake(&harness, 0));
+        harness.now += Duration::from_millis(wait_ms);
+        assert_eq!(take_decisions(&harness).len(), usize::from(has_expired));
+        // No call has begun, so each counts as 600 ms, and the queue holds 5 s of them.
+        let queued = Vec::from_iter((1..=10).map(|rank| queue_handshake(&harness, rank)));
+        let notice = Some(CallNotice::Refused { retry_after_ms: 5_500 });
+        let expected = if has_expired { vec![(9, notice), (10, notice)] } else { Vec::new() };
+        assert_eq!(take_decisions(&harness), expected);
+        let next_notice_ms = if has_expired { 4_100 } else { 2_000 };
+        let expected = Some(CallNotice::Queued { next_notice_ms });
+        assert_eq!(queued[0].build_notice(harness.now).0, expected);
+    }
+}
+
+#[test]
+fn full_queue_lets_a_refused_call_return_in_time_only_in_a_burst() {
+    for (age_ms, retry_after_ms) in [(0, 2_250), (1_000, 5_500)] {
+        let mut harness = Harness::new(0);
+        let _running = fill_capacity(&harness);
+        let _queued = Vec::from_iter((0..100).map(|rank| queue_handshake(&harness, rank)));
+        harness.now += Duration::from_millis(age_ms);
+        let _excess = queue_handshake(&harness, 100);
+        assert_eq!(take_decisions(&harness), [(100, Some(CallNotice::Refused { retry_after_ms }))]);
+    }
+}
+
+#[test]
+fn expiry_of_a_short_timeout_refuses_no_other_call() {
+    let mut harness = Harness::new(0);
+    let (_running, _first) = (fill_capacity(&harness), queue_handshake(&harness, 0));
+    let header = CallHeader { timeout_ms: 100, ..build_header(1) };
+    let _short = harness.service.admit_handshake(harness.now, header, 1).err();
+    harness.now += Duration::from_millis(80);
+    assert!(matches!(take_decisions(&harness)[..], [(1, Some(CallNotice::Refused { .. }))]));
+    let _queued = Vec::from_iter((2..20).map(|rank| queue_handshake(&harness, rank)));
+    assert_eq!(take_decisions(&harness), []);
+}
+
+#[test]
+fn recent_rate_admits_further_calls_only_while_no_large_one_runs_and_no_socket_waits() {
+    for (wakeup_delay_ms, has_large_call, expected) in
+        [(0, false, true), (100, false, false), (0, true, false)]
+    {
+        let mut harness = Harness::with_window(2, 8 << 10);
+        let header = CallHeader { cost: 8 << 10, ..build_header(1) };
+        for _ in 0..40 {
+            send_restore(&mut harness, 0, Some(header));
+            harness.complete_action(0, 0, Some(5));
+            harness.take_responses(0);
+        }
+        harness.service.handle_wakeup_delay(Duration::from_millis(wakeup_delay_ms));
+        if has_large_call {
+            send_restore(&mut harness, 1, Some(CallHeader { cost: 16 << 10, ..header }));
+        }
+        let admit_call = |_| harness.service.admit_handshake(harness.now, header, 0).ok();
+        let calls = Vec::from_iter((0..2 * CALL_COUNT).map_while(admit_call));
+        assert_eq!(calls.len() > CALL_COUNT, expected, "{wakeup_delay_ms} ms, {has_large_call}");
+    }
+}
+
+#[test]
 fn full_queue_refuses_the_highest_rank_and_forgets_a_closed_connection() {
     let mut harness = Harness::new(0);
     let running = fill_capacity(&harness);
