@@ -45,6 +45,11 @@ pub(crate) const REQUEST_COST_MAX: usize = 1 << 20;
 pub(crate) const LATENESS_MARGIN: Duration = Duration::from_millis(5);
 /// See [`LATENESS_MARGIN`].
 pub(crate) const LATENCY_FACTOR: u32 = 6;
+/// A round takes its next step without a request that is older than this share of that mean, and
+/// [`STEP_MARGIN`] more. Otherwise each of about ten steps would take as long as the slowest cell.
+pub(crate) const STEP_LATENCY_PERCENT: u32 = 150;
+/// See [`STEP_LATENCY_PERCENT`].
+pub(crate) const STEP_MARGIN: Duration = Duration::from_millis(2);
 /// That mean covers about this many requests.
 pub(crate) const LATENCY_SAMPLE_COUNT: u32 = 32;
 /// A cell that has requests and sends nothing for this long fails them. Another gateway may reach it.

@@ -13,7 +13,7 @@ use freshledger_verifier::{HeadTracker, SignatureCache, TrustedManifest, VerifyE
 use crate::tuning::{
     LATENCY_FACTOR, LATENCY_SAMPLE_COUNT, LATENESS_MARGIN, LOG_NODE_BYTES_MAX,
     MINIMUM_SAMPLE_COUNT, QUEUEING_MARGIN, SILENCE_TIMEOUT, SPACING_FACTOR, SPACING_MAX,
-    VERIFICATION_INTERVAL,
+    STEP_LATENCY_PERCENT, STEP_MARGIN, VERIFICATION_INTERVAL,
 };
 
 /// A cell's certificate with the heads that came with it. It proves any subset of them.
@@ -124,6 +124,11 @@ pub(crate) struct LatencyEstimate {
 impl LatencyEstimate {
     pub(crate) fn compute_timeout(self) -> Duration {
         LATENESS_MARGIN + LATENCY_FACTOR * self.mean
+    }
+
+    /// Returns how long a step waits for a slow cell. It is below [`Self::compute_timeout`].
+    pub(crate) fn compute_step_timeout(self) -> Duration {
+        STEP_MARGIN + self.mean * STEP_LATENCY_PERCENT / 100
     }
 
     /// Returns the least time between two rounds that have several calls each.

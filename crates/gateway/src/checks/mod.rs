@@ -1,9 +1,9 @@
 //! Rounds of checks. Each class has a *lane* of waiting items, from which its rounds start.
 //!
 //! A round proceeds in *steps*: it sends the missing reads of all its items in one request to each cell,
-//! and evaluates the items again when all cells have answered. A *late* request delays only the items
-//! that need it. While several are late for a shard, later rounds skip that shard and its items wait,
-//! so that a stalled cell holds only a few rounds in memory.
+//! and evaluates the items again when all cells have answered, or the others take half as long again as
+//! usual. A *late* request no longer delays its calls' other items. While several are late for a shard,
+//! later rounds skip that shard and its items wait, so that a stalled cell holds only a few rounds in memory.
 
 mod answers;
 mod hints;

@@ -1,7 +1,7 @@
 //! The steps of one round of checks: its requests, and the evaluation of its items.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, Refusal, ShardRequest};
 use freshledger_protocol::{NodeId, Read, ShardId, ShardMask};
@@ -62,6 +62,9 @@ pub(super) struct CheckRound {
     /// The bytes that it holds of each cell.
     cell_bytes: Vec<usize>,
     step_count: u32,
+    stepped_at: Instant,
+    /// How long a request delays the next step of the items that do not need it.
+    step_timeout: Duration,
     /// Whether anything has changed since the last step.
     has_input: bool,
     /// When the next round may start beside this one.
@@ -109,6 +112,8 @@ impl CheckRound {
             failed_shards: ShardMask::EMPTY,
             cell_bytes: vec![0; context.upstream.cells.len()],
             step_count: 0,
+            stepped_at: context.now,
+            step_timeout: lane.latency.compute_step_timeout(),
             has_input: false,
             paced_until: context.now,
         });
@@ -258,10 +263,15 @@ impl CheckRound {
         (is_active && self.step_count <= PACED_STEP_COUNT).then_some(self.paced_until)
     }
 
-    /// Returns whether the round has something to do, and waits for no request but late ones.
+    /// Returns whether the round has something to do, and no request younger than `step_timeout`. A request
+    /// that has become late counts as something, because calls then get their other items.
     pub(super) fn is_ready(&self, context: &mut Context) -> bool {
-        let late_at = self.requests.iter().map(|request| request.late_at).max();
-        late_at.is_none_or(|time| context.has_reached(time)) && self.has_input
+        let late_times = self.requests.iter().map(|request| request.late_at);
+        let next_late_at = late_times.filter(|time| *time > self.stepped_at).min();
+        let has_late_request = next_late_at.is_some_and(|time| context.has_reached(time));
+        let sent_at = self.requests.iter().map(|request| request.sent_at).max();
+        (self.has_input || has_late_request)
+            && sent_at.is_none_or(|time| context.has_reached(time + self.step_timeout))
     }
 
     pub(super) fn handle_tick(&mut self) {
@@ -456,7 +466,7 @@ impl CheckRound {
         lane: &mut Lane,
         hints: &AncestorHints,
     ) {
-        let late_shards = self.list_unanswered_shards();
+        let unanswered_shards = self.list_unanswered_shards();
         for member_index in 0..self.members.len() {
             let member = &mut self.members[member_index];
             let reading = std::mem::take(&mut member.reading);
@@ -468,7 +478,7 @@ impl CheckRound {
             self.results.start.set_known_sizes(&call.known_sizes);
             let now = call.client_time.max(self.results.signers_time);
             for (mut item, awaited_shards) in reading {
-                if (awaited_shards - late_shards).is_empty() {
+                if (awaited_shards - unanswered_shards).is_empty() {
                     self.members[member_index].reading.push((item, awaited_shards));
                     continue;
                 }
@@ -502,7 +512,7 @@ impl CheckRound {
                 }
             }
         }
-        self.has_input = false;
+        (self.has_input, self.stepped_at) = (false, context.now);
         if self.members.iter().any(|member| !member.reading.is_empty()) {
             self.send_requests(context, lane);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshledger_gateway::{CallId, ConnectionId};
+use freshledger_gateway::{CallId, ConnectionId, UpstreamRequest};
 use freshledger_protocol::call::CallKind;
 use freshledger_protocol::{
     DocumentChange, GroupChange, Identifier, NewParent, NodeId, ObjectKey, Principal, Role,
@@ -293,4 +293,26 @@ fn restores_precede_other_checks_for_a_bounded_time() {
     });
     assert_eq!(has_read_request, [false, false, false, false, true]);
     assert_eq!(harness.finish_call(other), [DENIED]);
+}
+
+#[test]
+fn slow_cell_delays_no_step_of_other_calls_and_splits_a_call_only_once_it_is_late() {
+    let (mut harness, user) = (Harness::new(), find_user(0, 0));
+    let (child, parent, slow) = (find_document(0, 0), find_document(1, 0), find_document(2, 0));
+    let link = Box::new(NewParent { document: parent.clone(), ancestor_hints: Vec::new() });
+    harness.cells.write(build_change(&child, DocumentChange::SetParent(link)));
+    harness.cells.write(build_grant(&parent, &user));
+    // This round gives the next one its anchors.
+    harness.run_checks(1, &[(&child, &user), (&slow, &user)]);
+    let fast = harness.start_checks(1, &[(&child, &user)]);
+    let mixed = harness.start_checks(2, &[(&child, &user), (&slow, &user)]);
+    let is_fast = |request: &UpstreamRequest| get_request_cell(request) != 2;
+    harness.run_for(Duration::from_millis(1), is_fast);
+    assert_eq!(harness.calls[fast].outcomes, [None]);
+    harness.run_for(Duration::from_millis(2), is_fast);
+    assert_eq!(harness.calls[fast].outcomes, [Some(VIEWER)]);
+    assert_eq!(harness.calls[mixed].outcomes, [None, None]);
+    harness.run_for(Duration::from_millis(3), is_fast);
+    assert_eq!(harness.calls[mixed].outcomes, [Some(VIEWER), None]);
+    assert_eq!(harness.finish_call(mixed), [VIEWER, DENIED]);
 }
