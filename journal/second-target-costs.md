@@ -44,7 +44,29 @@ The gateway's profile before, in percent: parsing and hashing proofs 21, decodin
 | The least window of calls is 3 MiB for each worker | Not measured. By Little's law, 8 cores hold 9 MiB of calls, and the window was 8. |
 | Signature tables for 64 keys instead of 32 | Not measured. Twelve cells have 60. |
 
-The last six are for the tail and rest on arithmetic. My one attempt to time them on a quiet machine was void, because I had put its only gateway into the paused zone.
+The last six rest on arithmetic. My one attempt to time them on a quiet machine was void, because I had put its only gateway into the paused zone.
+
+## Steps without the slowest cell
+On 40 voters and 30 gateways whose hosts withheld 1.7 of 8 cores, at `697eac6f`, restores took 260/807 ms at 0.3 of the rates, with idle cores. A single check took 164 ms, although a certification took 16 ms on average and 37 in the slowest cell.
+Each of a round's steps waited for every cell, up to six times the mean latency. A round now steps without a request that is older than 1.5 times the mean and 2 ms. A call is still split only when a request is late.
+
+Both builds served at once, while three random voters were always paused, for 40 ms on average. Two runs, before and after:
+
+| Mean time in the gateway, ms: a restore of 256 | A fleet's call | CPU for an item, us | Requests for an item |
+| --- | --- | --- | --- |
+| 180, 144; **155, 117** | 88, 69; **65, 59** | 97, 116; 102, 124 | 0.50, 0.50; 0.56, 0.61 |
+
+On a host that starved the gateways themselves, it cost 15% more CPU and gained nothing. I kept it, because latency limits the separate machines before CPU does.
+
+## The required rows
+[The method](gateway-cost.md#method) is unchanged, with 4 s and builds of 16 codegen units. `de0adda9`, which precedes the former change, alternated three times with 0.3.0 on a quiet machine. No call failed.
+
+| Server CPU for a check, us | 0.3.0 | `de0adda9` | Ratio | Required |
+| --- | --- | --- | --- | --- |
+| 12 cells | 222 (213 to 240) | 140 (129 to 143) | **0.63, missed** | 0.45 |
+| 3 cells | 63.5 (63.0 to 72.1) | 78.6 (74.8 to 86.0) | **1.24, missed** | 1.1 |
+
+A call takes 1.00 requests, against 22 and 6. With 12 cells, the voters' core threads, their client threads and the gateways' workers each take a third. The cells merge almost none of the 18 gateways' requests into one certification.
 
 ## Failed attempts and wrong guesses
 - **The first arena gained little.** It kept both children's hashes in each branch, and passed a node as an enum with a reference. Proving then missed the cache on every second line, and parsing stalled on forwarded stores. A node is now 32 bits, and a path's sibling hashes are contiguous.
@@ -61,5 +83,7 @@ The profile is flat, and its hottest instructions are loads: a round of 500 chec
 | Hints of a group's parents | Up to 5 of a restore's 10 steps | A worker meets a deep group about once a minute, so they would miss. |
 | Several workers for one restore | Half of a large restore's time | A connection's heads must stay in order, which one worker ensures. |
 | Workers that share their connections to the cells | A sixth of the requests, and more cached hashes | Each connection links a head to its last. |
+
+At 0.7 of the rates the fastest gateways filled their links, and 1.3% of the writes failed, revocations among them. I have not traced why their class did not keep its share.
 
 A check's 4.7 paths set both its bytes and its CPU time. Only [a locality key](hierarchy-bytes.md) would make them fewer or shorter.
