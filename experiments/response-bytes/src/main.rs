@@ -7,6 +7,8 @@ mod dataset;
 #[allow(dead_code, reason = "this program writes no subgroup")]
 #[path = "../../../crates/bench/src/ledger/dataset_writes.rs"]
 mod dataset_writes;
+#[path = "../../../crates/bench/src/distributions.rs"]
+mod distributions;
 #[allow(dead_code, reason = "only the data set uses it")]
 #[path = "../../../crates/bench/src/folders.rs"]
 mod folders;
@@ -18,6 +20,9 @@ mod nested_groups;
 #[path = "../../../crates/bench/src/parsers.rs"]
 mod parsers;
 mod shard;
+#[allow(dead_code, reason = "only the data set uses it")]
+#[path = "../../../crates/bench/src/user_range.rs"]
+mod user_range;
 
 use std::collections::{BTreeMap, HashSet};
 use std::hint::black_box;
@@ -152,7 +157,7 @@ impl<'a> Client<'a> {
         steps[0].extend((0..SHARD_COUNT).filter(|_| is_restore).map(|shard| (shard, Vec::new())));
         let popularity = Zipf::new((dataset.document_count * u64::from(SHARD_COUNT)) as f64, 0.9);
         for _ in 0..count {
-            let bits = dataset::mix_bits(rng.sample(popularity.unwrap()) as u64);
+            let bits = distributions::mix_bits(rng.sample(popularity.unwrap()) as u64);
             let (shard, index) = (bits as u8 % SHARD_COUNT, (bits >> 8) % dataset.document_count);
             let document = dataset.get_document(index);
             let offset =

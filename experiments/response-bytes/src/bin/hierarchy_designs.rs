@@ -6,6 +6,8 @@
 
 #[path = "../../../../crates/bench/src/dataset.rs"]
 mod dataset;
+#[path = "../../../../crates/bench/src/distributions.rs"]
+mod distributions;
 #[path = "../../../../crates/bench/src/folders.rs"]
 mod folders;
 #[path = "../../../../crates/bench/src/nested_groups.rs"]
@@ -14,6 +16,8 @@ mod nested_groups;
 mod parsers;
 #[path = "../../../../crates/bench/src/plan.rs"]
 mod plan;
+#[path = "../../../../crates/bench/src/user_range.rs"]
+mod user_range;
 #[path = "../../../../crates/bench/src/workload.rs"]
 mod workload;
 
@@ -26,7 +30,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp;
 
-use crate::dataset::{Dataset, mix_bits};
+use crate::dataset::Dataset;
+use crate::distributions::mix_bits;
 use crate::plan::{BatchSize, KeyOptions};
 use crate::workload::{AccessRecord, Check, CheckScope, Workload};
 
