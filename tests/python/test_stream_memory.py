@@ -4,6 +4,7 @@ import contextlib
 import json
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -14,6 +15,7 @@ from test_agent_long_reads import apply_writes
 from test_agent_memory import send_request
 
 WRITE_COUNT = 150
+CHANGES_PER_CURSOR = 10_000
 # Half of the read memory, and the pages that are read beside it.
 STREAM_MEMORY_BYTES_MAX = (512 + 256) << 20
 
@@ -28,6 +30,16 @@ def cluster():
         yield running
 
 
+def parse_changes(text: bytes) -> list[Any]:
+    """Return a whole stream's changes. The padding leaves make it long enough for early cursors."""
+    *lines, last_line = map(json.loads, text.splitlines())
+    assert last_line["is_caught_up"]
+    cursor_lines = [line for line in lines if line["kind"] == "cursor"]
+    assert not any(line["is_caught_up"] for line in cursor_lines)
+    assert len(cursor_lines) <= len(lines) // CHANGES_PER_CURSOR
+    return [line for line in lines if line["kind"] != "cursor"]
+
+
 def test_unread_change_streams_share_a_bound_and_stop_no_other_read(config_path):
     with start_agent(config_path, timeout="10m") as agent, contextlib.ExitStack() as stack:
         responses = []
@@ -37,11 +49,11 @@ def test_unread_change_streams_share_a_bound_and_stop_no_other_read(config_path)
             assert responses[-1].status == 200
             assert get_peak_memory_bytes(agent) < STREAM_MEMORY_BYTES_MAX
         status, text = post_bytes(agent, "/v1/changes", b'{"all": true}')
-        lines = [json.loads(line) for line in text.splitlines()]
-        assert (status, lines[-1]["is_caught_up"]) == (200, True)
-        assert [line["index"] for line in lines[:-1]] == list(range(len(lines) - 1))
-        assert sum(line.get("document") == "long" for line in lines) == WRITE_COUNT
-        assert responses[-1].read().splitlines()[:-1] == text.splitlines()[:-1]
+        assert status == 200
+        changes = parse_changes(text)
+        assert [change["index"] for change in changes] == list(range(len(changes)))
+        assert sum(change.get("document") == "long" for change in changes) == WRITE_COUNT
+        assert parse_changes(responses[-1].read()) == changes
         assert len(agent.post("/v1/acl", document="long")["entries"]) == 1_000
 
 
