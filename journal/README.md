@@ -137,6 +137,7 @@ Bugs:
 - [gateway-cost](gateway-cost.md): both routes on 1 to 64 cells, the spacing of rounds, and why the CPU targets are missed.
 - [dependent-proofs](dependent-proofs.md): one request for a batch on one cell, and why all six targets for the CPU of reads are missed.
 - [design-reviews](design-reviews.md): independent models' findings in the designs of gateways, membership, hierarchies, recovery and listings, and in their code.
+- [second-target-costs](second-target-costs.md): a gateway's CPU, requests and bytes in hierarchies, and rounds that do not wait for their slowest cell.
 
 ## Load control and slow nodes
 
