@@ -29,7 +29,7 @@ REQUIRED_COVERAGE = [
 ]
 SCENARIO_COVERAGE = {
     "gateways": ["replacements", "old disks", "empty disks"],
-    "large_writes": ["replacements"],
+    "large_writes": ["replacements", "padding leaves"],
     "zone_loss": ["replacements", "zones lost and returned"],
     "successions": ["replacements"],
     "lying_gateways": ["gateway altered responses", "gateway replays of old responses"],
