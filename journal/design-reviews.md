@@ -268,7 +268,7 @@ It passed with 400 seeds on a CPU with AVX-512. Its three regular seeds and the 
 
 ## Review of the release's last changes
 
-An independent model read the product changes from `902f1a09` to `bfffaadd`, apart from the pure moves. **It found one regression, E1, and no lost write, fork or stuck cluster.** It also fixed E2, which the promise check had shown.
+An independent model read the product changes from `902f1a09` to `923030d2`, apart from the pure moves. **It found one regression, E1, and no lost write, fork or stuck cluster.** It also fixed E2, which the promise check had shown.
 
 | | Severity | Execution | Resolution |
 | --- | --- | --- | --- |
@@ -283,6 +283,7 @@ An independent model read the product changes from `902f1a09` to `bfffaadd`, apa
 | --- | --- |
 | Padding | An import of 350,000 long grants to one shard made 116,736 leaves. Its repetition, a history, a listing, `reconcile`, `changes`, a replacement, a recovery and two audits were right. Three new nodes beside two of 0.3.0 added no padding to about 38 MB of large writes, and the old program audited that log. After the upgrade, nodes that were killed between padded imports stayed active, and the audit and a backup passed. |
 | The confirmation | Seven of eight runs of `--confirm` were killed, before and after the holds and the signature. A repetition ended each, also after a second recovery, and left no hold. `cluster status` names a forgotten confirmation. No metric does. |
-| Gateways | 380,000 checks in batches of up to 1,000, beside writes and a killed voter, matched a model. No gateway counted an invalid response, so the cache of upper hashes stayed equal at both ends. |
+| Gateways | 380,000 checks in batches of up to 1,000, beside writes and a killed voter, matched a model. No gateway counted an invalid response, so the cache of upper hashes stayed equal at both ends. So did 1,500,000 checks once rounds no longer waited for their slowest cell. |
+| The acceptor's thread | A voter and a gateway each completed a `ClientHello` in pieces of 37 bytes, and got 200 connections that sent garbage, a part of a hello, a reset or nothing. The thread stayed idle, and no connection remained after 12 s. The upgrade from 0.3.0 was repeated on that build. |
 
-Only read: the proof of a stored write's base, the sync of copied files, the cache's limit, and the least window of calls.
+Only read: the proof of a stored write's base, the sync of copied files, the cache's limit, and the changes of admission. No overload was run.

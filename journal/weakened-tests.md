@@ -327,13 +327,16 @@ An independent model read every removed line of a test or checker, and compared 
 The outside history checker's adaptation to format 5 keeps its checks of P1, P2, R4, R6 and R7. It is looser in three places. It follows `previous_leaf_index` through index leaves, and drops them from a history, without knowing their document.
 It accepts `has_departures` for any move or deletion, without a record. And it excuses the narrowings of a batch with an undecidable short link, as the agent's reference has since 0.3.0. It models none of format 5's features, and `--late-filter` no longer runs.
 
-## A review of `902f1a09` to `bfffaadd`
+## A review of `902f1a09` to `923030d2`
 
 An independent model read the removed and changed lines of the tests and checkers. It ran no mutation.
 
 | Change | Verdict |
 | --- | --- |
 | `379e1dd2`: a test of depths imports `child1`, not `child` | **Weaker, and restored.** The new input hid that `import` refused a valid file. |
+| `403e7c1c`: the promise check's `large_writes` no longer requires a padding leaf | **Weaker, and restored.** The scenario could pass without its subject. Two recorded runs had such leaves; it was not run again. |
+| `923030d2`: a test of change streams skips early cursors | As strict. Both streams must still have every index and equal changes, and the cursors are now bounded. |
+| `387dd15e`: the promise check counts decisions of restricted documents, not their reads | Another condition of coverage, and more faults after the upgrade. No rule changed. |
 | `124b941e`: the test of local leaves has a limit of 128 MiB, not 4 | It replaces an expected failure, and asserts the bound that the product now states. A lower limit does not hold for large writes. |
 | `04faf824`: after a confirmation, the agent's decision is awaited, and a new client reconciles | Looser in time only, in a test of that day. An agent that never learns the manifest still fails. No test now has a command-line client with the unconfirmed manifest; by hand, its second call was right. |
 | `c1260972`: tests, the simulator and the fault test call `from_write_unchecked` | As strict: it is the former conversion. Only `stored_writes.rs` and the import's tests reach `from_write`. |
