@@ -29,16 +29,22 @@ impl ShardHistory {
         })
     }
 
-    /// Returns the lowest base of an addition or a move, or `None` if the shard has no index.
-    fn find_base_size_min(&self) -> Option<u64> {
-        let mut ids = BTreeSet::new();
-        let begins = self.iter_index_writes().filter_map(|(index, write)| match write {
-            IndexWrite::Begin { id, .. } if ids.insert(*id) => Some(index + 1),
+    /// Lists the size after each begin whose id differs from the previous one's. A shard whose first leaf
+    /// has version 5 begins at size 0.
+    fn iter_begin_sizes(&self) -> impl Iterator<Item = u64> {
+        let mut current_id = None;
+        let begins = self.iter_index_writes().filter_map(move |(index, write)| match write {
+            IndexWrite::Begin { id, .. } if current_id.replace(id) != Some(id) => Some(index + 1),
             _ => None,
         });
         let has_version_5 = |leaf: &TrueLeaf| leaf.format_version >= FormatVersion::V5;
         let first = self.leaves.first().filter(|leaf| has_version_5(leaf)).map(|_| 0);
-        begins.chain(first).max()
+        first.into_iter().chain(begins)
+    }
+
+    /// Returns the lowest base of an addition or a move, or `None` if the shard has no index.
+    fn find_base_size_min(&self) -> Option<u64> {
+        self.iter_begin_sizes().last()
     }
 
     fn has_reverse_record(&self, edge: &Edge) -> bool {
@@ -213,7 +219,7 @@ impl Observer {
     fn awaits_backfill(&self, edge: &Edge) -> bool {
         let key = edge.compute_object_key();
         let history = self.get_history(&key);
-        let begin_size = history.find_base_size_min().unwrap_or(history.size());
+        let begin_size = history.iter_begin_sizes().next().unwrap_or(history.size());
         let mut writes = self.shards.iter().flat_map(ShardHistory::iter_index_writes);
         (begin_size..=history.size()).all(|size| has_edge(history.find_object(&key, size), edge))
             && !writes.any(|(_, write)| matches!(write, IndexWrite::Complete { scope, .. } if is_in_scope(edge, *scope)))
