@@ -70,6 +70,12 @@ No seed has shown a stale answer, a lost write or a fork with the real protocol.
   After healing, the progress check cut off two nodes. Only then did a frame of the aborted process arrive, so the
   node repeated gate 1, as it must, and had too few peers. A delay is a fault too, so healing now delivers all frames
   in flight. The behavior is real: an active node can return to gate 1.
+- **Seed 5117781003** (1 in 5,000, on `923030d2`): an unexpected `stale_base`. Two overlapping upgrades logged `Begin` with
+  the ids A, B and A. The state machine ignores a `Begin` only if its id is the current one, but the observer ignored every id
+  that it had seen, as it did at `902f1a09`. It now compares with the current id.
+  The second A was a reissue. Only a confirmation is in an object's history, so the search after a lost receipt finds no other
+  index write, even an applied one. That is safe: the first copy has left the window by then, and a backfill reads its
+  states only after the last receipt. The repeated `Begin` thus acts like one with a new id.
 
 ## What random search misses
 
