@@ -24,6 +24,7 @@ An entry whose decision was replaced says so below its title.
 | [load-control](load-control.md) | The node decides the load, with one queue, one window and credits. | Ten mechanisms replaced 21. |
 | [failover](failover.md) | Nodes report failures, and clients do not hedge. | A failover takes 0.1 to 0.2 s in simulation, without a duplicate request. |
 | [call-admission](call-admission.md) | A restore is admitted whole, before its handshake. | In an overload, over 300 restores/s complete where none did. |
+| [goodput](goodput.md) | Fewer large restores begin, and an excess is refused at once. | Large restores keep their capacity; small ones keep 73% at 5 times and 25% at 10. |
 | [gateway-routes](gateway-routes.md) | A client uses a gateway only where that is cheaper. | On 12 cells it gives 1.6 times the checks, and on one cell half. |
 | [one-evaluator](one-evaluator.md) | One pure function decides every check. | The prediction of reads is outside the trusted code. |
 | [hierarchy-checks](hierarchy-checks.md) | A decision proves one path, and a denial goes up from the account. | Beside 256 groups it takes 780 bytes instead of 91 KB. |

@@ -90,3 +90,40 @@ Shares of all samples of five nodes on three CPUs of a busy host. Rounds weigh m
   A small cache stays for [very uneven keys](compact-state.md).
 - Hashing was expected to dominate a cold proof. It is about a tenth of `request_cost`'s restore.
 - D was estimated at 15%, from the shares of the functions that it shortens. It gains 3%. The likely cause is that the same cache misses now occur in other functions.
+
+## Release 0.4.0
+`923030d2` and 0.3.0 ran in turn on an otherwise idle AMD EPYC VM, each on one loaded cluster with a million records. The uncached rows have a cache of 12 MiB. No call failed or got a wrong answer.
+
+| Scenario | Servers, us: now | 0.3.0 | Clients, us: now | 0.3.0 | Thousands/s: now | 0.3.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| restores | 3171, 3185, 3252 | 4021, 4148, 4273 | 4411, 4063, 4176 | 4486, 4212, 4151 |  |  |
+| checks | 11.8, 11.6, 12.0 | 12.2, 11.9, 12.8 | 13.4, 13.3, 13.7 | 15.1, 14.6, 15.7 | 600, 588, 579 | 570, 560, 524 |
+| writes | 75.7, 68.3, 89.9 | 82.0, 76.8, 96.0 | 19.4, 16.4, 20.2 | 19.3, 15.9, 19.2 | 93.1, 98.3, 81.8 | 89.2, 94.8, 76.4 |
+| single-checks | 487, 476, 516 | 504, 455, 545 | 233, 227, 244 | 256, 245, 281 | 8.3, 8.3, 7.9 | 8.5, 8.9, 7.6 |
+| fleet-checks | 78.0, 77.3, 87.9 | 73.8, 66.4, 74.4 | 164, 158, 174 | 184, 169, 184 | 93.8, 92.0, 77.4 | 99.8, 111.6, 97.2 |
+| shared-checks | 18.4, 17.1, 19.7 | 16.1, 14.2, 16.0 | 20.3, 18.6, 21.4 | 17.4, 15.8, 17.4 | 322, 351, 300 | 362, 404, 364 |
+| mixed | 146, 122, 141 | 134, 108, 134 | 246, 209, 235 | 249, 206, 248 | 47.6, 57.9, 50.1 | 50.2, 63.5, 49.9 |
+| fleet-writes | 266, 210, 265 | 266, 222, 273 | 224, 181, 223 | 237, 196, 239 | 25.2, 31.8, 25.4 | 24.8, 30.7, 24.0 |
+| uncached-restores | 4850, 4444, 4450 | 5644, 5394, 5606 | 3691, 3567, 3553 | 4188, 3899, 3967 |  |  |
+| uncached-checks | 16.7, 16.0, 17.1 | 17.3, 17.3, 18.1 | 13.8, 13.9, 13.8 | 15.5, 15.6, 15.6 | 444, 462, 440 | 419, 422, 404 |
+| uncached-writes | 128, 130, 134 | 220, 229, 218 | 22.2, 22.7, 22.1 | 30.9, 33.2, 28.5 | 59.7, 57.0, 57.6 | 33.6, 30.4, 33.2 |
+
+**Every requirement is missed, and single checks are slower than in 0.3.0**, from 1,000 clients and from 20. I did not find out why. The restores' p99 is 26 to 30 ms against 31 to 33.
+The largest node holds about 1.5 times the memory, with the listing index. Earlier runs with other data sizes had ratios of 0.70 for a restore and 0.85 for a batched check; they were not repeated beside these.
+
+The profile is from five nodes on three CPUs of a busy host, with 500,000 records:
+
+| Share of the nodes' samples, % | A restore: 3,185 us, floor 400 | A batched check: 11.8 us, floor 1.2 |
+| --- | --- | --- |
+| Core threads | 25 | 26 |
+| State proofs and their queries | 19 | 23 |
+| Their prefetch | 6 | 7 |
+| SHA-256 | 6 | 5 |
+| The client threads' kernel time | 11 | 9 |
+| Copies and allocation | 5 | 6 |
+| Encoding | 3 | 5 |
+| TLS, and the acceptor | 7 | 2 |
+| Consistency proofs | 3 | 0 |
+| Checkpoints, sessions, decoding and the rest | 15 | 17 |
+
+No function has over 7%, and the sessions and the runtime are a part of the last row. So nothing in `service` or in the server's connections can halve either figure. The one change there was to [end idle renewals](goodput.md#where-the-capacity-went).
