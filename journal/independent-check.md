@@ -230,6 +230,9 @@ Single scripts, which are not in the repository, found no wrong answer in these 
 | Before `cluster recover --confirm`, `list-children` of a deleted folder listed a document whose move out was lost. The manual purges folders that way. | Fixed in 697eac6f. |
 | `document-status` says `active` if the deleted ancestor is over 100 levels up. Checks deny the document, and a move is refused as deleted. | Reported, and not repeated since 902f1a09. |
 
+The check was repeated on a release build of `923030d2`, the release's last change of the product, with the new seed 4077. All nine scenarios, the rollback control, the gateway probe and the older history check passed.
+The scenarios had 260,464 acknowledged writes, 464,433 decisions and 19,854 complete listings, and no violation.
+
 ### Blind spots
 
 - The check verifies no signature or proof itself, and relies on the clients and `audit`. It sees R2 and R3 only by their effects, and no voter or spare lies.
