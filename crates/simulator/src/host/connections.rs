@@ -183,10 +183,10 @@ impl Connections {
     /// Handles the timers that are due, and carries out all outputs of the service and its sessions.
     pub(super) fn poll_sessions(&mut self, backend: &mut NodeBackend) -> Result<(), Violation> {
         let now = backend.now;
-        if now >= self.tick_at {
+        let is_tick = now >= self.tick_at;
+        if is_tick {
             self.tick_at = now + SERVICE_TICK_INTERVAL;
             self.service.handle_tick(now, SegmentCounts::default());
-            self.check_idle_memory()?;
         }
         loop {
             self.flush_gateway(backend)?;
@@ -203,7 +203,7 @@ impl Connections {
             let Some((&id, connection)) =
                 connections.find(|(_, connection)| connection.is_due(now))
             else {
-                return Ok(());
+                return if is_tick { self.check_idle_memory() } else { Ok(()) };
             };
             if !connection.poll_session(
                 backend,
@@ -232,7 +232,8 @@ impl Connections {
         Ok(())
     }
 
-    /// Checks that no reservation has outlived its request.
+    /// Checks that no reservation has outlived its request. No connection may be due, because a queued
+    /// response gives its session no deadline until it is polled.
     fn check_idle_memory(&self) -> Result<(), Violation> {
         let load = self.service.get_load();
         check_property!(
