@@ -76,6 +76,9 @@ No seed has shown a stale answer, a lost write or a fork with the real protocol.
   The second A was a reissue. Only a confirmation is in an object's history, so the search after a lost receipt finds no other
   index write, even an applied one. That is safe: the first copy has left the window by then, and a backfill reads its
   states only after the last receipt. The repeated `Begin` thus acts like one with a new id.
+- **Seed 5117791642** (1 in 2,000, on `923030d2`): an idle node held 30 bytes of responses. A blocked socket accepted its frame
+  at the instant of a service tick, with a call's last part queued behind it. The check for leaked reservations ran before
+  that session was polled, which sent the part. It now runs at the same ticks, after the sessions.
 
 ## What random search misses
 

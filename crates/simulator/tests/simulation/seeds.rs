@@ -69,3 +69,11 @@ fn no_grant_expires_by_a_time_that_no_clock_reads_during_the_check() {
         panic!("{violation}");
     }
 }
+
+/// A blocked socket accepts its frame at a service tick, while a call's last part is queued behind it.
+#[test]
+fn part_that_is_queued_at_a_tick_is_no_leaked_reservation() {
+    if let Err(violation) = run_seed(5_117_791_642, false) {
+        panic!("{violation}");
+    }
+}
