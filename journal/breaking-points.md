@@ -39,5 +39,5 @@ Each row is one run of `923030d2`, except the power loss, which ran on `52186a0e
 | | 9,000, at share 0.3 | 3,195/timeout | 124; 100; 3 | They are 13.7 GB. Revocations had a p99 of 4.4 s. |
 | | The herd at 0.1, 10 s after all nodes restart with empty caches | 305/2,474 | 0; 0; 133 | A shard's writes stopped for up to 2.9 s. |
 
-**What breaks first is the instant herd through gateways**, between 3,000 and 9,000 restores. At 175 MB/s the 30 gateways would need 4.5 s for it beside the fleet, but many had half of their cores.
+**What breaks first is the instant herd through gateways**, between 3,000 and 9,000 restores. At 175 MB/s the 30 gateways would need 3.8 s for the larger beside the fleet, but many had half of their cores.
 Next is a saturated gateway's share for revocations, which failed with other writes at 0.7 of the rates. That is not traced. Healing, a zone's return and a power loss were not tried on the 60 voters.

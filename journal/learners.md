@@ -108,3 +108,17 @@ and the rounds of 13 learners each. A relay could merge its zone's rounds, as a 
 ## Wrong guesses
 
 - The benchmark asked voters for consistency proofs up to heads that only learners had sent to clients. A node refuses such sizes, so it now requests the heads first, as the client does.
+
+## The figures that release 0.3.0 published
+These are medians of three runs of `368ab8d` on separate machines, with the worst in parentheses.
+
+| | No learners | With learners | Ratio | Target |
+|---|---|---|---|---|
+| Checks/s for each live core: 15 voters and 65 learners, of one core each | 13,500 | 16,500 | 1.23 (1.18) | 0.8 |
+| Requests and signature checks of a restore there | 3.0, 11.5 | 3.0, 11.6 | | equal |
+| An instant herd, s: one cell and 10 learners, of four cores each | 3.9 (4.0) | 1.0 (1.2) | 0.30 (0.31) | 0.5 |
+| A voter's CPU with 20 learners, cores | 1.37 | 0.95 | 0.69 (0.72) | 1 |
+| Its traffic, MB/s | 29 | 15 | 0.51 (0.56) | 1 |
+
+Rounds take a large fixed share of a one-core voter, which favors learners in the first row. A learner adds a round trip
+to each request.

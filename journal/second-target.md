@@ -10,7 +10,7 @@ One machine holds neither that data nor the links that limit it.
 
 ## Method
 Twelve cells held **2 billion records** of the hierarchy on voters of 8 cores and 32 GiB, and 30 gateways of 8 cores stood in the two live zones. The largest cells had 188 million records, in 19.6 GB of state and 27 GB of memory.
-That left 4 GB of their disks, so the machines hold about 2.3 billion. The old leaves went to 40 S3 servers on the load machines, which had 7 cores each. The build took 5 to 6 minutes on most voters, and about 13 on the slowest.
+That left 4 GB of their disks, so the machines hold about 2.3 billion. The old leaves went to 40 S3 servers on the load machines, which had 7 cores each. The build took 5 to 7 minutes on most voters, and 16 with the slowest and the enrollment of the gateways.
 The lost zone dropped all packets from the start, and two voters of one cell had half of their cores. A *share* multiplies the 30,000 restores, the 30,000 clients, the million checks/s and the 30,000 writes/s.
 
 ```sh

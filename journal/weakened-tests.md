@@ -345,3 +345,6 @@ An independent model read the removed and changed lines of the tests and checker
 | `b26f4830`, `cf8445ce`, `27bc1d3c`, `2643e567`, `951208b1` | Stricter. Expected failures became tests, and the partial trees must also reject a bad proof beside a good one. |
 | `aec7506a`: the gateway's harness flushes until no flush is due | No assertion changed. The server's worker does the same. |
 | `0f0234a8`, `29e6feef`, the removals of import cycles | They move code, or change how a test is set up. |
+
+## The last changes of the simulator
+A model that wrote neither commit read them. `cf907464` expects exactly one outcome for each `Begin`, now by the state machine's documented rule, and exempts fewer edges. `b308f8a4` checks the same condition at the same ticks, after the sessions are polled. Both are as strict.
