@@ -33,8 +33,8 @@ An entry whose decision was replaced says so below its title.
 
 ## Measurements of the whole system
 
-- [headline-of-the-release](headline-of-the-release.md): the main job on release 0.4.0, beside 0.3.0 and the baseline.
-- [second-target](second-target.md): 30,000 restores beside a million checks/s, on billions of records in hierarchies.
+- [headline-of-the-release](headline-of-the-release.md): the main job on release 0.4.0, beside 0.3.0 and the baseline. A billion records no longer fit three cells.
+- [second-target](second-target.md): 30,000 restores beside a million checks/s, on 2 billion records in hierarchies. A tenth of that holds 500 ms.
 - [next-step-model](next-step-model.md): the machines for 10 and 100 billion records, and which limit comes first.
 - [breaking-points](breaking-points.md): an instant herd, a herd during healing, a zone's return and a power loss.
 - [where-the-time-goes](where-the-time-goes.md): the main job with a billion records, beside its floor.

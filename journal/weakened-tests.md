@@ -348,3 +348,4 @@ An independent model read the removed and changed lines of the tests and checker
 
 ## The last changes of the simulator
 A model that wrote neither commit read them. `cf907464` expects exactly one outcome for each `Begin`, now by the state machine's documented rule, and exempts fewer edges. `b308f8a4` checks the same condition at the same ticks, after the sessions are polled. Both are as strict.
+The same model read the fault test's change to its raw connections, which now state their position in the chain as a client does. It alters no assertion, limit, workload or seed.
