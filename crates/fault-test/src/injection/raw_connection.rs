@@ -23,7 +23,7 @@ impl RawConnection {
         Self { reader, writer: FrameWriter::new(writer) }
     }
 
-    /// Connects to `node`, and presents the credential in `parts`.
+    /// Connects to `node`, and presents the credential and the chain position of `parts`.
     pub(crate) async fn connect(parts: &ClientParts, node: NodeId) -> anyhow::Result<Self> {
         Self::connect_to_address(parts, node, find_address(parts, node)?).await
     }
@@ -55,7 +55,14 @@ impl RawConnection {
     async fn send_hello(stream: TlsStream, parts: &ClientParts) -> anyhow::Result<Self> {
         let mut connection = Self::new(stream);
         let hello = Hello { wire_version: WIRE_VERSION, credential: parts.credential.clone() };
-        connection.writer.send_message(&hello).await?;
+        connection.writer.queue_message(&hello);
+        let chain = parts.heads.manifest().signed();
+        // Otherwise a `Response::ChainLinks` precedes the first answer after a replacement.
+        if !chain.get_links().is_empty() {
+            let request = Request::FollowChain(chain.get_position());
+            connection.writer.queue_message(&RequestFrame::new(u64::MAX, request));
+        }
+        connection.writer.flush().await?;
         Ok(connection)
     }
 
