@@ -241,6 +241,25 @@ A reading of `628ab8d` (ancestor hints) found no defect. A hinted read counts on
 A node computes the hints from the certified version and sends them only with that certified response, so none leaves without a quorum. The tampering proxy does not forge
 `AncestorHints`; only the simulator and the client's tests do.
 
+## The release candidate of 0.4.0
+
+Release builds of `923030d2`, seed 1, the default rates, 32 cores. No history had a violation.
+
+| Run | Other load | Operations | Result |
+| --- | --- | --- | --- |
+| `--duration 8m` | a full CI run, load average 135 | 1,649,162 | `one-core`, the first scenario, **failed**: no grant was applied by its send time in 120 s |
+| `one-core` | the end of that CI run, about 13 cores | 1,373,875 | passed |
+| `one-core` | 100 busy threads for the first 30 s | 1,391,890 | passed |
+| `--duration 8m` | none | 6,816,335 | 36 scenarios passed, then `overload` **failed** on an unexpected `ChainLinks` |
+| the other 36 scenarios | a compiler | 4,776,205 | 2 passed, then `revoke-all-race` **failed**: it saw no answer to its late grant in 120 s |
+
+**The first failure was a lack of CPU time.** The test alone uses about 26 cores. Reads were as slow as writes, with a median of 1 to 5 s in every 5 s interval, and calls with a
+timeout of 5 s returned after up to 9 s. The busy threads gave the same latencies. Within 2 s of their end the median write took 0.27 s and the grant was applied, so the state does not sustain itself.
+Late rejections were no symptom: 37% of the failed run's leaves, and 41 and 40% in the two controls. A build from before the last admission changes was not compared.
+
+**The other two were a defect of the test.** After a replacement, a node sends its links to a connection that has not sent `FollowChain`. The test's raw connection never sent it, and took
+the links for the answer. It now sends it, as the client does; no assertion changed. `cargo test` gives each scenario a new cluster, so it has no test of this order.
+
 ## Longest gaps of the first release
 
 For the first release, on five 4-core VMs in three zones, with an MTU of 1,500, 10.2 million operations under [21 faults](fault-test.md#runs-on-separate-machines)
