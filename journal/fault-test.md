@@ -243,7 +243,7 @@ A node computes the hints from the certified version and sends them only with th
 
 ## The release candidate of 0.4.0
 
-Release builds of `923030d2`, seed 1, the default rates, 32 cores. No history had a violation.
+Release builds of `923030d2`, seed 1, the default rates, 32 cores. Only the last history had violations.
 
 | Run | Other load | Operations | Result |
 | --- | --- | --- | --- |
@@ -252,13 +252,21 @@ Release builds of `923030d2`, seed 1, the default rates, 32 cores. No history ha
 | `one-core` | 100 busy threads for the first 30 s | 1,391,890 | passed |
 | `--duration 8m` | none | 6,816,335 | 36 scenarios passed, then `overload` **failed** on an unexpected `ChainLinks` |
 | the other 36 scenarios | a compiler | 4,776,205 | 2 passed, then `revoke-all-race` **failed**: it saw no answer to its late grant in 120 s |
+| all 73 once, with the test corrected | a linter for under a minute | 24,123,122 | every scenario passed; the checker **failed** with 117 violations |
 
 **The first failure was a lack of CPU time.** The test alone uses about 26 cores. Reads were as slow as writes, with a median of 1 to 5 s in every 5 s interval, and calls with a
 timeout of 5 s returned after up to 9 s. The busy threads gave the same latencies. Within 2 s of their end the median write took 0.27 s and the grant was applied, so the state does not sustain itself.
 Late rejections were no symptom: 37% of the failed run's leaves, and 41 and 40% in the two controls. A build from before the last admission changes was not compared.
 
-**The other two were a defect of the test.** After a replacement, a node sends its links to a connection that has not sent `FollowChain`. The test's raw connection never sent it, and took
+**The next two were a defect of the test.** After a replacement, a node sends its links to a connection that has not sent `FollowChain`. The test's raw connection never sent it, and took
 the links for the answer. It now sends it, as the client does; no assertion changed. `cargo test` gives each scenario a new cluster, so it has no test of this order.
+
+**The last run's violations are open.** None is a wrong allow or a lost write.
+
+- **116 of availability.** Widening writes to hot objects timed out in the healing scenarios, in which no call may fail; 96 began within 20 s of a third node's reboot. The five that the report prints had 9 to 11 leaves each, and ended as `StaleBase`.
+  That looks like item 3 of [the findings](#found-in-the-system). `cargo test` runs these scenarios at 200 writes/s.
+- **1 of linearizability.** A check at the end of `add-cell` denied, and reported size 247,113 and version 247,074, at which the account had access. A concurrent write blocked that account in leaf 247,114.
+  Probably a later read of the check proved the block, and the answer kept the first read's version. That was not reproduced.
 
 ## Longest gaps of the first release
 
