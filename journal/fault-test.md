@@ -267,6 +267,7 @@ the links for the answer. It now sends it, as the client does; no assertion chan
   That looks like item 3 of [the findings](#found-in-the-system). `cargo test` runs these scenarios at 200 writes/s.
 - **1 of linearizability.** A check at the end of `add-cell` denied, and reported size 247,113 and version 247,074, at which the account had access. A concurrent write blocked that account in leaf 247,114.
   Probably a later read of the check proved the block, and the answer kept the first read's version. That was not reproduced.
+  The evaluator does read a block apart from its document. It was found after the release's figures and checks, so neither the verifier nor the checker was changed.
 
 ## Longest gaps of the first release
 
