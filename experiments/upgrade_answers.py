@@ -53,7 +53,8 @@ def post_request(agent: Agent, path: str, **fields: object) -> Any:
 @contextlib.contextmanager
 def start_agent(program: str | Path, name: str) -> Iterator[Agent]:
     options = ("--socket", Path(name).absolute(), "--timeout", "60s")
-    with start_process(program, "agent", "--json", *options) as process:
+    command = ("env", "FRESHLEDGER_DIRECT_CALLERS=true", program, "agent", "--json")
+    with start_process(*command, *options) as process:
         yield Agent(process)
         process.terminate()
 

@@ -126,9 +126,11 @@ class Agent:
 
 
 @contextlib.contextmanager
-def start_agent(config_path, *options, timeout="60s"):
+def start_agent(config_path, *options, timeout="60s", has_direct_callers=True):
+    """Start an agent. With `has_direct_callers`, its Unix socket needs no `deadline_ms`."""
     arguments = ("--config", config_path, "--json", "--timeout", timeout, *options)
-    with start_process(PROGRAM, "agent", *arguments) as process:
+    variable = f"FRESHLEDGER_DIRECT_CALLERS={str(has_direct_callers).lower()}"
+    with start_process("env", variable, PROGRAM, "agent", *arguments) as process:
         yield Agent(process)
 
 

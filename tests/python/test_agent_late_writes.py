@@ -202,7 +202,7 @@ def test_grant_that_waited_through_a_pause_behind_a_proxy_is_refused(agent, conf
 
 @pytest.mark.parametrize(
     ("use_tcp", "header"),
-    [(True, None), (True, "Via")]
+    [(False, None), (True, None), (True, "Via")]
     + [(False, name) for name in ("Forwarded", "Via", "X-Forwarded-Proto", "X-Real-IP")],
 )
 def test_widening_write_that_may_have_passed_a_proxy_needs_a_deadline(
@@ -231,7 +231,8 @@ def test_widening_write_that_may_have_passed_a_proxy_needs_a_deadline(
         "/v1/suspend-account": {"principal": f"user:{document}"},
     }
     options = DIRECT_TCP_OPTIONS if header else ("--listen", "127.0.0.1:0")
-    with start_agent(config_path, *options) as agent:
+    has_direct_callers = use_tcp or header is not None
+    with start_agent(config_path, *options, has_direct_callers=has_direct_callers) as agent:
         headers = JSON_HEADERS | {"Authorization": f"Bearer {agent.token_path.read_text().strip()}"}
         headers |= {header: "proxy"} if header else {}
         for path, fields in widenings.items():

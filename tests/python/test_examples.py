@@ -159,7 +159,7 @@ def test_restored_app_server_denies_and_purges_with_a_zone_down(tmp_path):
     with start_cluster() as cluster:
         head_path = cluster.directory / cluster.config["head_file"]
         with (
-            start_agent(cluster.config_path) as agent,
+            start_agent(cluster.config_path, has_direct_callers=False) as agent,
             start_app_server(database_path, agent) as app,
         ):
             kept, revoked, deleted = map(app.create_shared_document, ["menu", "plan", "salaries"])
@@ -183,7 +183,7 @@ def test_restored_app_server_denies_and_purges_with_a_zone_down(tmp_path):
         assert b"salaries" in database_path.read_bytes()
 
         with (
-            start_agent(cluster.config_path) as agent,
+            start_agent(cluster.config_path, has_direct_callers=False) as agent,
             start_app_server(database_path, agent) as app,
         ):
             assert app.purged_count == 1

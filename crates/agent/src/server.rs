@@ -49,7 +49,9 @@ pub struct AgentOptions {
     pub socket_path: PathBuf,
     /// A loopback address on which the agent also listens.
     pub tcp_address: Option<SocketAddr>,
-    /// Whether no proxy or queue is in front of `tcp_address`, so that a write needs no deadline there.
+    /// Whether no proxy or queue is in front of `socket_path`, so that a write needs no deadline there.
+    pub has_direct_socket_callers: bool,
+    /// Likewise for `tcp_address`.
     pub has_direct_tcp_callers: bool,
     /// The file of the bearer token. It is created if it is missing.
     pub token_path: PathBuf,
@@ -86,6 +88,7 @@ impl Agent {
             client,
             root_key: options.root_key,
             public_url: options.public_url,
+            has_direct_socket_callers: options.has_direct_socket_callers,
             has_direct_tcp_callers: options.has_direct_tcp_callers,
             body_budget: BodyBudget::default(),
             check_limiter: CheckLimiter::default(),

@@ -30,6 +30,8 @@ pub(crate) fn build_agent_command(
     let mut command = Command::new(program);
     let timeout = humantime::format_duration(timeout).to_string();
     command.args(["agent", "--timeout", &timeout, "--config"]).arg(config_path);
+    // Unlike the option, the variable does not stop a program of an earlier release.
+    command.env("FRESHLEDGER_DIRECT_CALLERS", "true");
     command.arg("--socket").arg(socket_path).stdout(Stdio::piped());
     command
 }

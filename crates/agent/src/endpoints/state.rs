@@ -23,6 +23,7 @@ pub(crate) struct State {
     pub(crate) client: Client,
     pub(crate) root_key: PublicKey,
     pub(crate) public_url: Option<String>,
+    pub(crate) has_direct_socket_callers: bool,
     pub(crate) has_direct_tcp_callers: bool,
     pub(crate) access: AccessControl,
     pub(crate) readiness: Readiness,

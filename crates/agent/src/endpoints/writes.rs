@@ -196,6 +196,9 @@ impl Writer<'_> {
             None if self.caller.is_tcp() && !self.state.has_direct_tcp_callers => {
                 "over TCP, unless the agent has --direct-tcp-callers".to_owned()
             }
+            None if !self.caller.is_tcp() && !self.state.has_direct_socket_callers => {
+                "on the Unix socket, unless the agent has --direct-callers".to_owned()
+            }
             None => return Ok(()),
         };
         let reason = format!(

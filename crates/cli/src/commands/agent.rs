@@ -22,6 +22,11 @@ pub(crate) struct AgentArguments {
     /// The Unix socket, which only this user can call [default: agent.sock beside the head file]
     #[arg(long, value_name = "PATH")]
     socket: Option<PathBuf>,
+    // Off by default, because the agent cannot detect a proxy. It saves direct callers a field, and lets
+    // them write from a host whose clock is behind. See journal/required-deadlines.md.
+    /// No proxy or queue is in front of the socket, so accept widening writes without deadline_ms there
+    #[arg(long, env = "FRESHLEDGER_DIRECT_CALLERS")]
+    direct_callers: bool,
     // Off by default, because any local user can bind the port while the agent is down. Turn it on
     // for a caller that cannot use a Unix socket. See journal/agent.md.
     /// Also listen on this loopback address, for callers that send the token
@@ -71,6 +76,7 @@ pub(crate) fn run_agent(arguments: AgentArguments, is_json: bool) -> anyhow::Res
         root_key: config.root_key,
         socket_path: socket_path.clone(),
         tcp_address: arguments.listen,
+        has_direct_socket_callers: arguments.direct_callers,
         has_direct_tcp_callers: arguments.direct_tcp_callers,
         token_path: token_path.clone(),
         public_url: arguments.public_url,
