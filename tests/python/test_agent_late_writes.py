@@ -11,8 +11,8 @@ import time
 
 import pytest
 
-from local_agent import JSON_HEADERS, OPENAPI, build_grant, build_write, start_agent
-from local_cluster import wait_until
+from local_agent import JSON_HEADERS, OPENAPI, Agent, build_grant, build_write, start_agent
+from local_cluster import PROGRAM, start_process, wait_until
 
 CONNECTION_COUNT = 32
 DIRECT_TCP_OPTIONS = ("--listen", "127.0.0.1:0", "--direct-tcp-callers")
@@ -147,6 +147,25 @@ def test_deadline_stops_a_grant_whose_proxy_stays_connected(agent, config_path, 
             wait_until(lambda: get_time_ms() > deadline_ms)
             agent.post("/v1/revoke", **access)
         assert read_statuses(proxy, 1) == [408]
+        assert agent.get_decision(**access) == "denied"
+
+
+@pytest.mark.parametrize(("has_deadline", "expected_status"), [(False, 400), (True, 408)])
+def test_grant_that_an_undetectable_proxy_delays_does_not_undo_a_revocation(
+    config_path, document, has_deadline, expected_status
+):
+    access = {"document": document, "principal": "user:ann"}
+    command = ("env", "-u", "FRESHLEDGER_DIRECT_CALLERS", PROGRAM, "agent", "--json")
+    with start_process(*command, "--config", config_path, "--timeout", "60s") as process:
+        agent = Agent(process)
+        deadline = {"deadline_ms": get_time_ms() + 100} if has_deadline else {}
+        request = encode_request(agent, "/v1/grant", **access, role="editor", **deadline)
+        agent.post("/v1/revoke", **access)
+        # The agent reuses a base for one second.
+        time.sleep(1.5)
+        with agent.open_connection().sock as proxy:
+            proxy.sendall(request)
+            assert read_statuses(proxy, 1) == [expected_status]
         assert agent.get_decision(**access) == "denied"
 
 

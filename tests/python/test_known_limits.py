@@ -16,8 +16,7 @@ from independent_verifier.certificate import verify_manifest
 from independent_verifier.connection import read_hex_file
 from known_issue import expect_result, known_issue
 from local_agent import start_agent
-from local_cluster import Cluster, reserve_ports, run_program, wait_until
-from test_agent_late_writes import encode_request, read_statuses
+from local_cluster import Cluster, reserve_ports, run_program
 from test_wire_protocol import DocumentClient
 
 
@@ -33,27 +32,6 @@ def send_write(client, body, request_id=None, base_size=None):
     base_size = client.head.size if base_size is None else base_size
     write = records.Write(request_id or os.urandom(16), base_size, None, None, None, body)
     return client.fetch_answer(writes=[write]).writes[0]
-
-
-@known_issue
-def test_grant_that_an_undetectable_proxy_delays_does_not_undo_a_revocation(agent, document):
-    access = {"document": document, "principal": "user:ann"}
-    caller, proxy = socket.socketpair()
-    with caller:
-        caller.sendall(encode_request(agent, "/v1/grant", **access, role="editor"))
-    agent.post("/v1/revoke", **access)
-    # The agent reuses a base for one second.
-    time.sleep(1.5)
-    with proxy, agent.open_connection().sock as upstream:
-        request = proxy.recv(65_536)
-
-        def forward_request():
-            upstream.sendall(request)
-            return read_statuses(upstream, 1) != [503]
-
-        # A proxy retries after 503, which the agent sends if it has stalled meanwhile.
-        wait_until(forward_request)
-    expect_result(agent.get_decision(**access), right="denied", known="allowed")
 
 
 def convert_key_to_pkcs8_v1(pem):
