@@ -1,5 +1,7 @@
 # Writes whose caller has left
 
+The Unix socket now needs a deadline too: see [required-deadlines](required-deadlines.md).
+
 ## Problem
 
 A paused agent reads old requests when it resumes, and gives each grant a new base. That base includes the revocation

@@ -1,5 +1,7 @@
 # Writes that were sent after their caller had left
 
+The deadline is no longer optional by default: see [required-deadlines](required-deadlines.md).
+
 Found by an independent model.
 
 ## How it showed
