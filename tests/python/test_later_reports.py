@@ -23,7 +23,7 @@ def fetch_certified_head(operator):
 
 
 def accepts_evidence(node):
-    return node["state"] == "active" and node["format_version"] == 5
+    return node["state"] == "active" and node["format_version"] == 6
 
 
 def report_head(operator, client):

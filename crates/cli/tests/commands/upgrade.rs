@@ -146,8 +146,8 @@ async fn upgrade_needs_every_node_and_then_closes_the_connections_of_older_clien
         expect_closure_as_outdated(connection).await;
     }
 
-    assert_eq!(cluster.run_under_load(UPGRADE).await["format_version"], 5);
-    assert_version(&cluster, 5);
+    assert_eq!(cluster.run_under_load(UPGRADE).await["format_version"], 6);
+    assert_version(&cluster, 6);
     for connection in connections {
         expect_closure_as_outdated(connection).await;
     }
@@ -187,9 +187,9 @@ async fn interrupted_upgrade_is_resumed_without_a_member_and_a_repetition_adds_n
 
     cluster.kill_node(NodeId(5)).unwrap();
     cluster.run_script(&format!("{UPGRADE}; {UPGRADE}"));
-    assert_eq!(fetch_versions().await, [5, 5]);
+    assert_eq!(fetch_versions().await, [6, 6]);
     let changes = cluster.run_command("changes --all --json --timeout 2m").expect_code(0).stdout;
-    assert_eq!(changes.matches("activate_format").count(), 4, "{changes}");
+    assert_eq!(changes.matches("activate_format").count(), 6, "{changes}");
 }
 
 #[test]
@@ -199,14 +199,14 @@ fn restored_cluster_has_the_version_of_its_backup() {
     cluster.run_script("cluster backup --dir . --to backup");
     copy_directory(&backup, &old_backup);
     cluster.run_script(&format!("{UPGRADE}; cluster backup --dir . --to backup"));
-    for expected in [5, 3] {
+    for expected in [6, 3] {
         lose_all_disks(&cluster);
         restore_and_start(&cluster);
         assert_version(&cluster, expected);
         copy_directory(&old_backup, &backup);
     }
     cluster.run_script(&format!("{UPGRADE}; audit"));
-    assert_version(&cluster, 5);
+    assert_version(&cluster, 6);
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn added_cell_has_the_version_of_the_cluster() {
     let cluster = start_old_cluster(5);
     cluster.run_json("cluster add-cell --dir .").expect_error(2, "run `cluster upgrade` first");
     cluster.run_script(&format!("{UPGRADE}; cluster add-cell --dir ."));
-    assert_version(&cluster, 5);
+    assert_version(&cluster, 6);
 }
 
 #[test]

@@ -86,7 +86,7 @@ fn rule_begins_at_the_first_leaf_of_version_2_and_covers_earlier_narrowings() {
 fn version_rises_only_with_a_leaf_and_never_decreases() {
     let mut shard = TestShard::new(1);
     shard.apply_commands(&[]);
-    let versions = [1, 6, 2, 1, 3].map(|leader_version| {
+    let versions = [1, 7, 2, 1, 3].map(|leader_version| {
         shard.leader_version = FormatVersion(leader_version);
         shard.apply_body(build_body("d", [Trash]));
         shard.restore_machine();

@@ -34,7 +34,7 @@ fn replay_names_the_first_altered_dropped_reordered_or_repeated_leaf() {
     if let LeafContent::Write { outcome, .. } = &mut wrong_outcome.content {
         *outcome = Outcome::Unchanged;
     }
-    let wrong_version = Leaf { format_version: FormatVersion(6), ..shard.decode_leaf(2) };
+    let wrong_version = Leaf { format_version: FormatVersion(7), ..shard.decode_leaf(2) };
     let mismatch = Err(ReplayError::Mismatch { index: 2 });
     assert_eq!(replay_edited(&|_| {}), Ok(()));
     assert_eq!(replay_edited(&|leaves| leaves[2] = encode(&wrong_outcome).into()), mismatch);

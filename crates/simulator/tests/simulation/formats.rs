@@ -36,14 +36,14 @@ fn count_leaves(world: &World) -> u64 {
 }
 
 #[test]
-fn activation_adds_two_leaves_to_each_shard_once() -> ScriptResult {
+fn activation_adds_three_leaves_to_each_shard_once() -> ScriptResult {
     let mut world = start_old_cell()?;
     world.run_for(SECOND)?;
     assert_versions(&world, &NODES, FormatVersion::V3);
     for _ in 0..2 {
         activate_format(&mut world)?;
-        assert_versions(&world, &NODES, FormatVersion::V5);
-        assert_eq!(count_leaves(&world), 1 + 2 * u64::from(SHARD_COUNT));
+        assert_versions(&world, &NODES, FormatVersion::V6);
+        assert_eq!(count_leaves(&world), 1 + 3 * u64::from(SHARD_COUNT));
     }
     assert_eq!(run_check(&mut world, &[5])?, ALLOWED);
     Ok(())
@@ -66,7 +66,7 @@ fn activation_that_loses_a_shard_at_any_step_is_resumed_after_a_power_loss() -> 
         world.inject_fault(Fault::HoldRequests(WRITER, ShardMask::EMPTY))?;
         world.wait_until_active(&NODES)?;
         activate_format(&mut world)?;
-        assert_versions(&world, &NODES, FormatVersion::V5);
+        assert_versions(&world, &NODES, FormatVersion::V6);
     }
     for version in FormatVersion::ACTIVATION_STEPS {
         assert!(interrupted_versions.contains(&version), "{interrupted_versions:?}");
@@ -88,7 +88,7 @@ fn learners_successors_and_empty_disks_adopt_the_version() -> ScriptResult {
     world.install_manifest(1)?;
     world.inject_fault(Fault::Start(successor))?;
     world.wait_until_activated(&[successor])?;
-    assert_versions(&world, &[3, early_learner, late_learner, successor], FormatVersion::V5);
+    assert_versions(&world, &[3, early_learner, late_learner, successor], FormatVersion::V6);
     Ok(())
 }
 
@@ -110,7 +110,7 @@ fn activation_succeeds_only_after_a_stopped_member_is_replaced() -> ScriptResult
     world.inject_fault(Fault::Start(successor))?;
     world.wait_until_activated(&[successor])?;
     activate_format(&mut world)?;
-    assert_versions(&world, &[1, 2, 3, 5, successor], FormatVersion::V5);
+    assert_versions(&world, &[1, 2, 3, 5, successor], FormatVersion::V6);
     Ok(())
 }
 
@@ -129,10 +129,10 @@ fn new_cell_has_the_version_of_its_source_whenever_that_is_activated() -> Script
         world.run_for(3 * SECOND)?;
         activate_at(&mut world, 1)?;
         world.complete_move()?;
-        let expected = if activation_step < 2 { FormatVersion::V5 } else { FormatVersion::V3 };
+        let expected = if activation_step < 2 { FormatVersion::V6 } else { FormatVersion::V3 };
         assert_versions(&world, &new_nodes, expected);
         activate_at(&mut world, 2)?;
-        assert_versions(&world, &[&NODES[..], &new_nodes].concat(), FormatVersion::V5);
+        assert_versions(&world, &[&NODES[..], &new_nodes].concat(), FormatVersion::V6);
     }
     Ok(())
 }

@@ -63,7 +63,16 @@ fn filter_leaves_are_unchanged_group_writes_whose_version_decides_a_replay() {
     });
     assert_eq!(
         Vec::from_iter(summaries),
-        [(1, false), (1, true), (3, false), (3, false), (3, false), (4, false), (5, false)]
+        [
+            (1, false),
+            (1, true),
+            (3, false),
+            (3, false),
+            (3, false),
+            (4, false),
+            (5, false),
+            (6, false)
+        ]
     );
     let (root_key, window) = (get_root_key(), ledger.manifest.window);
     for batch_length in [1, leaves.len()] {

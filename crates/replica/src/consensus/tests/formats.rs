@@ -96,8 +96,8 @@ fn truncated_records_and_other_format_versions_are_rejected() {
         let result = WalReplay::default().push(7, &record[..length]);
         assert!(matches!(result, Err(WalError::Malformed(7, _))));
     }
-    record[0] = 6;
-    assert_eq!(WalReplay::default().push(7, &record), Err(WalError::UnsupportedVersion(7, 6)));
+    record[0] = 7;
+    assert_eq!(WalReplay::default().push(7, &record), Err(WalError::UnsupportedVersion(7, 7)));
 }
 
 #[test]

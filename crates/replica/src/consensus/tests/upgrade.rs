@@ -110,7 +110,7 @@ fn an_empty_disk_gets_entries_of_the_newest_version_only_under_the_new_program()
 fn a_frame_of_an_unsupported_version_is_rejected() {
     let mut cluster = Cluster::start();
     let mut frame = cluster.trace[0].clone();
-    *frame.last_chunk_mut().unwrap() = [6, 6];
+    *frame.last_chunk_mut().unwrap() = [7, 7];
     let result = cluster.driver_mut(2).handle_peer_frame(NodeId(1), &frame);
-    assert_eq!(result.err(), Some(FrameError::UnsupportedVersion(6)));
+    assert_eq!(result.err(), Some(FrameError::UnsupportedVersion(7)));
 }
