@@ -185,7 +185,9 @@ impl<'a> Operation<'a> {
                 principal: Some(account),
                 ..for_action(if is_blocked { "block" } else { "unblock" })
             },
-            Assignment::Parent(None, _) => for_action("clear_parent"),
+            Assignment::Parent(None, no_inherit) => {
+                Self { no_inherit, ..for_action("clear_parent") }
+            }
         }
     }
 }

@@ -64,6 +64,7 @@ fn format_body(body: &WriteBody) -> String {
                 DocumentChange::Block(account) => format!("block {}", quote_id(account)),
                 DocumentChange::Unblock(account) => format!("unblock {}", quote_id(account)),
                 DocumentChange::ClearParent => "clear-parent".to_owned(),
+                DocumentChange::ClearRestrictedParent => "clear-parent --no-inherit".to_owned(),
                 DocumentChange::Trash => "trash".to_owned(),
                 DocumentChange::Untrash => "untrash".to_owned(),
                 DocumentChange::Delete => "delete".to_owned(),

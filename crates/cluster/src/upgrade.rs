@@ -30,8 +30,8 @@ impl ClusterDirectory {
                               that of a move with the program of release 0.3.0";
                 return Err(InputError::new("cluster state", reason).into());
             }
-            require_support(&reports)?;
         }
+        require_support(&reports, manifest.is_chained)?;
         let client = self.create_admin_client(&manifest, timeout)?;
         block_on(async || client.activate_format().await)?;
         // A node that has yet to hear of it would refuse the writes of the new format.
@@ -104,14 +104,17 @@ impl ClusterDirectory {
 
 /// Fails unless every node reports the newest version as supported. A cell that has begun the activation
 /// passed this check, and already excludes older programs, so a repetition needs only its majority.
-fn require_support(reports: &[NodeReport]) -> Result<(), ClusterError> {
-    let has_begun = |cell| {
-        let mut nodes = reports.iter().filter(|node| node.cell == cell);
-        nodes.any(|node| node.details.format_version >= Some(FormatVersion::V4.0))
+/// `is_chained` states that the activation of version 5 has ended.
+fn require_support(reports: &[NodeReport], is_chained: bool) -> Result<(), ClusterError> {
+    let has_reached = |node: &NodeReport, version: FormatVersion| {
+        let is_peer =
+            |it: &&NodeReport| it.cell.is_some() && node.cell.is_none_or(|_| it.cell == node.cell);
+        reports.iter().filter(is_peer).any(|it| it.details.format_version >= Some(version.0))
     };
+    let first_step = if is_chained { FormatVersion::V6 } else { FormatVersion::V4 };
     let describe_lack = |node: &NodeReport| match &node.details.release {
-        _ if has_begun(node.cell) => None,
-        None => Some(node.describe_state()),
+        _ if has_reached(node, FormatVersion::NEWEST) => None,
+        None => (!has_reached(node, first_step)).then(|| node.describe_state()),
         Some(release) => (node.details.supported_format_version < Some(FormatVersion::NEWEST.0))
             .then(|| format!("node {} runs release {}", node.id, release.escape_debug())),
     };
@@ -171,14 +174,30 @@ mod tests {
     #[test]
     fn only_older_and_silent_nodes_of_cells_before_the_activation_are_named() {
         let reports = [
-            build_report(1, 0, Some([4, 5])),
+            build_report(1, 0, Some([4, 6])),
             build_report(2, 0, None),
-            build_report(3, 1, Some([3, 5])),
+            build_report(3, 1, Some([3, 6])),
             build_report(4, 1, Some([3, 3])),
             build_report(5, 1, None),
         ];
-        require_support(&reports[..3]).unwrap();
-        let error = require_support(&reports).unwrap_err().to_string();
+        require_support(&reports[..3], false).unwrap();
+        let error = require_support(&reports, false).unwrap_err().to_string();
         assert!(error.contains(": node 4 runs release 0.3.0; node 5 is unreachable;"), "{error}");
+    }
+
+    #[test]
+    fn version_6_needs_every_node_and_spare_until_a_cell_has_activated_it() {
+        let spare = NodeReport { cell: None, ..build_report(4, 0, Some([5, 5])) };
+        let mut reports = [
+            build_report(1, 0, Some([5, 6])),
+            build_report(2, 0, Some([5, 5])),
+            build_report(3, 0, None),
+            spare,
+        ];
+        let error = require_support(&reports, true).unwrap_err().to_string();
+        let expected = ": node 2 runs release 0.5.0; node 3 is unreachable; node 4 runs release";
+        assert!(error.contains(expected), "{error}");
+        reports[0] = build_report(1, 0, Some([6, 6]));
+        require_support(&reports, true).unwrap();
     }
 }

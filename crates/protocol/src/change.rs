@@ -33,6 +33,8 @@ pub enum DocumentChange {
     Block(Principal),
     /// Ends the block of a user or service on this document.
     Unblock(Principal),
+    /// Like [`Self::ClearParent`], but the document is restricted. It needs format version 6.
+    ClearRestrictedParent,
 }
 
 /// The argument of [`DocumentChange::SetParent`].
@@ -111,12 +113,25 @@ impl DocumentChange {
         Self::for_move(parent, false)
     }
 
-    /// Like [`Self::for_parent`], with [`Self::SetRestrictedParent`] if `is_restricted`.
+    /// Like [`Self::for_parent`], with [`Self::SetRestrictedParent`] or [`Self::ClearRestrictedParent`]
+    /// if `is_restricted`.
     pub fn for_move(parent: Option<Identifier>, is_restricted: bool) -> Self {
-        let build_change = if is_restricted { Self::SetRestrictedParent } else { Self::SetParent };
-        parent.map_or(Self::ClearParent, |document| {
-            build_change(Box::new(NewParent { document, ancestor_hints: Vec::new() }))
-        })
+        let mut change = parent.map_or(Self::ClearParent, |document| {
+            Self::SetParent(Box::new(NewParent { document, ancestor_hints: Vec::new() }))
+        });
+        change.set_restriction(is_restricted);
+        change
+    }
+
+    /// Selects the variant with `is_restricted`, if this change sets or clears the parent.
+    pub fn set_restriction(&mut self, is_restricted: bool) {
+        *self = match (std::mem::replace(self, Self::ClearParent), is_restricted) {
+            (Self::SetParent(parent), true) => Self::SetRestrictedParent(parent),
+            (Self::SetRestrictedParent(parent), false) => Self::SetParent(parent),
+            (Self::ClearParent, true) => Self::ClearRestrictedParent,
+            (Self::ClearRestrictedParent, false) => Self::ClearParent,
+            (change, _) => change,
+        };
     }
 
     /// Returns the key that this writes, and its value.
@@ -133,6 +148,7 @@ impl DocumentChange {
             Self::SetParent(parent) => Assignment::Parent(Some(parent), false),
             Self::ClearParent => Assignment::Parent(None, false),
             Self::SetRestrictedParent(parent) => Assignment::Parent(Some(parent), true),
+            Self::ClearRestrictedParent => Assignment::Parent(None, true),
             Self::Block(account) => Assignment::Block(account, true),
             Self::Unblock(account) => Assignment::Block(account, false),
         }

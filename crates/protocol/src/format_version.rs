@@ -20,12 +20,14 @@ impl FormatVersion {
     /// A leaf of this version proves that every shard has certified a leaf of [`Self::V4`] or later, or
     /// never had an earlier version. So no correct node serves a program of release 0.3.0.
     pub const V5: Self = Self(5);
+    /// Adds the [restriction of a document without a parent](crate::DocumentChange::ClearRestrictedParent).
+    pub const V6: Self = Self(6);
     /// The versions that an activation gives to every shard, one after the other.
-    pub const ACTIVATION_STEPS: [Self; 2] = [Self::V4, Self::V5];
+    pub const ACTIVATION_STEPS: [Self; 3] = [Self::V4, Self::V5, Self::V6];
     /// The version of a node with an older or empty WAL. Only stored leaves have earlier ones.
     pub const OLDEST_ACTIVE: Self = Self::V3;
     /// The newest version that this program supports. It supports all earlier ones too.
-    pub const NEWEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
 
     /// Returns whether this program implements the version.
     pub fn is_supported(self) -> bool {

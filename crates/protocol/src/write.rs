@@ -139,6 +139,7 @@ impl WriteBody {
     /// Returns the first format version that has these changes.
     pub fn required_version(&self) -> FormatVersion {
         let get_version = |assignment| match (self, assignment) {
+            (_, Assignment::Parent(None, true)) => FormatVersion::V6,
             (Self::Group { .. }, Assignment::Entry(Principal::Group(_), _))
             | (_, Assignment::Parent(_, true) | Assignment::Block(..)) => FormatVersion::V5,
             (Self::SuspendAccount(_) | Self::ResumeAccount(_), _)
@@ -278,7 +279,7 @@ impl WriteBody {
             Self::ActivateFormat { version, .. }
                 if !FormatVersion::ACTIVATION_STEPS.contains(version) =>
             {
-                return Err(InputError::new("version", format!("{} is not 4 or 5", version.0)));
+                return Err(InputError::new("version", format!("{} is not 4, 5 or 6", version.0)));
             }
             Self::RevokeCredential { .. } | Self::ActivateFormat { .. } => {}
             Self::Index(write) => {

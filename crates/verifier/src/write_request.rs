@@ -95,6 +95,11 @@ impl WriteRequest {
         self.required_role = self.required_role.max(Some(role));
     }
 
+    /// Returns the actor and the role, if a check of them must precede each attempt.
+    pub fn get_required_role(&self) -> Option<(&Principal, Role)> {
+        Some((&self.actor.as_ref()?.principal, self.required_role?))
+    }
+
     /// Fails if the request has a required role that cannot be checked.
     pub fn validate_required_role(&self) -> Result<(), InputError> {
         let reason = match self.actor.as_ref().map(|actor| &actor.principal) {

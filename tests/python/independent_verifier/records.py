@@ -381,6 +381,11 @@ class Unblock:
 
 
 @dataclass
+class ClearRestrictedParent:
+    pass
+
+
+@dataclass
 class AddMember:
     principal: Principal
 
@@ -411,6 +416,7 @@ class DocumentBody:
         | SetRestrictedParent
         | Block
         | Unblock
+        | ClearRestrictedParent
     ]
 
 

@@ -235,7 +235,7 @@ def _verify_leaves(
     log_tree.verify_leaves(encoded, answer.head.size, answer.head.log_root, answer.leaves_proof)
     leaves = {index: decode_value(Leaf, data) for index, data in encoded}
     for leaf in leaves.values():
-        require(1 <= leaf.format_version <= 5, f"unknown format_version {leaf.format_version}")
+        require(1 <= leaf.format_version <= 6, f"unknown format_version {leaf.format_version}")
 
     indexes = answer.write_leaf_indexes
     require(len(indexes) == len(request.writes), "write_leaf_indexes and writes differ in length")

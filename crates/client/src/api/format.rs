@@ -4,6 +4,7 @@ use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{CredentialRole, FormatVersion, LeafRead, ShardId, WriteBody};
 use futures_util::future::try_join_all;
 
+use super::write_pipeline::WritePipeline;
 use crate::call::CallContext;
 use crate::{Client, Error};
 
@@ -33,8 +34,8 @@ impl Client {
 
     /// Activates [`FormatVersion::NEWEST`] on every shard. Needs an admin.
     ///
-    /// From then on, nodes and clients of release 0.3.0 are refused. It cannot be undone. It times out
-    /// for a cell with a member of that release. Each of its steps has the client's timeout. After an
+    /// From then on, nodes of earlier releases and clients of release 0.3.0 are refused. It cannot be
+    /// undone. It times out for a cell with such a member. Each of its steps has the client's timeout. After an
     /// error, call it again.
     pub async fn activate_format(&self) -> Result<(), Error> {
         self.begin_call().state.check_role(CredentialRole::Admin)?;
@@ -46,7 +47,11 @@ impl Client {
             let writes =
                 outdated.map(|(shard, _)| WriteBody::ActivateFormat { shard, version }.into());
             // A shard adds the leaf of such a write only at its version, so a receipt certifies the step.
-            let results = self.write_many(writes.collect()).await;
+            let pipeline = WritePipeline::new(self);
+            // A voter activates a version only for a credential that it has checked itself.
+            let pipeline =
+                pipeline.with_context(CallContext { is_direct: true, ..pipeline.context });
+            let results = pipeline.write_many(writes.collect()).await;
             results.into_iter().try_for_each(|result| result.map(drop))?;
         }
         Ok(())

@@ -40,14 +40,18 @@ impl Consensus {
         true
     }
 
-    /// Activates the version that `command` asks for, if that is the next one and every other member runs
-    /// a program that has it. Otherwise the command adds no leaf. Safety does not depend on the members'
+    /// Activates the version that `command` asks for, if that is the next one and no other member runs
+    /// a program without the newest one. Otherwise the command adds no leaf. Below version 4, a member that
+    /// has announced nothing counts as such a program. Safety does not depend on the members'
     /// announcements: one that returns to an older program only loses messages.
     pub(super) fn activate_requested_version(&mut self, command: &[u8]) {
-        let is_supported = |member| self.peer_support.get(&member) >= Some(&FormatVersion::V5);
+        let is_supported = |member| match self.peer_support.get(&member) {
+            // A member of release 0.3.0 announces version 4, and is already excluded by it.
+            Some(&FormatVersion::V4) | None => self.format_version() >= FormatVersion::V4,
+            Some(supported) => *supported >= FormatVersion::NEWEST,
+        };
         if self.format_version() < FormatVersion::NEWEST
-            && (self.format_version() >= FormatVersion::V4
-                || self.list_other_members().all(is_supported))
+            && self.list_other_members().all(is_supported)
             && let Ok(Command::Write(_, write)) = decode(command)
             && let WriteBody::ActivateFormat { version, .. } = write.body
             && version.0 == self.format_version().0 + 1

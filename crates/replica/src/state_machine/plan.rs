@@ -286,7 +286,8 @@ impl<'a> Plan<'a> {
         extension.has_subgroups |=
             self.object.kind == ObjectKind::Group && self.list_indirect_changes().next().is_some();
         if self.new_parent.is_some() || self.new_status == ObjectStatus::Deleted {
-            extension.is_restricted = self.is_restricted && header.parent.is_some();
+            extension.is_restricted =
+                self.is_restricted && self.new_status != ObjectStatus::Deleted;
         }
         if self.new_parent.is_some() || self.is_untrash() {
             extension.link_index = Some(leaf_index);

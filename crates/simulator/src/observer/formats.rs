@@ -36,7 +36,7 @@ impl Observer {
         check_property!(
             Activation,
             leaf.format_version < FormatVersion::V5
-                || self.first_format_version == FormatVersion::V5
+                || self.first_format_version >= FormatVersion::V5
                 || self.shards.iter().all(has_certified_step),
             "{leaf:?} precedes another shard's first step"
         );

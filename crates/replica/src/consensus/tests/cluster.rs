@@ -350,7 +350,9 @@ impl Cluster {
         if let Some(stamp) = &mut frame.versions
             && [from, to].iter().any(|node| self.old_nodes.contains(node))
         {
-            if stamp.active > FormatVersion::V3 {
+            // Release 0.3.0 announces version 4, but accepts only version 3.
+            let accepted = Some(self.old_support).filter(|it| *it > FormatVersion::V4);
+            if stamp.active > accepted.unwrap_or(FormatVersion::V3) {
                 return;
             }
             if self.old_nodes.contains(&from) {

@@ -80,6 +80,23 @@ fn a_request_activates_its_version_only_once_all_five_members_support_it() {
 }
 
 #[test]
+fn a_member_of_release_0_4_0_keeps_its_cell_at_version_5() {
+    let mut cluster = start_cell_of_version_3();
+    for version in [FormatVersion::V4, FormatVersion::V5] {
+        request_version(&mut cluster, 3, version);
+        assert_all_commit_with(&mut cluster, &format!("{version:?}"), version);
+    }
+    (cluster.old_nodes, cluster.old_support) = (vec![5], FormatVersion::V5);
+    cluster.run_for_ms(500);
+    (1..=4).for_each(|node| request_version(&mut cluster, node, FormatVersion::V6));
+    assert_all_commit_with(&mut cluster, "one old member", FormatVersion::V5);
+    cluster.old_nodes.clear();
+    cluster.run_for_ms(500);
+    request_version(&mut cluster, 3, FormatVersion::V6);
+    assert_all_commit_with(&mut cluster, "no old member", FormatVersion::V6);
+}
+
+#[test]
 fn the_version_survives_wal_truncation_and_a_restart_of_only_three_nodes() {
     let mut cluster = start_cell_of_version_3();
     request_version(&mut cluster, 1, FormatVersion::V4);
