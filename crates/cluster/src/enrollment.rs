@@ -43,6 +43,9 @@ pub struct HostChange {
     pub id: NodeId,
     /// The cells that have no quorum, and so lack the change until a later command reaches them.
     pub skipped_cells: Vec<usize>,
+    /// After a removal, the fewest log segments that a voter lacks. Unless that is 0, the host's data
+    /// may hold their last copies.
+    pub lost_segment_count: u64,
 }
 
 impl HostOptions {
@@ -87,7 +90,11 @@ impl ClusterDirectory {
             Some(id) => id,
             None => self.enroll_host(survey, options, timeout)?,
         };
-        Ok(HostChange { id, skipped_cells: self.synchronize_cells(timeout)? })
+        Ok(HostChange {
+            id,
+            skipped_cells: self.synchronize_cells(timeout)?,
+            lost_segment_count: 0,
+        })
     }
 
     fn enroll_host(
@@ -233,20 +240,52 @@ impl ClusterDirectory {
 
     /// Removes the host `node`, which must have `role`, for good. It stops the host if that runs from
     /// this directory, and deletes its keys here. Its data stays. Repeating the call resumes it.
+    ///
+    /// It first waits until the voters need none of the host's log segments.
     pub fn remove_host(
         &self,
         node: NodeId,
         role: CurrentRole,
         timeout: Duration,
     ) -> Result<HostChange, ClusterError> {
+        self.run_removal(node, role, role != CurrentRole::Gateway, timeout)
+    }
+
+    /// Like [`Self::remove_host`], even if the host may hold the last copy of a log segment.
+    pub fn remove_host_with_segment_loss(
+        &self,
+        node: NodeId,
+        role: CurrentRole,
+        timeout: Duration,
+    ) -> Result<HostChange, ClusterError> {
+        self.run_removal(node, role, false, timeout)
+    }
+
+    fn run_removal(
+        &self,
+        node: NodeId,
+        role: CurrentRole,
+        awaits_segments: bool,
+        timeout: Duration,
+    ) -> Result<HostChange, ClusterError> {
         let (_lock, id) = (self.lock_subdirectory(NODES_DIRECTORY)?, node.to_host());
         let survey = self.survey_cluster()?;
         let manifest = survey.manifest.clone();
+        let reported_cell = survey.reports.iter().find(|it| it.id == id).and_then(|it| it.cell);
+        let count_lost_segments = |mut survey: Survey, cell_index: Option<usize>| {
+            // A removed host has no report, and no voter copies from it any more.
+            if awaits_segments && survey.reports.iter().any(|it| it.id == id && it.role == role) {
+                survey = self.wait_until_segments_copied(survey, id, cell_index, timeout)?;
+            }
+            let has_data = role != CurrentRole::Gateway;
+            let count = if has_data { survey.count_lost_segments(id, cell_index) } else { 0 };
+            Ok::<_, ClusterError>((survey, count))
+        };
         if !manifest.is_chained && role == CurrentRole::Learner {
+            let (_, lost_segment_count) = count_lost_segments(survey, reported_cell)?;
             self.remove_listed_learner(&manifest, id, timeout)?;
-            return self
-                .decommission_node(id)
-                .map(|()| HostChange { id, skipped_cells: Vec::new() });
+            self.decommission_node(id)?;
+            return Ok(HostChange { id, skipped_cells: Vec::new(), lost_segment_count });
         }
         require_chained(&manifest)?;
         let enrollment = survey.hosts.enrollments.get(&id).map(Signed::get_unverified);
@@ -255,8 +294,11 @@ impl ClusterDirectory {
         let Some(host) = host.filter(|host| host.role == role) else {
             return Err(InputError::new("node", format!("{node} is not a {role}")).into());
         };
-        let claimed_cell = survey.reports.iter().find(|it| it.id == id).and_then(|it| it.cell);
-        let (survey, cell_index) = self.wait_for_quorum(survey, host.cell.or(claimed_cell))?;
+        let (survey, cell_index) = self.wait_for_quorum(survey, host.cell.or(reported_cell))?;
+        let (survey, lost_segment_count) =
+            count_lost_segments(survey, host.cell.or(reported_cell))?;
+        // A cell may have promoted it during the wait.
+        require_no_seat(&survey.manifest, id, role)?;
         self.submit_removal(&survey.manifest, cell_index, id, timeout)?;
         let skipped_cells = self.synchronize_cells(timeout)?;
         // Each of those cells could still promote an empty spare, or serve a gateway.
@@ -269,7 +311,7 @@ impl ClusterDirectory {
         // A cell may have promoted it before the removal.
         require_no_seat(&*self.load_manifest()?, id, role)?;
         self.decommission_node(id)?;
-        Ok(HostChange { id, skipped_cells })
+        Ok(HostChange { id, skipped_cells, lost_segment_count })
     }
 
     /// Removes `host` in the cell at `cell_index`, and then in the directory.

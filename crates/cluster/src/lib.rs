@@ -20,6 +20,7 @@ mod hosts;
 mod identities;
 mod init;
 mod inventory;
+mod last_copies;
 mod launcher;
 mod lifecycle;
 mod new_cell;

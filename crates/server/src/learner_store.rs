@@ -108,6 +108,11 @@ impl LearnerStore {
         self.hosts.read().iter().find(|host| host.has_id(node)).cloned()
     }
 
+    /// Returns the first id of each host, in ascending order.
+    pub(crate) fn list_host_ids(&self) -> Vec<NodeId> {
+        self.hosts.read().iter().map(|host| host.location.id).collect()
+    }
+
     /// Returns the peer address of each host that has identities.
     pub(crate) fn list_spare_hosts(&self) -> BTreeMap<NodeId, String> {
         let hosts = self.hosts.read();

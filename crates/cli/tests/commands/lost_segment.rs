@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use freshledger_cluster::ClusterError;
+use freshledger_protocol::NodeId;
 use serde_json::json;
 
 use crate::add_cell::{fill_archived_segment, start_with_archive, start_with_archived_segment};
 use crate::backup::BACKUP;
+use crate::hosts::{lose_voters, wait_for_ready_spare};
 use crate::support::{TIMEOUT, TestCluster, list_field, wait_until};
 
 #[test]
@@ -40,6 +42,67 @@ fn replacement_ends_and_keeps_the_retired_data_if_no_member_has_a_segment() {
     );
     let directory = cluster.path().join("nodes/1");
     assert!(!directory.join("signing.key").exists() && directory.join("data").exists());
+}
+
+const REMOVE_SPARE: &str = "cluster remove-spare --dir . --node 1";
+
+fn get_archived_segment_path(cluster: &TestCluster, node: u32) -> PathBuf {
+    let cluster_id = hex::encode(cluster.root_key().to_cluster_id().0);
+    cluster.path().join(format!("nodes/{node}/data/archive/{cluster_id}/01/000000000000.leaves"))
+}
+
+fn wait_until_voters_have(cluster: &TestCluster, state: &str, missing_segment_count: u64) {
+    wait_until(|| {
+        let nodes = cluster.read_status()["nodes"].take();
+        let mut voters = nodes.as_array().unwrap().iter().filter(|node| node["role"] == "voter");
+        voters
+            .all(|it| it["state"] == state && it["missing_segment_count"] == missing_segment_count)
+    });
+}
+
+/// Returns a cell whose only copy of a segment is on the stopped host 1, which healing has retired.
+fn retire_last_copy() -> TestCluster {
+    let cluster = start_with_archived_segment("");
+    cluster.run_successfully("cluster add-spare --dir . --cell 0 --zone a");
+    wait_for_ready_spare(&cluster);
+    lose_voters(&cluster, &[1]);
+    wait_until(|| {
+        let has_archived = get_archived_segment_path(&cluster, 6).exists();
+        has_archived
+            && !cluster.path().join("nodes/6/data/shards/01/log/000000000000.leaves").exists()
+    });
+    cluster.stop_all_nodes().unwrap();
+    (2..=6).for_each(|node| fs::remove_file(get_archived_segment_path(&cluster, node)).unwrap());
+    (2..=6).for_each(|node| cluster.start_node(NodeId(node)).unwrap());
+    wait_until_voters_have(&cluster, "backfilling", 1);
+    cluster
+}
+
+#[test]
+fn retired_voter_with_the_last_copy_of_a_segment_is_removed_only_after_the_voters_have_it() {
+    let cluster = retire_last_copy();
+    let output = cluster.run_command(&format!("{REMOVE_SPARE} --timeout 6s"));
+    output.expect_error(3, "node 1 may hold the last copy");
+    cluster.start_node(NodeId(1)).unwrap();
+    assert_eq!(cluster.run_successfully(REMOVE_SPARE)["lost_segment_count"], 0);
+    wait_until_voters_have(&cluster, "active", 0);
+    cluster.run_successfully(BACKUP);
+}
+
+#[test]
+fn accepted_loss_of_a_segment_keeps_the_data_from_which_it_can_return() {
+    let cluster = retire_last_copy();
+    let output = cluster.run_json(&format!("{REMOVE_SPARE} --accept-segment-loss"));
+    let report = output.expect_error(0, "Keep the data of node 1").expect_json(0);
+    assert_eq!(report["lost_segment_count"], 1);
+    wait_until_voters_have(&cluster, "active", 1);
+
+    let directory = cluster.path().join("nodes/2/data/shards/01/log.previous");
+    fs::create_dir_all(&directory).unwrap();
+    fs::copy(get_archived_segment_path(&cluster, 1), directory.join("000000000000.leaves"))
+        .unwrap();
+    wait_until_voters_have(&cluster, "active", 0);
+    cluster.run_successfully(BACKUP);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::Purpose;
 use crate::learner_store::LearnerStore;
 use crate::manifest_store::ManifestStore;
-use crate::shards::{ConnectFuture, PeerConnector, Recipient};
+use crate::shards::{ConnectFuture, Follower, PeerConnector, Recipient};
 
 /// Short, because a peer in a zone that drops packets delays a transfer's attempt at the next peer.
 const TRANSFER_CONNECT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
@@ -72,16 +72,39 @@ impl PeerDialer {
         peer: NodeId,
         purpose: Purpose,
     ) -> io::Result<TlsStream> {
+        self.open_stream_to_address(peer, Some(peer), purpose).await
+    }
+
+    /// Connects to the address of `peer`. Without `expected_id`, any node may answer there.
+    async fn open_stream_to_address(
+        &self,
+        peer: NodeId,
+        expected_id: Option<NodeId>,
+        purpose: Purpose,
+    ) -> io::Result<TlsStream> {
         let address = self
             .find_peer_address(peer)
             .ok_or_else(|| io::Error::other(format!("node {peer} is not in this cell")))?;
         resolve_address(&address).await?;
         let started_at = Instant::now();
-        let mut stream = self.tls.connect_peer(&address, Some(peer)).await?;
+        let mut stream = self.tls.connect_peer(&address, expected_id).await?;
         self.connect_times.lock().insert(peer, started_at.elapsed());
         stream.write_all(&purpose.to_preamble()).await?;
         stream.flush().await?;
         Ok(stream)
+    }
+
+    fn open_transfer(&self, peer: NodeId, expected_id: Option<NodeId>) -> ConnectFuture {
+        let dialer = self.clone();
+        let connect_time = self.connect_times.lock().get(&peer).copied().unwrap_or_default();
+        let connect_timeout = TRANSFER_CONNECT_TIMEOUT_MIN + 2 * connect_time;
+        Box::pin(async move {
+            let open = dialer.open_stream_to_address(peer, expected_id, Purpose::Transfer);
+            let open = timeout(connect_timeout, open);
+            let reason = format!("no connection to node {peer} within {connect_timeout:?}");
+            let stream = open.await.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, reason))?;
+            Ok(Box::new(stream?) as _)
+        })
     }
 }
 
@@ -92,6 +115,24 @@ impl PeerConnector for PeerDialer {
         members.map(|member| member.id).filter(|id| *id != self.node).collect()
     }
 
+    fn list_followers(&self) -> Vec<Follower> {
+        let manifest = &self.manifests.get_newest().contents;
+        let cell = self.find_cell(manifest).filter(|cell| cell.find_member(self.node).is_some());
+        let Some(cell) = cell else { return Vec::new() };
+        let has_seat = |host: NodeId| cell.members.iter().any(|it| it.id.to_host() == host);
+        let hosts = self.learners.list_host_ids().into_iter().filter(|host| !has_seat(*host));
+        let find_former_cell = |host: NodeId| {
+            manifest.list_cells().position(|cell| {
+                cell.list_members_since(cell.first_epoch()).any(|it| it.id.to_host() == host)
+            })
+        };
+        let to_follower = |host| match find_former_cell(host) {
+            Some(index) if index != self.cell_index => None,
+            index => Some(Follower { host, was_member: index.is_some() }),
+        };
+        hosts.filter_map(to_follower).collect()
+    }
+
     fn list_move_sources(&self, shard: ShardId) -> Vec<NodeId> {
         let manifest = self.manifests.get_newest();
         let source = manifest.contents.find_move_source(self.cell_index, shard);
@@ -99,14 +140,10 @@ impl PeerConnector for PeerDialer {
     }
 
     fn connect(&self, peer: NodeId) -> ConnectFuture {
-        let dialer = self.clone();
-        let connect_time = self.connect_times.lock().get(&peer).copied().unwrap_or_default();
-        let connect_timeout = TRANSFER_CONNECT_TIMEOUT_MIN + 2 * connect_time;
-        Box::pin(async move {
-            let open = timeout(connect_timeout, dialer.open_stream(peer, Purpose::Transfer));
-            let reason = format!("no connection to node {peer} within {connect_timeout:?}");
-            let stream = open.await.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, reason))?;
-            Ok(Box::new(stream?) as _)
-        })
+        self.open_transfer(peer, Some(peer))
+    }
+
+    fn connect_follower(&self, host: NodeId) -> ConnectFuture {
+        self.open_transfer(host, None)
     }
 }

@@ -85,6 +85,10 @@ impl Inventory {
         self.unconfirmed.iter().copied().collect()
     }
 
+    pub(super) fn find_oldest_unconfirmed(&self) -> Option<u64> {
+        self.unconfirmed.first().copied()
+    }
+
     pub(super) fn find_newest_missing(&self, segment_end: u64) -> Option<u64> {
         self.missing.range(..segment_end).next_back().copied()
     }

@@ -73,7 +73,9 @@ pub use self::shard_builder::{ShardBuildError, ShardBuilder};
 use self::shard_set::ShardSet;
 pub(crate) use self::stopped_shard::StoppedShards;
 use self::transfer::SnapshotRequest;
-pub(crate) use self::transfer::{ConnectFuture, PeerConnector, Recipient, TransferStream};
+pub(crate) use self::transfer::{
+    ConnectFuture, Follower, PeerConnector, Recipient, TransferStream,
+};
 use crate::host_share::HostShare;
 
 /// The permits of all snapshots that are received at a time.

@@ -8,7 +8,12 @@
 //! active replicas lack a segment, and take the one that lost it last. When it asked, the other two
 //! already lacked the segment, so at most two peers confirmed. Confirmations are not stored, because
 //! a disk restored from a backup would bring back ones that predate its loss.
+//!
+//! A replica gives a segment up, so that it may be active without it, only if no member and no
+//! follower holds it. Healing can retire every member that held it, so a follower that was a member
+//! must say so itself, or be removed. A replica keeps trying to fetch a segment that it has given up.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,7 +24,7 @@ use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use super::cancelled::Cancelled;
 use super::context::StorageContext;
 use super::shard::Shard;
-use super::transfer::{HeldSegments, PeerClient, TransferError};
+use super::transfer::{Follower, HeldSegments, PeerClient, TransferError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -35,16 +40,19 @@ pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Canc
             query_at: now,
         })
         .collect();
-    let (mut previous_peers, mut previous_archive_state) =
-        (Vec::new(), context.archive.get_state());
+    let (mut previous_peers, mut previous_followers, mut previous_archive_state) =
+        (Vec::new(), Vec::new(), context.archive.get_state());
     loop {
         checks.retain(|check| context.shards.contains(check.shard.id));
         let archive_state = context.archive.get_state();
-        let peers = context.peers.list_peers();
+        let (peers, followers) = (context.peers.list_peers(), context.peers.list_followers());
         // An unreachable peer costs one timeout for each pass, not one for each shard.
         let mut reachable_peers = peers.iter().copied().collect();
+        let mut reachable_followers = followers.iter().map(|follower| follower.host).collect();
+        // A follower that a start did not know yet may hold a segment that was given up.
+        let has_new_follower = followers.iter().any(|it| !previous_followers.contains(it));
         for check in &mut checks {
-            if peers != previous_peers {
+            if peers != previous_peers || has_new_follower {
                 // A member may have confirmed after it was retired.
                 check.shard.inventory.lock().clear_confirmations();
             }
@@ -52,9 +60,10 @@ pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Canc
                 check.list_at = Some(Instant::now());
             }
             check.find_missing_segments();
-            check.confirm_segments(&mut reachable_peers);
+            check.confirm_segments(&mut reachable_peers, &followers, &mut reachable_followers);
         }
-        (previous_peers, previous_archive_state) = (peers, archive_state);
+        (previous_peers, previous_followers, previous_archive_state) =
+            (peers, followers, archive_state);
         context.sleep(POLL_INTERVAL)?;
     }
 }
@@ -93,7 +102,12 @@ impl ReplicationCheck<'_> {
         self.list_at = (!missing.is_complete).then(|| Instant::now() + RETRY_DELAY);
     }
 
-    fn confirm_segments(&mut self, reachable_peers: &mut BTreeSet<NodeId>) {
+    fn confirm_segments(
+        &mut self,
+        reachable_peers: &mut BTreeSet<NodeId>,
+        followers: &[Follower],
+        reachable_followers: &mut BTreeSet<NodeId>,
+    ) {
         if Instant::now() < self.query_at {
             return;
         }
@@ -106,12 +120,17 @@ impl ReplicationCheck<'_> {
         let sources = BTreeSet::from_iter(self.context.peers.list_move_sources(self.shard.id));
         let is_moving = !sources.is_empty();
         let answers = self.query_peers(reachable_peers);
-        let second_answers = std::cell::LazyCell::new(|| self.query_peers(reachable_peers));
+        // A follower's peers are all five members.
+        let peer_count = self.context.peers.list_peers().len().max(CELL_SIZE - 1);
+        let follower_answers =
+            LazyCell::new(|| self.query_followers(followers, reachable_followers));
+        let second_answers = LazyCell::new(|| self.query_peers(reachable_peers));
         for segment in segments {
             if count_copies(&answers, segment) >= QUORUM {
                 self.shard.inventory.lock().mark_confirmed(segment);
             } else if !is_moving
-                && is_absent_everywhere(&answers, CELL_SIZE - 1, segment)
+                && is_absent_everywhere(&answers, peer_count, segment)
+                && follower_answers.as_ref().is_some_and(|it| count_copies(it, segment) == 0)
                 && answers == *second_answers
             {
                 // One round could miss a copy that moved between two peers. Equal answers from the
@@ -120,7 +139,7 @@ impl ReplicationCheck<'_> {
                 self.shard.inventory.lock().mark_confirmed(segment);
             }
         }
-        drop(second_answers);
+        drop((follower_answers, second_answers));
         let lost_segments = self.find_segments_lost_at_source(sources);
         for segment in self.shard.inventory.lock().set_lost_at_source(lost_segments) {
             tracing::error!(shard = self.shard.id.0, segment, "no member holds a log segment");
@@ -143,16 +162,46 @@ impl ReplicationCheck<'_> {
         BTreeSet::from_iter(segments)
     }
 
-    fn query_peers(&self, reachable_peers: &mut BTreeSet<NodeId>) -> Vec<HeldSegments> {
+    /// Returns `None` unless each of `followers` that was a member has answered.
+    fn query_followers(
+        &self,
+        followers: &[Follower],
+        reachable_followers: &mut BTreeSet<NodeId>,
+    ) -> Option<Vec<HeldSegments>> {
         let mut answers = Vec::new();
-        reachable_peers.retain(|&peer| {
-            let result = PeerClient::new(self.context, &self.shard, peer).fetch_held_segments();
-            let is_reachable = !matches!(result, Err(TransferError::Connection(_)));
-            answers.extend(result);
-            is_reachable
-        });
-        answers
+        for &Follower { host, was_member } in followers {
+            let answer = query_peer(
+                PeerClient::for_follower(self.context, &self.shard, host),
+                reachable_followers,
+            );
+            if was_member && answer.is_none() {
+                return None;
+            }
+            answers.extend(answer);
+        }
+        Some(answers)
     }
+
+    fn query_peers(&self, reachable_peers: &mut BTreeSet<NodeId>) -> Vec<HeldSegments> {
+        let peers = reachable_peers.clone().into_iter();
+        let clients = peers.map(|peer| PeerClient::new(self.context, &self.shard, peer));
+        clients.filter_map(|client| query_peer(client, reachable_peers)).collect()
+    }
+}
+
+/// Asks the peer of `client` if it is among `reachable_peers`, and removes it if the connection fails.
+fn query_peer(
+    mut client: PeerClient,
+    reachable_peers: &mut BTreeSet<NodeId>,
+) -> Option<HeldSegments> {
+    if !reachable_peers.contains(&client.peer) {
+        return None;
+    }
+    let result = client.fetch_held_segments();
+    if matches!(result, Err(TransferError::Connection(_))) {
+        reachable_peers.remove(&client.peer);
+    }
+    result.ok()
 }
 
 fn count_copies(answers: &[HeldSegments], segment: u64) -> usize {

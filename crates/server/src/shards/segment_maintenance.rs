@@ -16,7 +16,7 @@ use super::cancelled::Cancelled;
 use super::context::StorageContext;
 use super::settings::convert_mib_to_bytes;
 use super::shard::Shard;
-use super::transfer::{TransferError, try_each_peer};
+use super::transfer::{TransferError, try_segment_sources};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Retention also runs whenever a checkpoint releases a segment. The interval is for hashes that
@@ -174,9 +174,10 @@ impl<'a> Maintenance<'a> {
         }
         let size = log.size().min((segment + 1) * SEGMENT_LEAF_COUNT);
         let root = read_frontier(&log.blocking_reader(), size)?.root();
-        let source = try_each_peer(context, &self.shard, self.last_source.take(), |client| {
-            client.fetch_segment(segment, size, &root).map(|()| client.peer)
-        })?;
+        let source =
+            try_segment_sources(context, &self.shard, self.last_source.take(), |client| {
+                client.fetch_segment(segment, size, &root).map(|()| client.peer)
+            })?;
         self.last_source = Some(source);
         context.counters.fetched_segment_count.fetch_add(1, Relaxed);
         Ok(true)

@@ -35,11 +35,20 @@ pub(crate) struct RemoveArguments {
     timeout: Duration,
 }
 
+#[derive(Debug, Args)]
+pub(crate) struct RemoveFollowerArguments {
+    #[command(flatten)]
+    removal: RemoveArguments,
+    /// Remove the node even if it may hold the last copy of old log segments
+    #[arg(long)]
+    accept_segment_loss: bool,
+}
+
 pub(super) fn add_host(arguments: AddArguments, role: HostRole) -> anyhow::Result<Report> {
     let AddArguments { directory, location, timeout } = arguments;
     let LocationArguments { address, peer_address, zone } = location;
     let cluster = directory.open_cluster()?;
-    let HostChange { id, skipped_cells } =
+    let HostChange { id, skipped_cells, .. } =
         cluster.add_host(&HostOptions { role, address, peer_address, zone }, timeout)?;
     warn_of_skipped_cells(&skipped_cells);
     let host = cluster.list_nodes(&*cluster.load_manifest()?)?.into_iter().find(|it| it.id == id);
@@ -65,20 +74,40 @@ pub(super) fn add_host(arguments: AddArguments, role: HostRole) -> anyhow::Resul
     Ok(Report::new(text, json))
 }
 
-pub(super) fn remove_host(
-    arguments: &RemoveArguments,
+pub(super) fn remove_follower(
+    arguments: &RemoveFollowerArguments,
     role: CurrentRole,
 ) -> anyhow::Result<Report> {
-    let cluster = arguments.directory.open_cluster()?;
-    let HostChange { id, skipped_cells } =
-        cluster.remove_host(arguments.node, role, arguments.timeout)?;
+    remove_host(&arguments.removal, role, arguments.accept_segment_loss)
+}
+
+pub(super) fn remove_host(
+    RemoveArguments { directory, node, timeout }: &RemoveArguments,
+    role: CurrentRole,
+    accepts_segment_loss: bool,
+) -> anyhow::Result<Report> {
+    let cluster = directory.open_cluster()?;
+    let HostChange { id, skipped_cells, lost_segment_count } = match accepts_segment_loss {
+        true => cluster.remove_host_with_segment_loss(*node, role, *timeout)?,
+        false => cluster.remove_host(*node, role, *timeout)?,
+    };
     warn_of_skipped_cells(&skipped_cells);
-    let next_step = match cluster.has_hosted_node(id) {
-        true => "It is stopped and its keys are deleted; its data may now be deleted.",
-        false => "On its host: stop it, delete its keys, and only then its data.",
+    if lost_segment_count > 0 {
+        print_diagnostic(&format!(
+            "warning: every voter lacks {lost_segment_count} or more old log segments. Keep the data of node {id}, which may hold the last copy."
+        ));
+    }
+    let next_step = match (cluster.has_hosted_node(id), lost_segment_count) {
+        (true, 0) => "It is stopped and its keys are deleted; its data may now be deleted.",
+        (true, _) => "It is stopped and its keys are deleted.",
+        (false, 0) => "On its host: stop it, delete its keys, and only then its data.",
+        (false, _) => "On its host: stop it, and delete its keys.",
     };
     let text = format!("Node {id}, a {role}, is removed.\n{next_step}");
-    Ok(Report::new(text, json!({ "removed": id, "skipped_cells": skipped_cells })))
+    let json = json!({
+        "removed": id, "skipped_cells": skipped_cells, "lost_segment_count": lost_segment_count,
+    });
+    Ok(Report::new(text, json))
 }
 
 pub(super) fn warn_of_skipped_cells(cells: &[usize]) {

@@ -40,7 +40,7 @@ pub(crate) enum ClusterCommand {
         cell: u32,
     },
     /// Remove a learner, online
-    RemoveLearner(hosts::RemoveArguments),
+    RemoveLearner(hosts::RemoveFollowerArguments),
     /// Add a node that a cell promotes by itself in place of a failed voter, online
     AddSpare {
         #[command(flatten)]
@@ -50,7 +50,7 @@ pub(crate) enum ClusterCommand {
         cell: Option<u32>,
     },
     /// Remove a spare, or a voter that its cell has retired, online
-    RemoveSpare(hosts::RemoveArguments),
+    RemoveSpare(hosts::RemoveFollowerArguments),
     /// Add a node without data or a signing key that merges clients' calls, online
     AddGateway(hosts::AddArguments),
     /// Remove a gateway, online
@@ -91,15 +91,15 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
         ClusterCommand::AddCell(arguments) => add_cell::add_cell(arguments),
         ClusterCommand::AddLearner { host, cell } => hosts::add_host(host, HostRole::Learner(cell)),
         ClusterCommand::RemoveLearner(arguments) => {
-            hosts::remove_host(&arguments, CurrentRole::Learner)
+            hosts::remove_follower(&arguments, CurrentRole::Learner)
         }
         ClusterCommand::AddSpare { host, cell } => hosts::add_host(host, HostRole::Spare(cell)),
         ClusterCommand::RemoveSpare(arguments) => {
-            hosts::remove_host(&arguments, CurrentRole::Spare)
+            hosts::remove_follower(&arguments, CurrentRole::Spare)
         }
         ClusterCommand::AddGateway(host) => hosts::add_host(host, HostRole::Gateway),
         ClusterCommand::RemoveGateway(arguments) => {
-            hosts::remove_host(&arguments, CurrentRole::Gateway)
+            hosts::remove_host(&arguments, CurrentRole::Gateway, false)
         }
         ClusterCommand::Restart(arguments) => restart::run_restart(&arguments),
         ClusterCommand::Upgrade(arguments) => upgrade::run_upgrade(&arguments),

@@ -26,24 +26,36 @@ pub(super) enum Link {
     FlipBit { offset: usize },
 }
 
-/// The peers, indexed by node id, and those of them that belong to the source of a move.
+/// The peers, indexed by node id, those of them that belong to the source of a move, and those that
+/// are followers.
 #[derive(Default)]
-struct Peers(Mutex<Vec<(Weak<Shards>, Link)>>, Mutex<Vec<NodeId>>);
+struct Peers(Mutex<Vec<(Weak<Shards>, Link)>>, Mutex<Vec<NodeId>>, Mutex<Vec<Follower>>);
 
 impl PeerConnector for Peers {
     fn list_peers(&self) -> Vec<NodeId> {
         (0..self.0.lock().len() as u32)
             .map(NodeId)
             .filter(|id| !self.1.lock().contains(id))
+            .filter(|id| self.2.lock().iter().all(|follower| follower.host != *id))
             .collect()
+    }
+
+    fn list_followers(&self) -> Vec<Follower> {
+        self.2.lock().clone()
     }
 
     fn list_move_sources(&self, _shard: ShardId) -> Vec<NodeId> {
         self.1.lock().clone()
     }
 
+    fn connect_follower(&self, host: NodeId) -> ConnectFuture {
+        self.connect(host)
+    }
+
     fn connect(&self, peer: NodeId) -> ConnectFuture {
         let (shards, link) = self.0.lock()[peer.0 as usize].clone();
+        let is_move_source = self.1.lock().contains(&peer);
+        let recipient = if is_move_source { Recipient::Learner } else { Recipient::Member };
         let [
             (request_sender, request_receiver),
             (response_sender, proxy_input),
@@ -52,10 +64,8 @@ impl PeerConnector for Peers {
         // The last reference to `Shards` must not be dropped inside a runtime.
         std::thread::spawn(move || {
             if let Some(shards) = shards.upgrade() {
-                shards.serve_transfer(
-                    tokio::io::join(request_receiver, response_sender),
-                    Recipient::Member,
-                );
+                shards
+                    .serve_transfer(tokio::io::join(request_receiver, response_sender), recipient);
             }
         });
         tokio::spawn(forward_responses(proxy_input, proxy_output, link));
@@ -164,6 +174,13 @@ pub(super) struct TestNode {
 impl TestNode {
     pub(super) fn add_peer(&self, peer: &Self, link: Link) {
         self.peers.0.lock().push((Arc::downgrade(&peer.shards), link));
+    }
+
+    /// Adds a follower. Without `peer`, it never answers.
+    pub(super) fn add_follower(&self, peer: Option<&Self>, was_member: bool) {
+        let mut peers = self.peers.0.lock();
+        self.peers.2.lock().push(Follower { host: NodeId(peers.len() as u32), was_member });
+        peers.push((peer.map(|it| Arc::downgrade(&it.shards)).unwrap_or_default(), Link::Intact));
     }
 
     pub(super) fn set_move_sources(&self, sources: &[u32]) {

@@ -55,6 +55,46 @@ fn segment_counts_as_lost_only_if_all_peers_lack_it() {
     assert_all_peers_required(0);
 }
 
+/// Starts the nodes of `disks`, and makes the last four the peers of each other.
+fn start_members<const N: usize>(disks: &[Disk; N]) -> [TestNode; N] {
+    let nodes = disks.each_ref().map(|disk| disk.start_node(0));
+    for (index, node) in nodes.iter().enumerate().skip(N - 4) {
+        let peers = nodes.iter().enumerate().skip(N - 4).filter(|it| it.0 != index);
+        peers.for_each(|(_, peer)| node.add_peer(peer, Link::Intact));
+    }
+    nodes
+}
+
+#[test]
+fn segment_is_not_given_up_while_a_follower_holds_it_or_a_former_member_is_silent() {
+    let disks = create_disks(1);
+    let nodes = start_members(&disks);
+    let [holder, held, unknown, lost, peer] = &nodes;
+    held.add_follower(Some(holder), false);
+    unknown.add_follower(None, true);
+    lost.add_follower(None, false);
+    lost.add_follower(Some(peer), true);
+    // The fourth peer of each.
+    [held, unknown, lost].iter().for_each(|node| node.add_peer(peer, Link::Intact));
+    wait_until(|| lost.shards.is_log_replicated(SHARD));
+    std::thread::sleep(QUERY_WAIT);
+    assert!(!held.shards.is_log_replicated(SHARD) && !unknown.shards.is_log_replicated(SHARD));
+
+    lost.add_follower(Some(holder), true);
+    wait_until(|| !lost.shards.is_log_replicated(SHARD));
+}
+
+#[test]
+fn segment_that_no_member_holds_is_fetched_from_a_follower() {
+    let disks = create_disks(1);
+    std::fs::remove_dir(disks[4].get_path(FIRST_LEAVES_FILE).with_extension("hashes")).unwrap();
+    let nodes = start_members(&disks);
+    nodes[4].add_follower(None, true);
+    nodes[4].add_follower(Some(&nodes[0]), true);
+    wait_until(|| nodes[4].shards.count_missing_segments() == 0);
+    assert!(nodes[4].is_log_complete());
+}
+
 #[test]
 fn start_during_an_archive_outage_waits_for_the_archive() {
     let mut disk = Disk::new();

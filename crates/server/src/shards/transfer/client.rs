@@ -38,25 +38,56 @@ pub(in crate::shards) fn try_each_peer<T>(
     try_peers_and_sources(context, shard, preferred_peer, sources, transfer)
 }
 
+/// Like [`try_each_peer`], and then with each follower. Only a `transfer` that verifies everything
+/// against this node's own log may use those.
+pub(in crate::shards) fn try_segment_sources<T>(
+    context: &StorageContext,
+    shard: &Arc<Shard>,
+    preferred_peer: Option<NodeId>,
+    mut transfer: impl FnMut(&mut PeerClient) -> Result<T, TransferError>,
+) -> Result<T, TransferError> {
+    let mut followers = context.peers.list_followers();
+    let preferred_member =
+        preferred_peer.filter(|peer| followers.iter().all(|it| it.host != *peer));
+    match try_each_peer(context, shard, preferred_member, &mut transfer) {
+        Err(TransferError::NoSource) => {
+            followers.sort_by_key(|it| (Some(it.host) != preferred_peer, !it.was_member));
+            let clients =
+                followers.iter().map(|it| PeerClient::for_follower(context, shard, it.host));
+            try_clients(clients, transfer)
+        }
+        result => result,
+    }
+}
+
 /// Like [`try_each_peer`], but with only these `sources` of a move.
 pub(super) fn try_peers_and_sources<T>(
     context: &StorageContext,
     shard: &Arc<Shard>,
     preferred_peer: Option<NodeId>,
     sources: Vec<NodeId>,
-    mut transfer: impl FnMut(&mut PeerClient) -> Result<T, TransferError>,
+    transfer: impl FnMut(&mut PeerClient) -> Result<T, TransferError>,
 ) -> Result<T, TransferError> {
     let mut peers = context.peers.list_peers();
     peers.extend(sources);
     peers.retain(|&peer| Some(peer) != preferred_peer);
     rand::seq::SliceRandom::shuffle(&mut peers[..], &mut rand::rng());
-    for peer in preferred_peer.into_iter().chain(peers) {
-        match transfer(&mut PeerClient::new(context, shard, peer)) {
+    let peers = preferred_peer.into_iter().chain(peers);
+    try_clients(peers.map(|peer| PeerClient::new(context, shard, peer)), transfer)
+}
+
+fn try_clients<'a, T>(
+    clients: impl Iterator<Item = PeerClient<'a>>,
+    mut transfer: impl FnMut(&mut PeerClient) -> Result<T, TransferError>,
+) -> Result<T, TransferError> {
+    for mut client in clients {
+        match transfer(&mut client) {
             result @ (Ok(_) | Err(TransferError::Cancelled(_) | TransferError::NoSpace(_))) => {
                 return result;
             }
             Err(error) => {
-                tracing::info!(shard = shard.id.0, peer = peer.0, %error, "a transfer failed")
+                let (shard, peer) = (client.shard.id.0, client.peer.0);
+                tracing::info!(shard, peer, %error, "a transfer failed")
             }
         }
     }
@@ -75,6 +106,7 @@ pub(in crate::shards) struct PeerClient<'a> {
     context: &'a StorageContext,
     shard: Arc<Shard>,
     pub(in crate::shards) peer: NodeId,
+    is_follower: bool,
     connection: Option<TransferConnection>,
 }
 
@@ -84,7 +116,16 @@ impl<'a> PeerClient<'a> {
         shard: &Arc<Shard>,
         peer: NodeId,
     ) -> Self {
-        Self { context, shard: Arc::clone(shard), peer, connection: None }
+        Self { context, shard: Arc::clone(shard), peer, is_follower: false, connection: None }
+    }
+
+    /// See [`PeerConnector::connect_follower`](super::PeerConnector::connect_follower).
+    pub(in crate::shards) fn for_follower(
+        context: &'a StorageContext,
+        shard: &Arc<Shard>,
+        host: NodeId,
+    ) -> Self {
+        Self { is_follower: true, ..Self::new(context, shard, host) }
     }
 
     pub(in crate::shards) fn has_open_shard(&self) -> bool {
@@ -254,8 +295,11 @@ impl<'a> PeerClient<'a> {
         let mut connection = match self.connection.take().filter(is_usable) {
             Some(connection) => connection,
             None => {
-                let (reader, writer) =
-                    tokio::io::split(self.context.peers.connect(self.peer).await?);
+                let stream = match self.is_follower {
+                    true => self.context.peers.connect_follower(self.peer),
+                    false => self.context.peers.connect(self.peer),
+                };
+                let (reader, writer) = tokio::io::split(stream.await?);
                 TransferConnection {
                     reader: FrameReader::new(reader, RESPONSE_BYTES_MAX),
                     writer: FrameWriter::new(writer),

@@ -66,6 +66,7 @@ pub(super) struct LeafChunk {
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(in crate::shards) struct HeldSegments {
     pub(super) process_nonce: u64,
+    /// For a recipient that is no member, it ends before any segment that the cell may yet find.
     pub(in crate::shards) sealed_count: u64,
     /// Ascending and disjoint.
     pub(super) ranges: Vec<Range<u64>>,

@@ -17,7 +17,7 @@ use freshledger_protocol::{NodeId, ShardId};
 use freshledger_storage::StorageError;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub(super) use self::client::{PeerClient, try_each_peer};
+pub(super) use self::client::{PeerClient, try_each_peer, try_segment_sources};
 pub(super) use self::messages::HeldSegments;
 pub(super) use self::pins::PinnedVersions;
 pub(super) use self::snapshot::{SnapshotRequest, fetch_snapshot, verify_checkpoint};
@@ -41,6 +41,15 @@ pub(crate) enum Recipient {
     Learner,
 }
 
+/// A spare or a learner that may hold log segments of the cell.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Follower {
+    /// The first id of its host, which may run under any of its identities.
+    pub(crate) host: NodeId,
+    /// Whether the host has been a member, and so may hold segments that no later member has copied.
+    pub(crate) was_member: bool,
+}
+
 /// The result of [`PeerConnector::connect`].
 pub(crate) type ConnectFuture =
     Pin<Box<dyn Future<Output = io::Result<Box<dyn TransferStream>>> + Send>>;
@@ -50,6 +59,9 @@ pub(crate) trait PeerConnector: Send + Sync {
     /// Returns the current members of the cell, without this node.
     fn list_peers(&self) -> Vec<NodeId>;
 
+    /// Returns the cell's spares and learners if this node is a member, and otherwise none.
+    fn list_followers(&self) -> Vec<Follower>;
+
     /// Returns the members of the cell from which `shard` is moving to this one, if it is.
     fn list_move_sources(&self, _shard: ShardId) -> Vec<NodeId> {
         Vec::new()
@@ -58,6 +70,10 @@ pub(crate) trait PeerConnector: Send + Sync {
     /// Opens a connection whose other end `peer` passes to `Shards::serve_transfer`. It has its
     /// own timeout.
     fn connect(&self, peer: NodeId) -> ConnectFuture;
+
+    /// Like [`Self::connect`], but accepts any node at the address of the [`Follower`] on `host`. So
+    /// nothing may be stored from the connection unless this node's own log proves it.
+    fn connect_follower(&self, host: NodeId) -> ConnectFuture;
 }
 
 /// The reason why a transfer from one peer failed. None of them stops the node.

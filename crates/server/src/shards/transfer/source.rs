@@ -101,6 +101,11 @@ fn answer_request(
         Operation::ListHeldSegments => shard.read_inventory(|inventory, sealed_count| {
             let ranges =
                 inventory.list_held(sealed_count).ok_or("the segments are not listed yet")?;
+            // The recipient cannot ask this cell's followers, so it must not give a segment up first.
+            let sealed_count = match inventory.find_oldest_unconfirmed() {
+                Some(segment) if recipient != Recipient::Member => sealed_count.min(segment),
+                _ => sealed_count,
+            };
             Ok(encode_success(HeldSegments {
                 process_nonce: context.process_nonce,
                 sealed_count,
