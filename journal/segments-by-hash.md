@@ -1,5 +1,7 @@
 # A segment counts as held only by its hash
 
+[last-copies-of-segments](last-copies-of-segments.md) replaces the rule for giving a segment up: followers count too.
+
 [unmounted-archive-directory](unmounted-archive-directory.md) records a stricter rule for an existing directory, which was undone.
 
 ## How it showed
