@@ -229,6 +229,8 @@ impl Client {
     ///
     /// An `Instant` stands still while the machine is suspended, so its writes also end when the wall
     /// clock, or the timestamp of a rejection, shows that the time from now to `deadline` has passed.
+    /// A virtual machine's pause stops both clocks, so a widening write also fails once the nodes' clocks
+    /// have passed that wall time. A host whose clock is behind by the remaining time thus cannot widen.
     pub fn with_deadline(&self, deadline: impl Into<Instant>) -> Self {
         let deadline = deadline.into();
         let wall_deadline = ClockReading::new(&*self.runtime).to_wall_deadline(deadline);

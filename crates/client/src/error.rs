@@ -124,6 +124,15 @@ pub enum Unavailable {
     /// The deadline passed between two attempts of a write, or before the first.
     #[error("the deadline passed, and the write was not applied")]
     DeadlinePassed,
+    /// A widening write's [deadline](crate::Client::with_deadline) has passed by the nodes' clocks.
+    #[error(
+        "the deadline passed {elapsed_ms} ms ago by the nodes' clocks, and the write was not applied; \
+         if that repeats, this host's clock is behind theirs"
+    )]
+    LateByNodeClocks {
+        /// The time from the deadline to the median of the signers' clocks.
+        elapsed_ms: u64,
+    },
     /// The batch's move with this index has failed, and may have left a document in the folder.
     #[error(
         "the deletion was not sent, because the batch's move at index {0} may be out of that folder and has failed"

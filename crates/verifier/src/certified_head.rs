@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::{Hash, log};
+use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::LinkRequest;
-use freshledger_protocol::{Certificate, Head, HeadEvidence};
+use freshledger_protocol::{Certificate, Head, HeadEvidence, UnixTime};
 
 use crate::quorum::verify_quorum;
 use crate::{InvalidProof, SignatureCache, TrustedManifest, VerifyError};
@@ -76,6 +77,18 @@ impl CertifiedHead {
     /// Returns the manifest that lists the signers.
     pub fn manifest(&self) -> &TrustedManifest {
         &self.source.0
+    }
+
+    /// Returns the clocks of a quorum of this head's signers in ascending order, if their round was timed.
+    pub fn find_signer_times(&self) -> Option<[UnixTime; QUORUM]> {
+        let signatures = self.certification().certificate.signatures.iter();
+        let mut signers = signatures.filter(|signer| signer.shard_mask.contains(self.shard));
+        let mut times = [UnixTime::default(); QUORUM];
+        for time in &mut times {
+            *time = signers.next()?.time?;
+        }
+        times.sort_unstable();
+        Some(times)
     }
 
     /// Returns the request for the proof that [`Self::verify_prefix`] needs.

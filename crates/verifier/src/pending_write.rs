@@ -152,14 +152,17 @@ pub enum CallEnded {
 #[derive(Debug)]
 pub struct PendingWrite {
     index: usize,
-    request: WriteRequest,
+    pub(crate) request: WriteRequest,
     /// The `request_id` and `base_size` of the attempt that has no proof yet.
     identity: Option<(RequestId, u64)>,
     /// For the next attempt only.
     condition_proof: Option<ConditionProof>,
     /// Likewise, with the highest base.
     role_proof: Option<(RoleCondition, u64)>,
+    has_expired_check: bool,
     expired_at: Option<Instant>,
+    /// No attempt is exempt from its object's narrowings in a leaf with this or a later timestamp.
+    expiry_ms_max: u64,
     has_expiry: bool,
     /// [`AttemptBase::is_recent`] of the newest attempt, or `true` if the caller chose the base.
     is_base_recent: bool,
@@ -178,7 +181,9 @@ impl PendingWrite {
             identity: None,
             condition_proof: None,
             role_proof: None,
+            has_expired_check: false,
             expired_at: None,
+            expiry_ms_max: u64::MAX,
             has_expiry: false,
             is_base_recent: false,
             rejection: None,
@@ -236,6 +241,11 @@ impl PendingWrite {
         Some((&self.request.actor.as_ref()?.principal, self.request.required_role?))
     }
 
+    /// Returns whether the ledger has rejected an attempt because that check had expired.
+    pub fn has_expired_check(&self) -> bool {
+        self.has_expired_check
+    }
+
     /// Permits one attempt if `grant`, from a check of [`Self::get_required_role`], has that role. Before
     /// that check began, the document's shard had `size`, and three clocks of its cell had reached `time`.
     pub fn prove_role(
@@ -268,6 +278,12 @@ impl PendingWrite {
     /// Applies [`TimeSample::limit_age`] to the rejection from which the next attempt gets its expiry.
     pub fn limit_rejection_age(&mut self, now: Instant, age_max: Duration) {
         self.rejection.iter_mut().for_each(|sample| sample.limit_age(now, age_max));
+    }
+
+    /// Ends every later expiry and send time before the cell's clocks reach `deadline`. The limit by the
+    /// call's remaining time misses a pause in which the client's clocks stood still.
+    pub fn limit_expiries(&mut self, deadline: UnixTime) {
+        self.expiry_ms_max = deadline.0.saturating_sub(CLOCK_ERROR_MAX.as_millis() as u64);
     }
 
     /// Returns whether the next attempt is the reissue of a write whose identity the caller chose.
@@ -398,11 +414,12 @@ impl PendingWrite {
         let expiry = self.take_expiry(base, now, deadline);
         self.has_expiry = expiry.is_some();
         if let Some((expiry_ms, expired_at)) = expiry {
-            return Some((request_id.with_expiry(expiry_ms), expired_at));
+            return Some((request_id.with_expiry(expiry_ms.min(self.expiry_ms_max)), expired_at));
         }
         let sample = base.cell_sample.as_ref().filter(|_| self.may_use_earlier_sample())?;
         let (send_time_ms, expired_at) = sample.compute_send_time(now, deadline)?;
-        Some((request_id.with_send_time(send_time_ms), expired_at))
+        let time_ms_max = self.expiry_ms_max.checked_sub(ATTEMPT_LIFETIME_MAX.as_millis() as u64)?;
+        Some((request_id.with_send_time(send_time_ms.min(time_ms_max)), expired_at))
     }
 
     fn may_use_earlier_sample(&self) -> bool {
@@ -470,6 +487,7 @@ impl PendingWrite {
                         self.is_base_recent.then(|| TimeSample::new(receipt.timestamp_ms, attempt));
                 }
                 Outcome::Rejected(Rejection::Expired) if self.needs_base() => {
+                    self.has_expired_check = true;
                     self.rejection_index = receipt.leaf_index;
                 }
                 Outcome::Rejected(rejection) => return WriteDecision::Rejected(rejection),
