@@ -133,11 +133,17 @@ pub enum Unavailable {
         /// The time from the deadline to the median of the signers' clocks.
         elapsed_ms: u64,
     },
-    /// The batch's move with this index has failed, and may have left a document in the folder.
+    /// The batch's write with this index has failed, and the deletion depends on it. It is usually a
+    /// move, which may have left a document in the folder.
     #[error(
-        "the deletion was not sent, because the batch's move at index {0} may be out of that folder and has failed"
+        "the deletion was not sent, because it may depend on the batch's write at index {0}, which has failed"
     )]
     EarlierMoveFailed(usize),
+    /// The batch's write with this index has failed, and this one depends on it and could widen access.
+    #[error(
+        "the write was not sent, because it depends on the batch's write at index {0}, which has failed"
+    )]
+    EarlierWriteFailed(usize),
     /// The write states a time by the clock of the shard's former cell, which its new one cannot trust.
     #[error("shard {0} has moved to another cell during the write")]
     MovedShard(ShardId),

@@ -134,15 +134,12 @@ pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> Api
     let is_narrowing = requests.iter().all(|request| request.body().is_only_narrowing());
     let client = writer.build_client(input.deadline_ms, Optional(None), is_narrowing)?;
     let outage = refuse_new_short_links(&client, input.deadline_ms, &requests).await?;
-    let errors = Vec::from_iter(
-        requests.iter().map(|it| outage.clone().filter(|_| !it.body().is_only_narrowing())),
-    );
-    let sent = requests.into_iter().zip(&errors).filter(|(_, error)| error.is_none());
-    let mut receipts = client.write_many(sent.map(|(it, _)| it).collect()).await.into_iter();
-    let outputs = errors.into_iter().map(|error| {
-        let result = error.map_or_else(|| receipts.next().expect("each write has a result"), Err);
-        Ok(WriteOutput::from(result?))
+    let errors = requests.iter().enumerate().filter_map(|(index, request)| {
+        Some((index, outage.as_ref().filter(|_| !request.body().is_only_narrowing())?.clone()))
     });
+    let errors = errors.collect();
+    let results = client.write_many_except(requests, errors).await;
+    let outputs = results.into_iter().map(|result| Ok(WriteOutput::from(result?)));
     Ok(build_batch_response(writer.state, &Vec::from_iter(outputs)))
 }
 

@@ -1,253 +1,256 @@
-//! Reads the parents above documents, and refuses a move that would form a cycle or too long a chain.
+//! Finds the dependencies between a batch's moves and deletions, and refuses a move that would form a
+//! cycle or too long a chain.
 //!
-//! No safety rule depends on that refusal. Concurrent moves can pass it, and checks then deny.
+//! It applies the writes in order to the parents that were read. A move then depends on the success of
+//! the last move or deletion of each document on its two chains, so it is sent only if those chains are
+//! as planned. A move or a deletion of a folder follows the earlier moves through it, and depends on
+//! the success of those that leave it.
+//!
+//! No safety rule depends on the refusal. Concurrent moves can pass it, and checks then deny.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::HashMap;
 
 use freshledger_protocol::limits::{ANCESTORS_MAX, OLD_ANCESTORS_MAX};
-use freshledger_protocol::{Assignment, Identifier, InputError, NewParent, ObjectKey, WriteBody};
+use freshledger_protocol::{Identifier, InputError, NewParent, ObjectStatus};
 use freshledger_verifier::{ProvenRead, WriteRequest};
-use futures_util::future::join;
 
-use super::chain_reads::{AncestorHeaders, ChainReader, KnownChains};
-use super::write_bodies::{adds_subgroup, find_move, needs_hierarchies};
-use super::write_pipeline::WritePipeline;
+use super::batch_plan::{AccessOrder, BatchPlan, Dependency};
+use super::chain_reads::AncestorHeaders;
+use super::write_bodies::{find_deleted_document, find_move};
 use crate::{DeletionPolicy, Error};
 
-/// The parent of each document, or the error of its read.
-type Parents = BTreeMap<Identifier, Result<Option<Identifier>, Error>>;
-
-/// The parents that a document keeps if some of its moves in a batch fail.
-type FormerParents = BTreeMap<Identifier, Vec<Identifier>>;
-
-/// The result of [`WritePipeline::validate_hierarchy`].
-#[derive(Default)]
-pub(super) struct MoveValidation {
-    /// The index and the error of each request that must not be sent.
-    pub(super) errors: Vec<(usize, Error)>,
-    /// The requests to validate again once the earlier moves have ended. The first move is never one.
-    pub(super) deferred_indexes: BTreeSet<usize>,
-    /// What it has read, if there is a move.
-    pub(super) known_chains: Option<KnownChains>,
-    /// The moves that give a document more ancestors than a check follows below format version 5.
-    deep_indexes: Vec<usize>,
-    /// The present parent of each document that was read, and the parent of each of its moves.
-    possible_parents: BTreeMap<Identifier, Vec<Identifier>>,
+/// A document whose header was requested. Others refer to it by its index.
+struct Document<'h> {
+    id: &'h Identifier,
+    header: &'h Result<ProvenRead, Error>,
+    /// What follows it in a chain, after the writes so far.
+    link: Link<'h>,
+    order: AccessOrder,
+    /// The moves that take a document out of its subtree.
+    leaving_moves: Vec<usize>,
+    /// The number of the last chain that has had it.
+    chain_number: usize,
 }
 
-impl MoveValidation {
-    /// Lists the documents whose writes can change the validity of the move in `body`, if it has one.
-    pub(super) fn list_possible_ancestors(&self, body: &WriteBody) -> Vec<ObjectKey> {
-        let parent = find_move(body).and_then(|(_, parent)| parent);
-        let ancestors = list_possible_ancestors(&self.possible_parents, parent);
-        ancestors.into_iter().map(ObjectKey::for_document).collect()
-    }
+#[derive(Clone, Copy)]
+enum Link<'h> {
+    Parent(usize),
+    TopLevel,
+    Deleted,
+    /// The document's read has failed.
+    Unknown(&'h Error),
+    /// Its parent is beyond the limit of ancestors, and was not read.
+    Unread,
 }
 
-/// Returns `first`, and every document that `possible_parents` lead to from it.
-pub(super) fn list_possible_ancestors<'a>(
-    possible_parents: &'a BTreeMap<Identifier, Vec<Identifier>>,
-    first: Option<&'a Identifier>,
-) -> BTreeSet<&'a Identifier> {
-    let (mut unvisited, mut visited) = (Vec::from_iter(first), BTreeSet::from_iter(first));
-    while let Some(id) = unvisited.pop() {
-        let parents = possible_parents.get(id).into_iter().flatten();
-        unvisited.extend(parents.filter(|parent| visited.insert(*parent)));
-    }
-    visited
+/// Some documents, nearest first, and the link of the last. That is a parent in a cycle or at the limit.
+struct Chain<'h> {
+    documents: Vec<usize>,
+    end: Link<'h>,
+    /// Whether it may lack an ancestor.
+    is_partial: bool,
 }
 
-impl WritePipeline<'_> {
-    /// Validates the moves and the new subgroups among `requests`, and gives each move its hints.
-    pub(super) async fn validate_hierarchy(self, requests: &mut [WriteRequest]) -> MoveValidation {
-        let format_errors = self.validate_format(requests).await;
-        // A node of release 0.3.0 cannot decode the reads of subgroups.
-        let subgroup_requests =
-            match format_errors.is_empty() && requests.iter().any(|it| adds_subgroup(it.body())) {
-                true => requests.to_vec(),
-                false => Vec::new(),
-            };
-        let (mut validation, subgroup_errors) =
-            join(self.validate_moves(requests), self.validate_subgroups(&subgroup_requests)).await;
-        validation.errors.extend(format_errors.into_iter().chain(subgroup_errors));
-        let Some(&first_index) = validation.deep_indexes.first() else { return validation };
-        let shard = requests[first_index].body().compute_shard(self.context.state.shard_count);
-        if self.prove_index(shard).await.is_ok_and(|proof| !proof.has_index) {
-            let reason = format!(
-                "nothing was written: the move would exceed the limit of {OLD_ANCESTORS_MAX} ancestors, which `cluster upgrade` raises to {ANCESTORS_MAX}"
-            );
-            let error = Error::from(InputError::new("parent", reason));
-            validation.errors.extend(validation.deep_indexes.iter().map(|it| (*it, error.clone())));
-        }
-        validation
-    }
-
-    /// Reads the chains of the new parents among `requests`, and validates the moves by them.
-    async fn validate_moves(self, requests: &mut [WriteRequest]) -> MoveValidation {
-        let moves = Vec::from_iter(requests.iter().filter_map(|request| find_move(request.body())));
-        if self.client.has_prepared_moves || moves.is_empty() {
-            return MoveValidation::default();
-        }
-        let mut ids = Vec::from_iter(moves.iter().filter_map(|(_, parent)| parent.cloned()));
-        // Its guard then needs no read. In a batch, a document on a stopped cell would delay the others.
-        if requests.len() == 1 && self.client.get_deletion_policy() != DeletionPolicy::Override {
-            ids.push(moves[0].0.clone());
-        }
-        let started_at = self.context.runtime.get_time();
-        let mut reader = ChainReader::new(self.context).with_ancestor_limit();
-        let headers = reader.read_chains(ids).await;
-        let validation = validate_moves(requests, &headers);
-        MoveValidation { known_chains: Some(KnownChains { headers, started_at }), ..validation }
-    }
-
-    /// Refuses subgroups, restrictions and blocks before `cluster upgrade`. A node's refusal would
-    /// prove nothing, so their outcome would be unknown.
-    async fn validate_format(self, requests: &[WriteRequest]) -> Vec<(usize, Error)> {
-        let indexes = Vec::from_iter(
-            (0..requests.len()).filter(|it| needs_hierarchies(requests[*it].body())),
-        );
-        let Some(&first_index) = indexes.first() else { return Vec::new() };
-        let shard = requests[first_index].body().compute_shard(self.context.state.shard_count);
-        let proof = self.prove_index(shard).await;
-        if proof.is_ok_and(|proof| !proof.has_index) {
-            let reason = "nothing was written: subgroups, restrictions and blocks need format version 5; run `cluster upgrade`";
-            let error = Error::from(InputError::new("format_version", reason));
-            return indexes.into_iter().map(|index| (index, error.clone())).collect();
-        }
-        Vec::new()
-    }
+/// What the moves of a call may do.
+#[derive(Clone, Copy)]
+pub(super) struct MoveRules {
+    pub(super) deletion_policy: DeletionPolicy,
+    pub(super) has_exact_ids: bool,
+    /// Whether the format version is below 5, where a check follows fewer ancestors.
+    pub(super) has_old_limit: bool,
 }
 
-/// Validates each move among `requests` as if the earlier ones were applied, and gives it its hints.
-/// One that would form a cycle if an earlier one failed is deferred.
-fn validate_moves(requests: &mut [WriteRequest], folders: &AncestorHeaders) -> MoveValidation {
-    let mut parents = Parents::from_iter(
-        folders
-            .iter()
-            .map(|(id, read)| (id.clone(), read.as_ref().map(clone_parent).map_err(Error::clone))),
-    );
-    let (mut validation, mut deferred_documents) = (MoveValidation::default(), BTreeSet::new());
-    // The documents with a deferred write that a later change of their entries must not overtake.
-    let (mut ordered_documents, mut former_parents) = (BTreeSet::new(), FormerParents::new());
-    for (index, request) in requests.iter().enumerate() {
-        let WriteBody::Document { document, .. } = request.body() else { continue };
-        let new_parent = find_move(request.body()).map(|(_, parent)| parent);
-        if !ordered_documents.contains(document)
-            && has_only(request, |it| matches!(it, Assignment::Entry(..)))
-        {
-            continue;
-        }
-        let chain = new_parent.flatten().into_iter().flat_map(|it| list_chain(&parents, it));
-        let mut is_deferred =
-            chain.take(ANCESTORS_MAX).chain([document]).any(|id| deferred_documents.contains(id));
-        if let Some(Some(parent)) = new_parent.filter(|_| !is_deferred) {
-            match validate_move(&parents, document, parent)
-                .and_then(|()| may_be_below(&parents, &former_parents, parent, document))
-            {
-                Ok(may_form_cycle) => is_deferred = may_form_cycle,
-                Err(error) => {
-                    validation.errors.push((index, error));
-                    continue;
+pub(super) struct MoveOrder<'h> {
+    rules: MoveRules,
+    documents: Vec<Document<'h>>,
+    indexes: HashMap<&'h Identifier, usize>,
+    /// The moves that may leave any folder.
+    unlocated_moves: Vec<usize>,
+    /// Their document, if all have the same.
+    unlocated_document: Option<usize>,
+    chain_count: usize,
+    /// The documents that it has visited since a caller has reset this.
+    pub(super) step_count: usize,
+}
+
+impl<'h> MoveOrder<'h> {
+    /// `headers` must have each moved document and each new parent.
+    pub(super) fn new(headers: &'h AncestorHeaders, rules: MoveRules) -> Self {
+        let indexes = HashMap::from_iter(headers.keys().zip(0..));
+        let documents = headers.iter().map(|(id, header)| Document {
+            id,
+            header,
+            link: match header.as_ref().map(|it| (it.status(), it.parent())) {
+                Ok((_, Some(parent))) => {
+                    indexes.get(&parent.document).map_or(Link::Unread, |it| Link::Parent(*it))
                 }
-            }
-        }
-        if is_deferred {
-            deferred_documents.insert(document);
-            if !has_only(request, |it| matches!(it, Assignment::Parent(..))) {
-                ordered_documents.insert(document);
-            }
-            validation.deferred_indexes.insert(index);
-            continue;
-        }
-        let mut chain = new_parent.flatten().into_iter().flat_map(|it| list_chain(&parents, it));
-        validation.deep_indexes.extend(chain.nth(OLD_ANCESTORS_MAX).map(|_| index));
-        drop(chain);
-        if let Some(parent) = new_parent
-                // This move may fail, so a parent that could not be read stays unknown.
-                && !matches!(parents.get(document), Some(Err(_)))
-                && let Some(Ok(Some(former))) =
-                    parents.insert(document.clone(), Ok(parent.cloned()))
-        {
-            former_parents.entry(document.clone()).or_default().push(former);
-        }
-    }
-    let present_parents =
-        folders.iter().filter_map(|(id, read)| Some((id, &read.as_ref().ok()?.parent()?.document)));
-    let moves = requests.iter().filter_map(|request| find_move(request.body()));
-    for (id, parent) in present_parents.chain(moves.filter_map(|(id, it)| Some((id, it?)))) {
-        validation.possible_parents.entry(id.clone()).or_default().push(parent.clone());
-    }
-    set_hints(requests, &parents, folders);
-    validation
-}
-
-/// Gives each move among `requests` the ancestors and the groups of its new parent.
-fn set_hints(requests: &mut [WriteRequest], parents: &Parents, folders: &AncestorHeaders) {
-    for parent in requests.iter_mut().filter_map(WriteRequest::find_new_parent_mut) {
-        let chain = list_chain(parents, &parent.document);
-        parent.ancestor_hints = NewParent::build_hints(chain, |id| {
-            folders.get(id).into_iter().flatten().flat_map(|it| it.list_groups())
+                Ok((ObjectStatus::Deleted, None)) => Link::Deleted,
+                Ok((_, None)) => Link::TopLevel,
+                Err(error) => Link::Unknown(error),
+            },
+            order: AccessOrder::default(),
+            leaving_moves: Vec::new(),
+            chain_number: 0,
         });
+        Self {
+            rules,
+            documents: documents.collect(),
+            indexes,
+            unlocated_moves: Vec::new(),
+            unlocated_document: None,
+            chain_count: 0,
+            step_count: 0,
+        }
     }
-}
 
-/// Returns whether `request` has no condition on the version, and only assignments of one kind.
-fn has_only(request: &WriteRequest, is_of_kind: fn(Assignment) -> bool) -> bool {
-    !request.has_if_version() && request.body().list_assignments().all(is_of_kind)
-}
-
-fn clone_parent(read: &ProvenRead) -> Option<Identifier> {
-    Some(read.parent()?.document.clone())
-}
-
-/// Lists `first` and its ancestors. In a cycle, the list has no end.
-fn list_chain<'a>(
-    parents: &'a Parents,
-    first: &'a Identifier,
-) -> impl Iterator<Item = &'a Identifier> {
-    std::iter::successors(Some(first), |id| parents.get(*id)?.as_ref().ok()?.as_ref())
-}
-
-/// Returns whether `ancestor` is above `document` for any outcome of the moves so far, or the
-/// error of a read that could hide it.
-fn may_be_below(
-    parents: &Parents,
-    former_parents: &FormerParents,
-    document: &Identifier,
-    ancestor: &Identifier,
-) -> Result<bool, Error> {
-    let (mut unvisited, mut visited) = (vec![document], BTreeSet::new());
-    while let Some(id) = unvisited.pop() {
-        let former = former_parents.get(id).into_iter().flatten();
-        let next = list_chain(parents, id).nth(1).into_iter().chain(former);
-        unvisited.extend(next.filter(|parent| visited.insert(*parent)));
+    /// Adds the dependencies of `request`, which has `index`, after those of all earlier writes. A move
+    /// also gets its hints, or an error. One that `is_refused` already changes no chain.
+    pub(super) fn plan_write(
+        &mut self,
+        plan: &mut BatchPlan,
+        index: usize,
+        request: &mut WriteRequest,
+        is_refused: bool,
+    ) -> Result<(), Error> {
+        if let Some(id) = find_deleted_document(request.body()) {
+            self.plan_deletion(plan, index, id, is_refused);
+            return Ok(());
+        }
+        let Some((id, parent)) = find_move(request.body()) else { return Ok(()) };
+        let (document, parent) = (self.indexes[id], parent.map(|it| self.indexes[it]));
+        let (old_chain, new_chain) = (self.list_chain(Some(document)), self.list_chain(parent));
+        let result = self.validate_move(document, &old_chain, &new_chain);
+        for &ancestor in old_chain.documents[1..].iter().chain(&new_chain.documents) {
+            self.documents[ancestor].order.add_reader(plan, index, Dependency::Success);
+        }
+        let [is_deleted, is_parent_deleted] =
+            [&old_chain, &new_chain].map(|chain| matches!(chain.end, Link::Deleted));
+        let policy = self.rules.deletion_policy;
+        // The guard refuses to revive it, and no later write can harm it.
+        if is_deleted && policy != DeletionPolicy::Override {
+            self.documents[document].order.add_reader(plan, index, Dependency::Success);
+            return result;
+        }
+        self.add_writer(plan, index, document, Dependency::Success);
+        for &ancestor in &old_chain.documents[1..] {
+            let ancestor = &mut self.documents[ancestor];
+            if parent.is_none() || ancestor.chain_number != self.chain_count {
+                ancestor.leaving_moves.push(index);
+            }
+        }
+        // A mistyped id has none of the ancestors of the document that it resembles.
+        let is_stray = !self.rules.has_exact_ids && id.remove_stray_characters().is_some();
+        if old_chain.is_partial || is_stray {
+            let is_only = self.unlocated_moves.is_empty() || self.is_unlocated(document);
+            self.unlocated_document = is_only.then_some(document);
+            self.unlocated_moves.push(index);
+        }
+        let is_final = is_parent_deleted && policy == DeletionPolicy::RefuseAll;
+        if result.is_ok() && !is_refused && !is_final {
+            self.documents[document].link = parent.map_or(Link::TopLevel, Link::Parent);
+        }
+        if let Some(parent) = request.find_new_parent_mut() {
+            let chain = new_chain.documents.iter().map(|it| self.documents[*it].id);
+            parent.ancestor_hints = NewParent::build_hints(chain, |id| {
+                self.documents[self.indexes[id]].header.iter().flat_map(|it| it.list_groups())
+            });
+        }
+        result
     }
-    if visited.contains(ancestor) {
-        return Ok(true);
-    }
-    let error = visited.into_iter().find_map(|id| parents.get(id)?.as_ref().err());
-    error.cloned().map_or(Ok(false), Err)
-}
 
-fn validate_move(
-    parents: &Parents,
-    document: &Identifier,
-    parent: &Identifier,
-) -> Result<(), Error> {
-    for (index, ancestor) in list_chain(parents, parent).enumerate() {
-        let defect = if ancestor == document {
-            "form a cycle".to_owned()
-        } else if index == ANCESTORS_MAX {
-            format!("exceed the limit of {ANCESTORS_MAX} ancestors")
-        } else if let Some(Err(error)) = parents.get(ancestor) {
-            return Err(error.clone());
-        } else {
-            continue;
+    /// Takes a deletion that precedes all moves, and may have been sent.
+    pub(super) fn record_deletion(&mut self, index: usize, id: &Identifier) {
+        if let Some(document) = self.indexes.get(id).map(|it| &mut self.documents[*it]) {
+            document.order.set_first_writer(index);
+            document.link = Link::Deleted;
+        }
+    }
+
+    fn plan_deletion(
+        &mut self,
+        plan: &mut BatchPlan,
+        index: usize,
+        id: &Identifier,
+        is_refused: bool,
+    ) {
+        let document = self.indexes.get(id).copied();
+        if !document.is_some_and(|it| self.is_unlocated(it)) {
+            plan.require_all(&mut self.unlocated_moves, index);
+        }
+        let Some(document) = document else { return };
+        // It has the same subtree wherever its own move has left it.
+        self.add_writer(plan, index, document, Dependency::Order);
+        if !is_refused {
+            self.documents[document].link = Link::Deleted;
+        }
+    }
+
+    fn is_unlocated(&self, document: usize) -> bool {
+        self.unlocated_document == Some(document)
+    }
+
+    fn add_writer(
+        &mut self,
+        plan: &mut BatchPlan,
+        index: usize,
+        document: usize,
+        kind: Dependency,
+    ) {
+        let Document { order, leaving_moves, .. } = &mut self.documents[document];
+        order.add_writer(plan, index, kind);
+        plan.require_all(leaving_moves, index);
+    }
+
+    /// Lists `first` and up to [`ANCESTORS_MAX`] ancestors, each once, and gives them a new chain number.
+    fn list_chain(&mut self, first: Option<usize>) -> Chain<'h> {
+        self.chain_count += 1;
+        let (mut documents, mut end) = (Vec::new(), first.map_or(Link::TopLevel, Link::Parent));
+        while let Link::Parent(index) = end
+            && self.documents[index].chain_number != self.chain_count
+            && documents.len() <= ANCESTORS_MAX
+        {
+            self.documents[index].chain_number = self.chain_count;
+            documents.push(index);
+            end = self.documents[index].link;
+        }
+        self.step_count += documents.len();
+        let is_partial = match end {
+            Link::Parent(index) => self.documents[index].chain_number != self.chain_count,
+            Link::Unknown(_) | Link::Unread => true,
+            Link::TopLevel | Link::Deleted => false,
         };
-        let (document, parent) = (document.as_str(), parent.as_str());
+        Chain { documents, end, is_partial }
+    }
+
+    fn validate_move(
+        &self,
+        document: usize,
+        old_chain: &Chain,
+        new_chain: &Chain,
+    ) -> Result<(), Error> {
+        let ancestor_count = new_chain.documents.len();
+        let defect = match (old_chain.end, new_chain.end) {
+            _ if new_chain.documents.contains(&document) => "form a cycle".to_owned(),
+            (_, Link::Parent(_)) if !new_chain.is_partial => {
+                "put it below an existing cycle of parents".to_owned()
+            }
+            _ if ancestor_count > ANCESTORS_MAX => {
+                format!("exceed the limit of {ANCESTORS_MAX} ancestors")
+            }
+            (_, Link::Unknown(error)) => return Err(error.clone()),
+            // The guard needs that chain too.
+            (Link::Unknown(error), _) if self.rules.deletion_policy != DeletionPolicy::Override => {
+                return Err(error.clone());
+            }
+            _ if self.rules.has_old_limit && ancestor_count > OLD_ANCESTORS_MAX => format!(
+                "exceed the limit of {OLD_ANCESTORS_MAX} ancestors, which `cluster upgrade` raises to {ANCESTORS_MAX}"
+            ),
+            _ => return Ok(()),
+        };
+        let [document, parent] =
+            [document, new_chain.documents[0]].map(|it| self.documents[it].id.as_str());
         let reason =
             format!("nothing was written: moving {document:?} into {parent:?} would {defect}");
-        return Err(InputError::new("parent", reason).into());
+        Err(InputError::new("parent", reason).into())
     }
-    Ok(())
 }

@@ -1,171 +1,315 @@
-//! The reads that precede a batch's writes, and the items that must wait for others.
+//! Sends each write of a batch once its [plan](super::batch_plan) permits that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::OnceLock;
+use std::task::Poll;
 
-use freshledger_protocol::{ObjectKey, ShardId};
-use freshledger_verifier::{PendingWrite, WriteRequest};
-use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, join_all, join3};
+use freshledger_protocol::{Identifier, InputError, Rejection, ShardId, WriteBody};
+use freshledger_verifier::{PendingWrite, RetrySearch, WriteRequest};
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 
-use super::write_bodies::is_account_write;
+use super::batch_plan::{BatchPlan, Failure, FailureKind};
+use super::batch_planning::{MoveWrites, SubgroupWrites};
+use super::chain_reads::KnownChains;
+use super::object_order::is_deletion;
+use super::pacer::Pacer;
+use super::reverse_index::SharedRecords;
+use super::role_barrier::find_blocked_document;
+use super::write_bodies::{
+    adds_subgroup, find_deleted_document, find_guarded_move, is_account_write,
+};
 use super::write_pipeline::{IndexedResult, WritePipeline};
+use super::write_preparation::Preparations;
 use super::{Receipt, unwrap_results};
-use crate::Error;
-use crate::call::CallContext;
+use crate::{Error, Unavailable};
 
-/// A bit for each cell index. A cluster has no more cells than shards.
-type CellMask = u64;
-/// The writes that deferred requests wait for, by their cell.
-type AwaitedWrites = BTreeMap<CellMask, Vec<(ShardId, PendingWrite)>>;
-/// Requests with their indexes in the batch.
-pub(super) type IndexedRequests = Vec<(usize, WriteRequest)>;
-/// By the cells of their objects and of their possible ancestors.
-type DeferredRequests = BTreeMap<CellMask, IndexedRequests>;
+/// What a task of a batch ends with.
+pub(super) enum Event {
+    ChainsRead(MoveWrites, KnownChains),
+    GraphsRead(Box<SubgroupWrites>),
+    Prepared(usize, Result<WriteRequest, Error>),
+    Ended(Vec<IndexedResult>),
+    /// The final results of blocks whose writes have ended before.
+    BarrierEnded(Vec<IndexedResult>),
+}
 
-impl<'a> WritePipeline<'a> {
-    pub(super) async fn send_many(
+/// What a batch's tasks borrow.
+#[derive(Default)]
+struct TaskState {
+    records: SharedRecords,
+    known_chains: OnceLock<KnownChains>,
+    /// What the shards' queues have reported.
+    results: Mutex<Vec<IndexedResult>>,
+}
+
+/// The blocks on one cell's documents. They share a barrier, which waits for no other write.
+#[derive(Default)]
+struct CellBlocks {
+    blocks: Vec<(usize, Identifier)>,
+    ended_count: usize,
+}
+
+/// One call's writes. Each list and map is by their indexes.
+pub(super) struct Batch<'a> {
+    pub(super) pipeline: WritePipeline<'a>,
+    pub(super) pacer: Pacer<'a>,
+    pub(super) plan: BatchPlan,
+    /// Those that have not been ready yet.
+    pub(super) requests: Vec<Option<WriteRequest>>,
+    pub(super) shards: Vec<ShardId>,
+    /// An invalid or withheld write has its result from the start, and still takes part in the plan.
+    pub(super) results: Vec<Option<Result<Receipt, Error>>>,
+    /// The errors that the plan has found, if the earlier writes succeed.
+    pub(super) refusals: BTreeMap<usize, Error>,
+    pub(super) tasks: FuturesUnordered<BoxFuture<'a, Event>>,
+    state: &'a TaskState,
+    identity_flags: Vec<bool>,
+    searches: BTreeMap<usize, Box<RetrySearch>>,
+    preparations: Preparations<'a>,
+    prepared_writes: Vec<(usize, WriteRequest)>,
+    /// Whether a move or a deletion has been sent, which outdates the chains that the plan has read.
+    has_changed_chains: bool,
+    block_cells: BTreeMap<usize, usize>,
+    /// By the index of the cell.
+    cell_blocks: BTreeMap<usize, CellBlocks>,
+}
+
+impl WritePipeline<'_> {
+    /// Returns the result of each of `requests`. One with an entry in `errors` is not sent.
+    pub(super) async fn send_batch(
         self,
         mut requests: Vec<WriteRequest>,
+        mut errors: BTreeMap<usize, Error>,
     ) -> Vec<Result<Receipt, Error>> {
-        let mut results = vec![None; requests.len()];
-        let (mut errors, mut deferred_indexes) = self.prepare_requests(&mut requests).await;
-        let mut moves =
-            self.with_context(self.halve_timeout()).validate_hierarchy(&mut requests).await;
-        errors.extend(moves.errors.drain(..));
-        deferred_indexes.append(&mut moves.deferred_indexes);
-        // A deferred item waits only for writes to its own object, and to possible ancestors.
-        let (mut awaited_objects, mut needed_cells) = (BTreeSet::new(), BTreeMap::new());
-        for request in deferred_indexes.iter().map(|&index| &requests[index]) {
-            let key = compute_key(request);
-            for object in moves.list_possible_ancestors(request.body()).into_iter().chain([key]) {
-                *needed_cells.entry(key).or_default() |= self.compute_cell_mask(object);
-                awaited_objects.insert(object);
+        let state = TaskState::default();
+        let mut batch = Batch::new(self, &state, requests.len());
+        for (index, request) in requests.iter_mut().enumerate() {
+            self.apply_defaults(request);
+            batch.add_write(index, request, errors.remove(&index));
+            batch.pacer.count_item(8 + request.body().list_assignments().count()).await;
+        }
+        batch.begin_plan(requests).await;
+        loop {
+            batch.start_ready_writes().await;
+            if batch.tasks.is_empty() {
+                break;
+            }
+            for event in batch.wait_for_events().await {
+                batch.handle_event(event).await;
             }
         }
-        let (mut account_writes, mut writes) = (Vec::new(), Vec::with_capacity(requests.len()));
-        let (mut awaited_writes, mut deferred) = (AwaitedWrites::new(), DeferredRequests::new());
-        for (index, request) in requests.into_iter().enumerate() {
-            match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
-                Ok(_) if deferred_indexes.contains(&index) => {
-                    let cells = needed_cells[&compute_key(&request)];
-                    deferred.entry(cells).or_default().push((index, request));
-                }
-                Ok(shard) => {
-                    let awaited_key = (!awaited_objects.is_empty())
-                        .then(|| compute_key(&request))
-                        .filter(|key| awaited_objects.contains(key));
-                    let group = match awaited_key {
-                        _ if is_account_write(request.body()) => &mut account_writes,
-                        Some(key) => awaited_writes.entry(self.compute_cell_mask(key)).or_default(),
-                        None => &mut writes,
-                    };
-                    group.push((shard, PendingWrite::new(index, request)));
-                }
-                Err(error) => results[index] = Some(Err(error)),
-            }
-        }
-        let (written, accounts, ordered) = join3(
-            self.with_known_chains(moves.known_chains.as_ref()).write_to_shards(writes),
-            self.change_accounts(account_writes),
-            self.send_deferred(awaited_writes, deferred),
-        )
-        .await;
-        for (index, result) in written.into_iter().chain(accounts).chain(ordered) {
-            results[index] = Some(result);
-        }
-        unwrap_results(results)
-    }
-
-    pub(super) async fn send_indexed(self, requests: IndexedRequests) -> Vec<IndexedResult> {
-        let (indexes, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
-        indexes.into_iter().zip(self.send_many(requests).await).collect()
-    }
-
-    /// Corrects relative expiries and tests stray ids. Returns the errors by index, and the indexes
-    /// of the requests whose reads are to be repeated in the rest of the timeout.
-    async fn prepare_requests(
-        self,
-        requests: &mut [WriteRequest],
-    ) -> (BTreeMap<usize, Error>, BTreeSet<usize>) {
-        let context = self.halve_timeout();
-        let mut start_times = BTreeMap::new();
-        let compute_shard = |it: &WriteRequest| it.body().compute_shard(context.state.shard_count);
-        for request in requests.iter().filter(|request| request.has_relative_expiry()) {
-            start_times.entry(compute_shard(request)).or_insert_with(|| {
-                self.with_context(context).read_start_time(compute_key(request)).boxed().shared()
-            });
-        }
-        let start_times = &start_times;
-        let reading_requests = requests.iter_mut().enumerate().filter(|(_, request)| {
-            request.has_relative_expiry() || self.find_stray_ids(request).is_some()
-        });
-        let preparations = reading_requests.map(|(index, request)| async move {
-            let preparation = async {
-                if request.has_relative_expiry() {
-                    let start_time = start_times[&compute_shard(request)].clone().await?;
-                    request.limit_relative_expiries(start_time);
-                }
-                context.check_stray_ids(self.find_stray_ids(request).unwrap_or_default()).await
-            };
-            Some((index, preparation.await.err()?))
-        });
-        let mut errors =
-            BTreeMap::from_iter(join_all(Vec::from_iter(preparations)).await.into_iter().flatten());
-        let (mut late_indexes, mut written_objects) = (BTreeSet::new(), BTreeSet::new());
-        if (context.deadline..self.context.deadline).contains(&context.runtime.get_time()) {
-            for (index, request) in requests.iter().enumerate().rev() {
-                match errors.get(&index) {
-                    None => _ = written_objects.insert(compute_key(request)),
-                    // It must not follow a later write to its object.
-                    Some(Error::Unavailable(_))
-                        if !written_objects.contains(&compute_key(request)) =>
-                    {
-                        errors.remove(&index);
-                        late_indexes.insert(index);
-                    }
-                    Some(_) => {}
-                }
-            }
-        }
-        (errors, late_indexes)
-    }
-
-    /// Sends `awaited_writes`, and each group of `deferred` as a new batch once the writes that need
-    /// no other cells than it have ended. Those include every write that it depends on.
-    ///
-    /// The future's type is named, because the recursion could otherwise not be proven to be `Send`.
-    fn send_deferred(
-        self,
-        awaited_writes: AwaitedWrites,
-        deferred: DeferredRequests,
-    ) -> BoxFuture<'a, Vec<IndexedResult>> {
-        let awaited = awaited_writes.into_iter();
-        let mut groups = Vec::from_iter(
-            awaited.map(|(cells, writes)| (cells, self.write_to_shards(writes).boxed().shared())),
-        );
-        // In ascending order, each mask follows its subsets.
-        for (cells, requests) in deferred {
-            let subsets = groups.iter().filter(|(other, _)| other & !cells == 0);
-            let earlier_groups = join_all(Vec::from_iter(subsets.map(|(_, group)| group.clone())));
-            let group = earlier_groups.then(move |_| self.send_indexed(requests));
-            groups.push((cells, group.boxed().shared()));
-        }
-        join_all(groups.into_iter().map(|(_, group)| group)).map(|results| results.concat()).boxed()
-    }
-
-    fn compute_cell_mask(self, object: ObjectKey) -> CellMask {
-        let state = self.context.state;
-        1 << state.get_cell_index(object.compute_shard(state.shard_count))
-    }
-
-    /// Returns the context for reads that precede a batch's writes. An unavailable shard must leave
-    /// time for the writes that do not need it.
-    pub(super) fn halve_timeout(self) -> CallContext<'a> {
-        let half_timeout = (self.context.deadline - self.context.runtime.get_time()) / 2;
-        CallContext { deadline: self.context.deadline - half_timeout, ..self.context }
+        self.prune_if_due(&state.records).await;
+        unwrap_results(batch.results)
     }
 }
 
-fn compute_key(request: &WriteRequest) -> ObjectKey {
-    request.body().compute_object_key()
+impl<'a> Batch<'a> {
+    fn new(pipeline: WritePipeline<'a>, state: &'a TaskState, write_count: usize) -> Self {
+        Self {
+            pipeline,
+            pacer: Pacer::new(pipeline.context),
+            plan: BatchPlan::new(write_count),
+            requests: Vec::new(),
+            shards: Vec::with_capacity(write_count),
+            results: Vec::with_capacity(write_count),
+            refusals: BTreeMap::new(),
+            tasks: FuturesUnordered::new(),
+            state,
+            identity_flags: Vec::with_capacity(write_count),
+            searches: BTreeMap::new(),
+            preparations: Preparations::default(),
+            prepared_writes: Vec::new(),
+            has_changed_chains: false,
+            block_cells: BTreeMap::new(),
+            cell_blocks: BTreeMap::new(),
+        }
+    }
+
+    fn add_write(&mut self, index: usize, request: &WriteRequest, error: Option<Error>) {
+        let (pipeline, state) = (self.pipeline, self.pipeline.context.state);
+        let validation = error.map_or_else(|| pipeline.validate_write(request), Err);
+        let compute_shard = || request.body().compute_object_key().compute_shard(state.shard_count);
+        self.shards.push(validation.as_ref().map_or_else(|_| compute_shard(), |shard| *shard));
+        self.results.push(validation.err().map(Err));
+        self.identity_flags.push(request.has_identity());
+        self.searches.extend(pipeline.prepare_retry_search(request).map(|it| (index, it)));
+        if let Some(document) = find_blocked_document(request) {
+            let cell_index = state.get_cell_index(self.shards[index]);
+            self.block_cells.insert(index, cell_index);
+            self.cell_blocks.entry(cell_index).or_default().blocks.push((index, document));
+        }
+    }
+
+    /// Returns all events that are due, so that the writes which they release share their requests.
+    async fn wait_for_events(&mut self) -> Vec<Event> {
+        poll_fn(|context| {
+            let mut events = Vec::new();
+            while let Poll::Ready(Some(event)) = self.tasks.poll_next_unpin(context) {
+                events.push(event);
+            }
+            let results = std::mem::take(&mut *self.state.results.lock());
+            events.extend((!results.is_empty()).then_some(Event::Ended(results)));
+            if events.is_empty() { Poll::Pending } else { Poll::Ready(events) }
+        })
+        .await
+    }
+
+    async fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::ChainsRead(writes, chains) => {
+                self.plan_moves(writes, self.state.known_chains.get_or_init(|| chains)).await;
+            }
+            Event::GraphsRead(writes) => self.plan_subgroups(&writes).await,
+            Event::Prepared(index, Ok(request)) => self.prepared_writes.push((index, request)),
+            Event::Prepared(index, Err(error)) => self.end_write(index, Err(error), None),
+            Event::Ended(results) => {
+                for (index, result) in results {
+                    self.end_write(index, result, None);
+                    self.pacer.count_item(0).await;
+                }
+            }
+            Event::BarrierEnded(results) => {
+                results.into_iter().for_each(|(index, result)| self.results[index] = Some(result));
+            }
+        }
+    }
+
+    /// Refuses, prepares or sends each write that is ready, and those that a refusal makes ready.
+    async fn start_ready_writes(&mut self) {
+        while let indexes = self.plan.take_ready_indexes()
+            && !indexes.is_empty()
+        {
+            for index in indexes {
+                let request = self.requests[index].take().expect("a write is ready once");
+                self.pacer.count_item(4 + request.body().list_assignments().count()).await;
+                if let Some((error, cause)) = self.find_refusal(index, request.body()) {
+                    self.end_write(index, Err(error), cause);
+                } else if self.pipeline.needs_preparation(&request) {
+                    let shard = self.shards[index];
+                    let task = self.pipeline.prepare_write(&mut self.preparations, shard, request);
+                    self.tasks.push(task.map(move |it| Event::Prepared(index, it)).boxed());
+                } else {
+                    self.prepared_writes.push((index, request));
+                }
+            }
+        }
+        self.send_prepared_writes();
+    }
+
+    /// Returns the error of a write that must not be sent, and the failure for its successors if the
+    /// error does not determine that.
+    fn find_refusal(&mut self, index: usize, body: &WriteBody) -> Option<(Error, Option<Failure>)> {
+        let planned = Failure { kind: FailureKind::Planned, index };
+        let add_cause = |error| {
+            let cause = matches!(error, Error::InvalidInput(_)).then_some(planned);
+            Some((error, cause))
+        };
+        if let Some(Err(error)) = self.results[index].take() {
+            return add_cause(error);
+        }
+        let is_harmless = || body.is_only_narrowing() && !is_deletion(body);
+        let cause = self.plan.find_earlier_failure(index).filter(|_| !is_harmless());
+        match (self.refusals.remove(&index), cause) {
+            // After any other failure, the state differs from the one that has caused the refusal.
+            (Some(error), None | Some(Failure { kind: FailureKind::Planned, .. })) => {
+                add_cause(error)
+            }
+            (_, Some(cause)) => Some((build_withheld_error(body, cause), Some(cause))),
+            (None, None) => Some((self.pacer.check_deadline().err()?, None)),
+        }
+    }
+
+    /// Starts a queue for each shard. No prepared write depends on another.
+    fn send_prepared_writes(&mut self) {
+        let TaskState { records, known_chains, results } = self.state;
+        let known_chains = known_chains.get().filter(|_| !self.has_changed_chains);
+        let sender = self.pipeline.with_known_chains(known_chains);
+        let (mut queues, mut account_writes) = (BTreeMap::new(), BTreeMap::new());
+        self.prepared_writes.sort_by_key(|(index, _)| *index);
+        for (index, request) in std::mem::take(&mut self.prepared_writes) {
+            let (shard, write) = (self.shards[index], PendingWrite::new(index, request));
+            self.has_changed_chains |= find_guarded_move(write.body()).is_some()
+                || find_deleted_document(write.body()).is_some();
+            if is_account_write(write.body()) {
+                let cell_index = sender.context.state.get_cell_index(shard);
+                account_writes.entry(cell_index).or_insert_with(Vec::new).push((shard, write));
+            } else {
+                queues.entry(shard).or_insert_with(Vec::new).push(write);
+            }
+        }
+        for (shard, queue) in queues {
+            let report = |ended: &mut Vec<_>| results.lock().append(ended);
+            let task = sender.write_queue(shard, queue.into(), records, report);
+            self.tasks.push(task.map(Event::Ended).boxed());
+        }
+        for writes in account_writes.into_values() {
+            self.tasks.push(sender.change_accounts(writes).map(Event::Ended).boxed());
+        }
+    }
+
+    /// Takes the `result` of the write at `index`. `cause` replaces the failure that follows from it.
+    fn end_write(&mut self, index: usize, result: Result<Receipt, Error>, cause: Option<Failure>) {
+        if let Some(search) = self.searches.remove(&index)
+            && matches!(result, Err(Error::InvalidInput(_)))
+        {
+            let task = self.pipeline.resolve_refusal(Some(search), result);
+            return self.tasks.push(task.map(move |it| Event::Ended(vec![(index, it)])).boxed());
+        }
+        let kind =
+            result.as_ref().err().and_then(|it| classify_failure(it, self.identity_flags[index]));
+        self.plan.finish_write(index, cause.or(kind.map(|kind| Failure { kind, index })));
+        self.results[index] = Some(result);
+        if let Some(cell_index) = self.block_cells.remove(&index) {
+            self.end_block(cell_index);
+        }
+    }
+
+    fn end_block(&mut self, cell_index: usize) {
+        let cell = self.cell_blocks.get_mut(&cell_index).expect("each block has a cell");
+        cell.ended_count += 1;
+        if cell.ended_count < cell.blocks.len() {
+            return;
+        }
+        let (indexes, documents): (Vec<_>, Vec<_>) = cell.blocks.drain(..).unzip();
+        let mut results =
+            unwrap_results(indexes.iter().map(|index| self.results[*index].clone()).collect());
+        let pipeline = self.pipeline;
+        self.tasks.push(Box::pin(async move {
+            pipeline.finish_blocks(documents.into_iter().enumerate().collect(), &mut results).await;
+            Event::BarrierEnded(indexes.into_iter().zip(results).collect())
+        }));
+    }
+}
+
+/// Returns `None` if a write's `error` leaves nothing that a later write could harm or expose.
+fn classify_failure(error: &Error, has_identity: bool) -> Option<FailureKind> {
+    match error {
+        Error::Rejected(Rejection::DocumentDeleted | Rejection::AccountDeleted) => None,
+        // Its caller can repeat it on another base.
+        Error::Rejected(_) if has_identity => Some(FailureKind::Transient),
+        Error::Rejected(_) | Error::InvalidInput(_) | Error::Unauthorized(_) => {
+            Some(FailureKind::Final)
+        }
+        _ => Some(FailureKind::Transient),
+    }
+}
+
+fn build_withheld_error(body: &WriteBody, Failure { kind, index }: Failure) -> Error {
+    let field = match kind {
+        FailureKind::Transient if find_deleted_document(body).is_some() => {
+            return Unavailable::EarlierMoveFailed(index).into();
+        }
+        FailureKind::Transient => return Unavailable::EarlierWriteFailed(index).into(),
+        _ if find_guarded_move(body).is_some() => "parent",
+        _ if adds_subgroup(body) => "principal",
+        _ => "writes",
+    };
+    let reason = format!(
+        "nothing was written: this write depends on the batch's write at index {index}, which has failed"
+    );
+    InputError::new(field, reason).into()
 }

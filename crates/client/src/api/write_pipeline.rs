@@ -26,7 +26,7 @@ pub(super) struct WritePipeline<'a> {
     pub(super) client: &'a Client,
     /// The deadline of `context` on the wall clock.
     pub(super) wall_deadline: Option<SystemTime>,
-    has_exact_ids: bool,
+    pub(super) has_exact_ids: bool,
     pub(super) known_chains: Option<&'a KnownChains>,
 }
 
@@ -55,6 +55,13 @@ impl<'a> WritePipeline<'a> {
 
     pub(super) fn with_context(self, context: CallContext<'a>) -> Self {
         Self { context, ..self }
+    }
+
+    /// Returns the context for reads that precede a batch's writes. An unavailable shard must leave
+    /// time for the writes that do not need it.
+    pub(super) fn halve_timeout(self) -> CallContext<'a> {
+        let half_timeout = (self.context.deadline - self.context.runtime.get_time()) / 2;
+        CallContext { deadline: self.context.deadline - half_timeout, ..self.context }
     }
 
     pub(super) fn find_stray_ids(self, request: &WriteRequest) -> Option<Vec<StrayId>> {

@@ -40,8 +40,9 @@ impl WritePipeline<'_> {
             .into_iter()
             .for_each(|(shard, write)| queues.entry(shard).or_default().push_back(write));
         let shared = SharedRecords::default();
-        let shards =
-            queues.into_iter().map(|(shard, queue)| self.write_queue(shard, queue, &shared));
+        let shards = queues
+            .into_iter()
+            .map(|(shard, queue)| self.write_queue(shard, queue, &shared, |_| {}));
         let results = join_all(shards).await.into_iter().flatten().collect();
         self.prune_if_due(&shared).await;
         results
@@ -53,23 +54,25 @@ impl WritePipeline<'_> {
         queue: VecDeque<PendingWrite>,
     ) -> Vec<IndexedResult> {
         let shared = SharedRecords::default();
-        let results = self.write_queue(shard, queue, &shared).await;
+        let results = self.write_queue(shard, queue, &shared, |_| {}).await;
         self.prune_if_due(&shared).await;
         results
     }
 
-    async fn prune_if_due(self, shared: &SharedRecords) {
+    pub(super) async fn prune_if_due(self, shared: &SharedRecords) {
         if let Some(&shard) = shared.prune_shard.get() {
             Box::pin(self.prune_removed_edges(shard)).await;
         }
     }
 
-    /// Sends `queue` one chunk at a time, so that each chunk gets a recent base.
-    async fn write_queue(
+    /// Sends `queue`, whose writes apply in any order, one chunk at a time, so that each chunk gets a
+    /// recent base. `take_results` may remove the results so far before each.
+    pub(super) async fn write_queue(
         mut self,
         shard: ShardId,
         mut queue: VecDeque<PendingWrite>,
         shared: &SharedRecords,
+        take_results: impl Fn(&mut Vec<IndexedResult>),
     ) -> Vec<IndexedResult> {
         let count_max = (self.context.state.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
         order_chunks(&mut queue, count_max);
@@ -83,6 +86,7 @@ impl WritePipeline<'_> {
         let move_guard = MoveGuard::new(self.client.get_deletion_policy(), self.known_chains);
         let mut steps = HierarchySteps::new(shard, move_guard, shared);
         while !queue.is_empty() {
+            take_results(&mut results);
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
             let (started_at, cell_index) =
@@ -140,6 +144,7 @@ impl WritePipeline<'_> {
         }
         // No write of this call may follow a narrowing that begins after the call has returned.
         if let Some(expired_at) = expired_at {
+            take_results(&mut results);
             let runtime = self.context.runtime;
             first_reading.sleep_until(runtime, expired_at, CANCELED_WRITE_VALIDITY_MAX).await;
         }
@@ -232,24 +237,25 @@ fn has_expired(proof: &ProofResult) -> bool {
         if !receipt.is_unexpired())
 }
 
-/// Keeps a refused grant from delaying the narrowings of later chunks. A caller that chooses every
-/// base decides the order itself.
+/// Keeps a refused grant from delaying the narrowings of later chunks: a full disk refuses only the
+/// other writes, and they are retried until the deadline. A caller that chooses a base relies on the order.
 fn order_chunks(queue: &mut VecDeque<PendingWrite>, count_max: usize) {
     if queue.len() > 1
-        && queue.iter().any(PendingWrite::needs_base)
+        && queue.iter().all(PendingWrite::needs_base)
         && count_chunk_writes(queue, count_max) < queue.len()
     {
-        PendingWrite::order_narrowings_first(queue);
+        queue.make_contiguous().sort_by_cached_key(|pending| !pending.body().is_only_narrowing());
     }
 }
 
 /// Returns the length of the next chunk.
 fn count_chunk_writes(queue: &VecDeque<PendingWrite>, count_max: usize) -> usize {
     let (mut chunk_bytes, mut check_count) = (0, 0);
-    PendingWrite::count_independent(queue.iter().take(count_max).take_while(|pending| {
+    let chunk = queue.iter().take(count_max).take_while(|pending| {
         let has_capacity = chunk_bytes < CHUNK_BYTES && check_count < CHUNK_CHECK_COUNT_MAX;
         check_count += usize::from(pending.get_required_role().is_some());
         chunk_bytes += borsh::object_length(pending.body()).expect("every length fits in a u32");
         has_capacity
-    }))
+    });
+    chunk.count()
 }

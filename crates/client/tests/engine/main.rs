@@ -2,6 +2,8 @@
 
 mod account_marks;
 mod ancestor_hints;
+mod batch_model;
+mod batch_order;
 mod batches;
 mod call_admission;
 mod caller_checks;

@@ -1,0 +1,190 @@
+//! Reads the hierarchies that a batch changes, and adds their dependencies to its plan.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshledger_protocol::limits::OLD_ANCESTORS_MAX;
+use freshledger_protocol::{Identifier, ShardId, UnixTime, WriteBody};
+use freshledger_verifier::WriteRequest;
+use futures_util::future::{join, select_ok};
+
+use super::chain_reads::{ChainReader, KnownChains};
+use super::group_reads::{Direction, Graph};
+use super::object_order::ObjectOrder;
+use super::parents::{MoveOrder, MoveRules};
+use super::subgroups::{SubgroupOrder, list_subgroup_changes};
+use super::write_batches::{Batch, Event};
+use super::write_bodies::{find_deleted_document, find_guarded_move};
+use super::write_pipeline::WritePipeline;
+use crate::{DeletionPolicy, Error};
+
+/// The moves and deletions of a batch.
+#[derive(Default)]
+pub(super) struct MoveWrites {
+    /// Those before the first move depend on no read, and so have no hold.
+    early_deletions: Vec<(usize, Identifier)>,
+    held_indexes: Vec<usize>,
+    has_old_limit: bool,
+}
+
+/// The changes of subgroups in a batch, and the edges around them.
+pub(super) struct SubgroupWrites {
+    bodies: Vec<(usize, WriteBody)>,
+    /// The first addition. The writes before it depend on no read, and so have no hold.
+    first_held_index: usize,
+    /// The time at which the expiries of `bodies` are compared.
+    now: UnixTime,
+    up: Graph,
+    down: Graph,
+}
+
+impl<'a> Batch<'a> {
+    /// Adds the dependencies that need no read, and begins the reads for the others.
+    pub(super) async fn begin_plan(&mut self, requests: Vec<WriteRequest>) {
+        let mut order = ObjectOrder::new(&requests);
+        for (index, request) in requests.iter().enumerate() {
+            order.plan_write(&mut self.plan, index);
+            self.pacer.count_item(request.body().list_assignments().count()).await;
+        }
+        drop(order);
+        self.requests = requests.into_iter().map(Some).collect();
+        if !self.pipeline.client.has_prepared_moves {
+            self.begin_chain_reads().await;
+        }
+        self.begin_graph_reads().await;
+        (0..self.requests.len()).for_each(|index| self.plan.release_hold(index));
+    }
+
+    /// Returns the pipeline for the reads of a plan. An unavailable cell must leave time for the writes
+    /// that do not need it. A single write needs all of its reads, unless it overrides deletions.
+    fn build_reader(&self) -> WritePipeline<'a> {
+        let pipeline = self.pipeline;
+        let is_override = pipeline.client.get_deletion_policy() == DeletionPolicy::Override;
+        match self.requests.len() == 1 && !is_override {
+            true => pipeline,
+            false => pipeline.with_context(pipeline.halve_timeout()),
+        }
+    }
+
+    async fn begin_chain_reads(&mut self) {
+        let (mut writes, mut documents) = (MoveWrites::default(), Vec::new());
+        for (index, request) in self.requests.iter().flatten().enumerate() {
+            self.pacer.count_item(request.body().list_assignments().count()).await;
+            match (find_guarded_move(request.body()), find_deleted_document(request.body())) {
+                (Some((id, parent)), _) => {
+                    documents.extend(parent.into_iter().chain([id]).cloned());
+                }
+                (None, Some(id)) if documents.is_empty() => {
+                    writes.early_deletions.push((index, id.clone()));
+                    continue;
+                }
+                (None, Some(_)) => {}
+                (None, None) => continue,
+            }
+            self.plan.add_hold(index);
+            writes.held_indexes.push(index);
+        }
+        if documents.is_empty() {
+            return;
+        }
+        let shards = BTreeSet::from_iter(writes.held_indexes.iter().map(|it| self.shards[*it]));
+        let (pipeline, context) = (self.pipeline, self.build_reader().context);
+        self.tasks.push(Box::pin(async move {
+            let started_at = context.runtime.get_time();
+            let mut reader = ChainReader::new(context).with_ancestor_limit();
+            let headers = reader.read_chains(documents).await;
+            writes.has_old_limit = headers.len() > OLD_ANCESTORS_MAX
+                && pipeline.with_context(pipeline.halve_timeout()).lacks_index(shards).await;
+            Event::ChainsRead(writes, KnownChains { headers, started_at })
+        }));
+    }
+
+    async fn begin_graph_reads(&mut self) {
+        let (mut parents, mut subgroups) = (BTreeSet::new(), BTreeSet::new());
+        let (mut bodies, mut first_held_index) = (Vec::new(), None);
+        let now = self.pipeline.context.runtime.get_unix_time();
+        for (index, request) in self.requests.iter().flatten().enumerate() {
+            let changes = Vec::from_iter(list_subgroup_changes(request.body(), now));
+            self.pacer.count_item(changes.len()).await;
+            for &(parent, subgroup, _) in changes.iter().filter(|(.., is_added)| *is_added) {
+                first_held_index.get_or_insert(index);
+                parents.insert(parent.clone());
+                subgroups.insert(subgroup.clone());
+            }
+            if !changes.is_empty() {
+                bodies.push((index, request.body().clone()));
+                first_held_index.inspect(|_| self.plan.add_hold(index));
+            }
+        }
+        let Some(first_held_index) = first_held_index else { return };
+        let shards = BTreeSet::from_iter(bodies.iter().map(|(index, _)| self.shards[*index]));
+        let reader = self.build_reader();
+        self.tasks.push(Box::pin(async move {
+            // A node of release 0.3.0 cannot decode these reads. The preparation refuses the writes.
+            let (up, down) = match reader.lacks_index(shards).await {
+                true => Default::default(),
+                false => {
+                    let up = reader.context.read_graph(parents, Direction::Up);
+                    join(up, reader.context.read_graph(subgroups, Direction::Down)).await
+                }
+            };
+            Event::GraphsRead(Box::new(SubgroupWrites { bodies, first_held_index, now, up, down }))
+        }));
+    }
+
+    pub(super) async fn plan_moves(&mut self, writes: MoveWrites, chains: &KnownChains) {
+        let rules = MoveRules {
+            deletion_policy: self.pipeline.client.get_deletion_policy(),
+            has_exact_ids: self.pipeline.has_exact_ids,
+            has_old_limit: writes.has_old_limit,
+        };
+        let mut order = MoveOrder::new(&chains.headers, rules);
+        writes.early_deletions.iter().for_each(|(index, id)| order.record_deletion(*index, id));
+        for index in writes.held_indexes {
+            let request = self.requests[index].as_mut().expect("a write with a hold is unsent");
+            let result = self.pacer.check_deadline().and_then(|()| {
+                order.plan_write(&mut self.plan, index, request, self.results[index].is_some())
+            });
+            self.release_write(index, result);
+            self.pacer.count_item(std::mem::take(&mut order.step_count)).await;
+        }
+    }
+
+    pub(super) async fn plan_subgroups(&mut self, writes: &SubgroupWrites) {
+        let mut order = SubgroupOrder::default();
+        order.add_errors(&writes.up, Direction::Up);
+        order.add_errors(&writes.down, Direction::Down);
+        let up = writes.up.edges.iter().map(|(subgroup, parent)| (parent, subgroup));
+        for (parent, subgroup) in up.chain(writes.down.edges.iter().map(|it| (&it.0, &it.1))) {
+            if self.pacer.check_deadline().is_ok() {
+                order.add_edge(parent, subgroup);
+            }
+            self.pacer.count_item(std::mem::take(&mut order.step_count)).await;
+        }
+        for (index, body) in &writes.bodies {
+            let is_held = *index >= writes.first_held_index;
+            let is_refused = is_held && self.results[*index].is_some();
+            let result = self.pacer.check_deadline().and_then(|()| {
+                order.plan_write(&mut self.plan, (*index, body), writes.now, is_refused)
+            });
+            if is_held {
+                self.release_write(*index, result);
+            }
+            self.pacer.count_item(std::mem::take(&mut order.step_count)).await;
+        }
+    }
+
+    fn release_write(&mut self, index: usize, result: Result<(), Error>) {
+        self.refusals.extend(result.err().map(|error| (index, error)));
+        self.plan.release_hold(index);
+    }
+}
+
+impl WritePipeline<'_> {
+    /// Returns whether the first cell that answers for one of `shards` is below format version 5.
+    async fn lacks_index(self, shards: BTreeSet<ShardId>) -> bool {
+        let get_cell_index = |shard| self.context.state.get_cell_index(shard);
+        let shards = BTreeMap::from_iter(shards.into_iter().map(|it| (get_cell_index(it), it)));
+        let proofs = shards.into_values().map(|shard| Box::pin(self.prove_index(shard)));
+        select_ok(proofs).await.is_ok_and(|(proof, _)| !proof.has_index)
+    }
+}
