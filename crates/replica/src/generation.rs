@@ -253,6 +253,6 @@ pub enum StoreAction {
     Append(Vec<u8>),
     /// Its log is a proven prefix of the chosen one, so a snapshot only extends it.
     Keep,
-    /// Its log may be of another history.
+    /// Its log may be of another history. The host keeps it aside until it has installed a snapshot.
     Discard,
 }

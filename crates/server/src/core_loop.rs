@@ -26,7 +26,7 @@ use crate::evidence::EvidenceReplies;
 use crate::installation::InstallationReplies;
 use crate::marker_file::MarkerFile;
 use crate::peers::PeerChannels;
-use crate::shard_moves::get_released_shards;
+use crate::shard_moves::get_deletable_shards;
 use crate::shards::ShardEvent;
 use crate::wal_writer::WalCommand;
 
@@ -361,7 +361,9 @@ impl CoreLoop {
                 // A start opens the shards of the file's manifest, so they stay until it is saved.
                 let context = Arc::clone(&self.context);
                 self.context.manifests.replace_newest(*manifest, move |saved| {
-                    context.shards.release_shards(get_released_shards(saved, context.cell_index))
+                    let shards =
+                        get_deletable_shards(saved, context.cell_index, context.hosted_shards);
+                    context.shards.release_shards(shards)
                 })
             }
             Output::StoreLearners(list) => self.context.learners.replace_newest(*list),

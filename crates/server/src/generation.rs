@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    ClusterId, Epoch, FormatVersion, Manifest, NodeId, ShardId, ShardMask, SignedManifest,
+    ClusterId, Epoch, FormatVersion, Manifest, NodeId, ShardId, SignedManifest,
 };
 use freshledger_replica::consensus::{StartupError, WalReplay};
 use freshledger_replica::generation::{ShardStart, ShardSurvey};
@@ -69,7 +69,7 @@ pub fn survey_disk(config: &NodeConfig) -> Result<DiskSurvey, NodeError> {
         .map_err(|error| FileError::new(&config.manifest_file, error))?;
     let _lock = lock_data_directory(config)?;
     let wal = load_cluster_wal(config)?;
-    let shards = open_shards(config, manifest, manifest.shards(), &wal)?.survey_shards()?;
+    let shards = open_shards(config, manifest, &wal)?.survey_shards()?;
     Ok(DiskSurvey {
         host: config.id,
         is_fenced: wal.is_fenced(),
@@ -90,10 +90,8 @@ pub(crate) fn start_generation(config: &NodeConfig, manifest: &Manifest) -> Resu
     // A member's own WAL follows its stores, and must never be formatted again.
     if start.member_version.is_none() || wal.find_owner() != Some(config.id) {
         tracing::info!("taking data_directory into a new generation");
-        let shards = start.shards.keys().copied().collect();
-        open_shards(config, manifest, shards, &wal)?.start_generation(|shard| {
-            let (start, epoch) = &start.shards[&shard];
-            (start, *epoch)
+        open_shards(config, manifest, &wal)?.start_generation(|shard| {
+            start.shards.get(&shard).map(|(start, epoch)| (start, *epoch))
         })?;
         wal::discard_segments(&get_wal_directory(config), None)?;
         start.member_version.map(|version| format_wal(config, version)).transpose()?;
@@ -114,14 +112,13 @@ fn load_cluster_wal(config: &NodeConfig) -> Result<WalReplay, NodeError> {
 fn open_shards<'a>(
     config: &'a NodeConfig,
     manifest: &'a Manifest,
-    shards: ShardMask,
     wal: &'a WalReplay,
 ) -> Result<StoppedShards<'a>, NodeError> {
     let config = ShardsConfig {
         data_directory: &config.data_directory,
         root_key: config.root_public_key,
         manifest,
-        shards,
+        shards: manifest.shards(),
         host_share: HostShare::from_addresses(config.id, &[]),
         is_unverified: false,
         settings: &config.storage,

@@ -43,7 +43,7 @@ use crate::node_scrub::NodeScrub;
 use crate::peers::{PeerChannels, PeerDialer, accept_peers, watch_for_links};
 use crate::promotion::{find_unverified_origin, record_verification};
 use crate::service_ticker::tick_service;
-use crate::shard_moves::get_released_shards;
+use crate::shard_moves::{get_deletable_shards, get_released_shards};
 use crate::shards::{Shards, ShardsConfig};
 use crate::tls_identity::{load_tls, watch_tls_identity};
 use crate::wal_writer::WalWriter;
@@ -252,7 +252,7 @@ fn open_context(
         Shards::open(shards_config, Arc::new(dialer.clone()), move |event| {
             events.send(Event::Shard(event))
         })?;
-    shards.release_shards(released_shards);
+    shards.release_shards(get_deletable_shards(manifest, dialer.cell_index, hosted_shards));
     if is_unverified {
         checkpoints = shards.verify_checkpoints()?;
         record_verification(config)?;

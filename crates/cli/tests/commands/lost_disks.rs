@@ -1,6 +1,7 @@
 //! The runbook's procedures for the loss of three or more disks.
 
 use std::fs;
+use std::path::PathBuf;
 
 use freshledger_protocol::NodeId;
 use serde_json::json;
@@ -44,6 +45,60 @@ fn two_current_disks_recover_three_empty_ones() {
     recover_cells(&cluster, "0", "");
     cluster.wait_until_active(TIMEOUT).unwrap();
     assert_eq!(cluster.check_access("plan user:alice --node 6"), "editor");
+}
+
+/// Returns a stopped cell in which only node 4 and node 5 have disks. That of node 5 lacks so many
+/// leaves that no survey proves its log a prefix.
+fn keep_current_and_lagging_disk() -> TestCluster {
+    let cluster = TestCluster::start_one_shard();
+    let mut grants = (0..).map(|index| format!("grant plan user:{index} editor --node 5"));
+    grants.find(|grant| cluster.run_successfully(grant)["size"].as_u64().unwrap() % 8 == 3);
+    cluster.stop_node(NodeId(5)).unwrap();
+    let rows = String::from_iter((0..300).map(|index| format!("late-{index},user:a,editor\n")));
+    cluster.write_file("table.csv", format!("document,principal,role\n{rows}"));
+    cluster.run_script(
+        "import table.csv; grant late user:a editor --node 4; grant late user:b editor --node 4",
+    );
+    cluster.stop_all_nodes().unwrap();
+    (1..=3).for_each(|node| {
+        fs::remove_dir_all(cluster.path().join(format!("nodes/{node}/data"))).unwrap()
+    });
+    cluster
+}
+
+fn get_discarded_directory(cluster: &TestCluster) -> PathBuf {
+    cluster.path().join("nodes/10/data/shards/00.before-epoch-6")
+}
+
+#[test]
+fn lagging_disk_recovers_its_shard_after_the_source_of_a_recovery_fails() {
+    let cluster = keep_current_and_lagging_disk();
+    cluster.run_command("survey --config nodes/4/node.toml --output nodes/4/survey").expect_code(0);
+    fs::remove_dir_all(cluster.path().join("nodes/4/data")).unwrap();
+    cluster.run_command("cluster recover --dir . --cell 0 --yes --timeout 1s").expect_code(3);
+    wait_until(|| !cluster.path().join("nodes/10/generation").exists());
+
+    fs::remove_file(cluster.get_recovery_path()).unwrap();
+    let is_discarded = get_discarded_directory(&cluster).exists();
+    recover_cells(&cluster, "0", "");
+    assert_eq!(cluster.check_access("plan user:0 --config reader.toml"), "editor");
+    assert!(is_discarded);
+}
+
+#[test]
+fn discarded_store_is_deleted_once_a_snapshot_has_replaced_it() {
+    let cluster = keep_current_and_lagging_disk();
+    recover_cells(&cluster, "0", "");
+    assert_eq!(cluster.check_access("late user:b --node 10"), "editor");
+    let directory = get_discarded_directory(&cluster);
+    wait_until(|| !directory.exists());
+
+    // A crash after the snapshot's checkpoint leaves both stores.
+    cluster.stop_node(NodeId(10)).unwrap();
+    copy_directory(&directory.with_extension(""), &directory);
+    cluster.start_node(NodeId(10)).unwrap();
+    assert_eq!(cluster.check_access("late user:b --node 10"), "editor");
+    wait_until(|| !directory.exists());
 }
 
 #[test]

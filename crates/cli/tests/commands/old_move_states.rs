@@ -125,4 +125,10 @@ fn source_that_loses_three_disks_during_its_handover_recovers_with_the_new_cell(
     assert_ne!(output.code, Some(3), "the move does not end");
     output.expect_code(0);
     cluster.run_successfully(&format!("check {document} anyone"));
+
+    // The source's copy outlasts the recovery, in which the new cell might have lost its only disk.
+    let source_copy = cluster.path().join("nodes/11/data/shards/03");
+    assert!(source_copy.join("state/checkpoint").exists());
+    cluster.run_successfully("cluster recover --dir . --confirm");
+    wait_until(|| !source_copy.exists());
 }

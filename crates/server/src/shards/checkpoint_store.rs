@@ -18,7 +18,7 @@ use freshledger_storage::state::{PageCache, StateStore};
 use super::ShardError;
 
 pub(super) const LOG_DIRECTORY: &str = "log";
-const STATE_DIRECTORY: &str = "state";
+pub(super) const STATE_DIRECTORY: &str = "state";
 
 /// Stored in the state store's checkpoint file. The variant index is the format version.
 #[derive(BorshSerialize, BorshDeserialize)]

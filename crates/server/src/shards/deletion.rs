@@ -11,6 +11,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::cancelled::Cancelled;
 use super::context::StorageContext;
+use super::discarded_store::DiscardedStore;
 use super::shard::{Shard, get_shard_directory, lower_thread_priority};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,7 +50,9 @@ fn delete_files(
     if context.settings.archive.is_none() {
         remove_directory(context.archive.objects.join_shard(shard.0).location())?;
     }
-    remove_directory(&get_shard_directory(data_directory, shard))
+    let directory = get_shard_directory(data_directory, shard);
+    DiscardedStore::find(&directory)?.map_or(Ok(()), |store| remove_directory(&store.directory))?;
+    remove_directory(&directory)
 }
 
 fn remove_directory(path: &Path) -> Result<(), StorageError> {

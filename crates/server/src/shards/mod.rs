@@ -9,6 +9,7 @@ mod checkpoints;
 mod context;
 mod damage;
 mod deletion;
+mod discarded_store;
 mod disk_space;
 mod file_scrub;
 mod full_members;

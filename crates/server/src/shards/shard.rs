@@ -22,6 +22,7 @@ use freshledger_storage::state::PageCache;
 use parking_lot::Mutex;
 
 use super::checkpoint_store::{CheckpointStore, ShardLocation};
+use super::discarded_store::DiscardedStore;
 use super::inventory::Inventory;
 use super::window_file::WindowFile;
 use super::{ShardError, ShardsConfig};
@@ -45,6 +46,7 @@ pub(super) struct Shard {
     pub(super) log: Log,
     pub(super) store: Mutex<CheckpointStore>,
     pub(super) inventory: Mutex<Inventory>,
+    directory: PathBuf,
     config: StateMachineConfig,
     window_file: WindowFile,
     /// `None` while the state is unreadable, or while a transfer replays leaves on it.
@@ -73,6 +75,7 @@ pub(super) fn open_shards(
     let results = map_at_low_priority(config.shards, |id| Shard::open(id, config, archive, cache));
     let shards = results.into_iter().collect::<Result<Vec<Shard>, ShardError>>()?;
     sync_parent_directory(&config.data_directory.join(SHARDS_DIRECTORY))?;
+    shards.iter().for_each(|shard| shard.delete_discarded_store(&shard.get_version()));
     Ok(shards)
 }
 
@@ -153,10 +156,26 @@ impl Shard {
         archive: &Archive,
         cache: &Arc<PageCache>,
     ) -> Result<Self, ShardError> {
+        Self::open_directory(
+            id,
+            &get_shard_directory(node.data_directory, id),
+            node,
+            archive,
+            cache,
+        )
+    }
+
+    pub(super) fn open_directory(
+        id: ShardId,
+        directory: &Path,
+        node: &ShardsConfig,
+        archive: &Archive,
+        cache: &Arc<PageCache>,
+    ) -> Result<Self, ShardError> {
         let manifest = node.manifest;
         let location = ShardLocation {
             cluster_id: manifest.cluster_id,
-            directory: &get_shard_directory(node.data_directory, id),
+            directory,
             archive: archive.join_shard(id.0),
             cache,
         };
@@ -189,6 +208,7 @@ impl Shard {
             log,
             store: Mutex::new(store),
             inventory: Mutex::default(),
+            directory: directory.to_owned(),
             config,
             version: Mutex::new(machine.version().clone()),
             machine: Mutex::new(Some(machine)),
@@ -198,22 +218,16 @@ impl Shard {
         })
     }
 
-    /// Replaces the store by an empty one. The leaves stay on the disk until a snapshot has reused them.
-    pub(super) fn discard_store(
-        self,
-        node: &ShardsConfig,
-        archive: &Archive,
-        cache: &Arc<PageCache>,
-    ) -> Result<(), ShardError> {
-        let location = ShardLocation {
-            cluster_id: node.manifest.cluster_id,
-            directory: &get_shard_directory(node.data_directory, self.id),
-            archive: archive.join_shard(self.id.0),
-            cache,
-        };
-        let empty = StateMachine::new(self.config.clone());
-        drop(self);
-        CheckpointStore::create(&location, empty.version()).map(drop)
+    /// Deletes the shard's [`DiscardedStore`] if the durable `checkpoint` supersedes it. After a
+    /// failure, the next start tries again.
+    fn delete_discarded_store(&self, checkpoint: &ShardVersion) {
+        let result = DiscardedStore::find(&self.directory).and_then(|store| {
+            let store = store.filter(|store| store.is_superseded(checkpoint.head.epoch));
+            store.map_or(Ok(()), DiscardedStore::delete)
+        });
+        if let Err(error) = result {
+            tracing::warn!(shard = self.id.0, %error, "cannot delete a discarded store");
+        }
     }
 
     /// Returns the newest applied version.
@@ -424,6 +438,7 @@ impl Shard {
         self.publish_version(&version);
         drop(store);
         *self.machine.lock() = Some(machine);
+        self.delete_discarded_store(&version);
         Ok(version)
     }
 

@@ -1,23 +1,25 @@
 //! Surveys the shards of a stopped node, and takes them into a new [generation](freshledger_replica::generation).
 
+use std::path::Path;
 use std::sync::Arc;
 
 use freshledger_protocol::{Epoch, ShardId};
 use freshledger_replica::consensus::WalReplay;
 use freshledger_replica::generation::{ShardStart, ShardSurvey, StoreAction};
 use freshledger_replica::state_machine::StateMachine;
-use freshledger_replica::{CommittedEntry, RaftIndex};
+use freshledger_replica::{CommittedEntry, RaftIndex, RaftPosition};
 use freshledger_storage::archive::Archive;
 use freshledger_storage::state::PageCache;
 use tokio::runtime::{Builder, Runtime};
 
+use super::discarded_store::DiscardedStore;
 use super::node_archive::NodeArchive;
 use super::shard::{ApplyError, Shard, get_shard_directory, map_at_low_priority};
 use super::{ShardError, ShardsConfig};
 
 const CACHE_BYTES: u64 = 256 << 20;
 
-/// The shards of `config` that have a directory or entries in `wal`.
+/// The shards of `config` that have a store or entries in `wal`.
 pub(crate) struct StoppedShards<'a> {
     config: ShardsConfig<'a>,
     wal: &'a WalReplay,
@@ -34,15 +36,30 @@ struct ReplayedShard {
     committed_size: u64,
 }
 
+impl ReplayedShard {
+    /// Returns `None` if the store is empty or unreadable.
+    fn find_position(&self) -> Option<RaftPosition> {
+        let position = self.machine.as_ref()?.version().position;
+        (position.index > RaftIndex(0)).then_some(position)
+    }
+
+    /// Makes a readable state durable, and closes the store.
+    fn save_checkpoint(self) -> Result<(), ShardError> {
+        self.machine.map_or(Ok(()), |machine| self.shard.install_machine(machine).map(drop))
+    }
+}
+
 impl<'a> StoppedShards<'a> {
     pub(crate) fn open(
         mut config: ShardsConfig<'a>,
         wal: &'a WalReplay,
     ) -> Result<Self, ShardError> {
-        let is_stored = |shard: &ShardId| {
-            wal.has_shard(*shard) || get_shard_directory(config.data_directory, *shard).exists()
-        };
-        config.shards = config.shards.iter().filter(is_stored).collect();
+        for shard in config.shards.iter().filter(|shard| !wal.has_shard(*shard)) {
+            let directory = get_shard_directory(config.data_directory, shard);
+            if !directory.exists() && DiscardedStore::find(&directory)?.is_none() {
+                config.shards.remove(shard);
+            }
+        }
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.map_err(ShardError::Thread)?;
         let archive = NodeArchive::open(&config, runtime.handle().clone())?.objects;
@@ -52,7 +69,7 @@ impl<'a> StoppedShards<'a> {
     /// Omits the shards that are empty or unreadable.
     pub(crate) fn survey_shards(&self) -> Result<Vec<ShardSurvey>, ShardError> {
         let surveys = map_at_low_priority(self.config.shards, |id| {
-            let ReplayedShard { shard, machine, committed_size } = self.replay_shard(id)?;
+            let ReplayedShard { shard, machine, committed_size } = self.replay_newest_store(id)?.0;
             let version = machine.as_ref().map(StateMachine::version);
             let version = version.filter(|it| it.position.index > RaftIndex(0));
             Ok(version.map(|it| ShardSurvey::new(it, committed_size, &shard.log.blocking_reader())))
@@ -60,48 +77,87 @@ impl<'a> StoppedShards<'a> {
         surveys.into_iter().filter_map(Result::transpose).collect()
     }
 
-    /// Carries out the result of `get_start` for each shard that is before the returned epoch.
-    /// Repeating it has no further effect, with or without the WAL.
+    /// Carries out the result of `find_start` for each shard that is before the returned epoch. Any
+    /// other shard keeps its WAL's entries in its checkpoint. Repeating the call has no further effect,
+    /// with or without the WAL.
     pub(crate) fn start_generation<'b>(
         &self,
-        get_start: impl Fn(ShardId) -> (&'b ShardStart, Epoch) + Sync,
+        find_start: impl Fn(ShardId) -> Option<(&'b ShardStart, Epoch)> + Sync,
     ) -> Result<(), ShardError> {
         let results = map_at_low_priority(self.config.shards, |id| {
-            let (start, epoch) = get_start(id);
-            self.start_shard(self.replay_shard(id)?, start, epoch)
+            let replayed = self.reinstate_newest_store(id)?;
+            match find_start(id) {
+                Some((start, epoch)) => self.start_shard(replayed, start, epoch),
+                None => replayed.save_checkpoint(),
+            }
         });
         results.into_iter().collect()
     }
 
     fn start_shard(
         &self,
-        ReplayedShard { shard, machine, .. }: ReplayedShard,
+        mut replayed: ReplayedShard,
         start: &ShardStart,
         epoch: Epoch,
     ) -> Result<(), ShardError> {
-        let checkpoint = shard.get_version();
+        let (id, checkpoint) = (replayed.shard.id, replayed.shard.get_version());
         if checkpoint.head.epoch >= epoch && checkpoint.position >= start.position {
             return Ok(());
         }
-        let version = machine.as_ref().map(StateMachine::version);
-        let is_empty = version.is_some_and(|it| it.position.index == RaftIndex(0));
-        let changed_error = ShardError::ChangedSinceSurvey(shard.id);
-        if !is_empty && version.map(|it| (it.head, it.position)) != start.surveyed {
-            return Err(changed_error);
+        drop(checkpoint);
+        let version = replayed.machine.as_ref().map(StateMachine::version);
+        if version.is_some_and(|it| it.position.index == RaftIndex(0)) {
+            return Ok(());
         }
-        let Some(mut machine) =
-            machine.filter(|_| !is_empty && start.action != StoreAction::Discard)
-        else {
-            return shard.discard_store(&self.config, &self.archive, &self.cache);
-        };
-        if !apply_entries(&shard, &mut machine, start.find_entry().as_slice())? {
-            return Err(changed_error);
+        if version.map(|it| (it.head, it.position)) != start.surveyed {
+            return Err(ShardError::ChangedSinceSurvey(id));
         }
-        shard.install_machine(machine).map(drop)
+        if let Some(machine) = &mut replayed.machine
+            && !apply_entries(&replayed.shard, machine, start.find_entry().as_slice())?
+        {
+            return Err(ShardError::ChangedSinceSurvey(id));
+        }
+        let is_discarded = replayed.machine.is_none() || start.action == StoreAction::Discard;
+        replayed.save_checkpoint()?;
+        let directory = get_shard_directory(self.config.data_directory, id);
+        // The survey has preferred the shard's own store to this one.
+        DiscardedStore::find(&directory)?.map_or(Ok(()), DiscardedStore::delete)?;
+        if is_discarded {
+            DiscardedStore::create(&directory, epoch)?;
+        }
+        Ok(())
     }
 
-    fn replay_shard(&self, id: ShardId) -> Result<ReplayedShard, ShardError> {
-        let shard = Shard::open(id, &self.config, &self.archive, &self.cache)?;
+    /// Like [`Self::replay_newest_store`], but returns a store in the shard's own directory.
+    fn reinstate_newest_store(&self, id: ShardId) -> Result<ReplayedShard, ShardError> {
+        let (replayed, discarded) = self.replay_newest_store(id)?;
+        let Some(discarded) = discarded else { return Ok(replayed) };
+        drop(replayed);
+        discarded.reinstate()?;
+        Ok(self.replay_newest_store(id)?.0)
+    }
+
+    /// Replays the shard's own store, or its discarded one unless that is less advanced. In the second
+    /// case, it also returns that.
+    fn replay_newest_store(
+        &self,
+        id: ShardId,
+    ) -> Result<(ReplayedShard, Option<DiscardedStore>), ShardError> {
+        let directory = get_shard_directory(self.config.data_directory, id);
+        let own = self.replay_store(id, &directory)?;
+        let is_needed = |it: &DiscardedStore| !it.is_superseded(own.shard.get_version().head.epoch);
+        let Some(discarded) = DiscardedStore::find(&directory)?.filter(is_needed) else {
+            return Ok((own, None));
+        };
+        let other = self.replay_store(id, &discarded.directory)?;
+        Ok(match own.find_position() > other.find_position() {
+            true => (own, None),
+            false => (other, Some(discarded)),
+        })
+    }
+
+    fn replay_store(&self, id: ShardId, directory: &Path) -> Result<ReplayedShard, ShardError> {
+        let shard = Shard::open_directory(id, directory, &self.config, &self.archive, &self.cache)?;
         let mut machine = shard.take_machine().expect("an opened shard has a state machine");
         let [committed, uncommitted] = self.wal.list_entries(id, machine.version().position);
         let is_readable = apply_entries(&shard, &mut machine, &committed)?;

@@ -20,23 +20,41 @@ pub fn move_to_previous_segments(
     log_directory: &Path,
     first_segment: u64,
 ) -> Result<(), StorageError> {
-    let mut segments = list_leaves_files(log_directory)?;
+    move_leaves_files(log_directory, &get_previous_directory(log_directory), first_segment)
+}
+
+/// Durably makes all leaves of the closed log in `source_directory` previous segments of the log in
+/// `log_directory`.
+pub fn take_previous_segments(
+    source_directory: &Path,
+    log_directory: &Path,
+) -> Result<(), StorageError> {
+    let directory = get_previous_directory(log_directory);
+    move_leaves_files(&get_previous_directory(source_directory), &directory, 0)?;
+    move_leaves_files(source_directory, &directory, 0)
+}
+
+fn move_leaves_files(
+    source_directory: &Path,
+    directory: &Path,
+    first_segment: u64,
+) -> Result<(), StorageError> {
+    let mut segments = list_leaves_files(source_directory)?;
     segments.retain(|&segment| segment >= first_segment);
     if segments.is_empty() {
         return Ok(());
     }
-    let directory = get_previous_directory(log_directory);
-    fs::create_dir_all(&directory).with_path(&directory)?;
-    sync_parent_directory(&directory)?;
+    fs::create_dir_all(directory).with_path(directory)?;
+    sync_parent_directory(directory)?;
     for segment in segments {
         let [source, target] =
-            [log_directory, &directory].map(|it| FileKind::Leaves.get_path(it, segment));
+            [source_directory, directory].map(|it| FileKind::Leaves.get_path(it, segment));
         // After a second reset, the log may hold only the start of a segment that the first one moved.
         if read_file_length(&source)? >= read_file_length(&target)? {
             fs::rename(&source, &target).with_path(&source)?;
         }
     }
-    sync_path(&directory)
+    sync_path(directory)
 }
 
 impl Log {

@@ -111,8 +111,8 @@ impl Disk {
         Self { manifest, settings, directory: tempfile::tempdir().unwrap() }
     }
 
-    pub(super) fn open_node(&self) -> Result<TestNode, ShardError> {
-        let config = ShardsConfig {
+    pub(super) fn build_config(&self) -> ShardsConfig<'_> {
+        ShardsConfig {
             host_share: HostShare::from_addresses(NodeId(1), &[]),
             is_unverified: false,
             data_directory: self.directory.path(),
@@ -120,7 +120,11 @@ impl Disk {
             manifest: &self.manifest,
             shards: self.manifest.shards(),
             settings: &self.settings,
-        };
+        }
+    }
+
+    pub(super) fn open_node(&self) -> Result<TestNode, ShardError> {
+        let config = self.build_config();
         let (peers, (sender, events)) = (Arc::new(Peers::default()), mpsc::channel());
         let (shards, versions) =
             Shards::open(config, peers.clone(), move |event| drop(sender.send(event)))?;

@@ -2,6 +2,7 @@
 
 mod archived_history;
 mod discarded_state;
+mod discarded_store;
 mod file_scrub;
 mod harness;
 mod node_archive;
