@@ -19,6 +19,7 @@ use freshledger_transport::FileError;
 use crate::context::NodeContext;
 use crate::copied_files::{has_changed_since_boot, sync_trees};
 use crate::marker_file::{MarkerFile, list_copies};
+use crate::predecessors::HostHistory;
 use crate::{NodeConfig, NodeError};
 
 /// How long a start waits for a lock. A killed process holds its locks until its memory is freed.
@@ -80,7 +81,7 @@ pub(crate) fn lock_data_directory(config: &NodeConfig) -> Result<File, NodeError
 pub(crate) fn recover_wal(
     config: &NodeConfig,
     start_file: Option<&MarkerFile>,
-    fence_file: Option<&MarkerFile>,
+    history: &HostHistory,
 ) -> Result<RecoveredWal, NodeError> {
     let may_be_unsynced = has_changed_since_boot(&get_wal_directory(config));
     let (wal, contents, mut replay) = replay_wal(config)?;
@@ -92,7 +93,7 @@ pub(crate) fn recover_wal(
     {
         drop(wal);
         wal::discard_segments(&get_wal_directory(config), None)?;
-        return recover_wal(config, start_file, fence_file);
+        return recover_wal(config, start_file, history);
     }
     // Opening the mark and the shards changes them, so a wrong directory is refused first.
     replay
@@ -107,16 +108,24 @@ pub(crate) fn recover_wal(
         );
         replay.record_rollback();
     }
-    if !replay.is_fenced() && fence_file.map(MarkerFile::is_present).transpose()? == Some(true) {
+    if !replay.is_fenced() && history.is_fenced {
         let reason =
             "this node was fenced on another disk, and a fence is final; run `cluster recover`";
         return Err(build_directory_error(config, reason));
     }
-    let (mark_file, evidence) =
+    let (mut mark_file, evidence) =
         MarkFile::open(&config.runtime_directory, &cluster_id.0, config.id.0.into(), |position| {
             contents.contains(position)
         })?;
+    mark_file.record_node()?;
     let mark = match evidence {
+        _ if history.is_retired => {
+            tracing::error!(
+                "this node's successor has run here, so data_directory is old; it counts as damaged"
+            );
+            replay.record_rollback();
+            None
+        }
         DiskEvidence::Unknown => None,
         DiskEvidence::Current(mark) => Some(Mark {
             incarnation: mark.incarnation,

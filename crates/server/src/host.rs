@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{Cell, Enrollment, HostRole, Identity, Manifest, NodeId, Signed};
+use freshledger_protocol::{
+    Cell, Enrollment, HostRole, Identity, Manifest, Member, NodeId, Signed,
+};
 use freshledger_replica::consensus::HostAction;
 use freshledger_storage::file::sync_parent_directory;
 use freshledger_transport::{
@@ -186,6 +188,16 @@ pub(crate) fn list_identity_ids(config: &NodeConfig) -> Result<Vec<NodeId>, File
     let mut ids = Vec::from_iter(ids.filter(|id| id.to_host() == config.id.to_host()));
     ids.sort_unstable();
     Ok(ids)
+}
+
+/// Lists the readable identities of the host that follow the one of `config`.
+pub(crate) fn list_later_identities(config: &NodeConfig) -> Result<Vec<Member>, FileError> {
+    let load_member = |id: NodeId| {
+        let path = get_identities_directory(config).join(id.to_string()).join(IDENTITY_FILE);
+        Some(Signed::<Identity>::load(&path).ok()?.get_unverified().member.clone())
+    };
+    let ids = list_identity_ids(config)?.into_iter().filter(|id| *id > config.id);
+    Ok(ids.filter_map(load_member).collect())
 }
 
 /// Durably deletes the signing key of `config`, and then the rest of that identity.

@@ -28,6 +28,7 @@ mod metrics;
 mod monitoring;
 mod node_scrub;
 mod peers;
+mod predecessors;
 mod process;
 mod promotion;
 mod service_ticker;

@@ -6,7 +6,7 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use freshledger_protocol::{PublicKey, encode};
+use freshledger_protocol::{NodeId, PublicKey, encode};
 use freshledger_transport::{FileAccess, FileError, write_file_atomically};
 
 use crate::NodeConfig;
@@ -22,6 +22,8 @@ const HOST_DIRECTORY_VARIABLE: &str = "FRESHLEDGER_HOST_DIRECTORY";
 pub(crate) const STARTED_EXTENSION: &str = "started";
 /// The member was fenced. It starts on no other disk, which the fenced peers could change.
 pub(crate) const FENCED_EXTENSION: &str = "fenced";
+/// The member's successor has run on this host, so a disk that still has the member's key is old.
+pub(crate) const RETIRED_EXTENSION: &str = "retired";
 
 /// Lists the copies of `node-ID.EXTENSION`: in any host directory, and beside the manifest.
 pub(crate) fn list_copies(config: &NodeConfig, extension: &str) -> Result<Vec<PathBuf>, FileError> {
@@ -48,6 +50,16 @@ impl MarkerFile {
         public_key: &PublicKey,
     ) -> Result<Self, FileError> {
         Ok(Self { paths: list_copies(config, extension)?, contents: encode(public_key) })
+    }
+
+    /// Like [`Self::new`], for another `node` that runs or ran on the host of `config`.
+    pub(crate) fn for_node(
+        config: &NodeConfig,
+        node: NodeId,
+        extension: &str,
+        public_key: &PublicKey,
+    ) -> Result<Self, FileError> {
+        Self::new(&NodeConfig { id: node, ..config.clone() }, extension, public_key)
     }
 
     pub(crate) fn is_present(&self) -> Result<bool, FileError> {

@@ -41,6 +41,7 @@ use crate::metrics::Metrics;
 use crate::monitoring::serve_monitoring;
 use crate::node_scrub::NodeScrub;
 use crate::peers::{PeerChannels, PeerDialer, accept_peers, watch_for_links};
+use crate::predecessors::{HostHistory, retire_predecessors};
 use crate::promotion::{find_unverified_origin, record_verification};
 use crate::service_ticker::tick_service;
 use crate::shard_moves::{get_deletable_shards, get_released_shards};
@@ -99,6 +100,7 @@ fn run_threads(
 ) -> Result<NodeExit, NodeError> {
     let (host, dialer) = open_host(&config)?;
     let (host_share, host_node_count) = find_host_share(&host, &dialer);
+    let peer_address = find_peer_address(&host, &dialer);
     let Host { config, role, cell_index, .. } = host;
     let private_key = config.signing_key_file.as_deref().map(PrivateKey::load).transpose()?;
     let public_key = private_key.as_ref().map(PrivateKey::to_public_key);
@@ -108,8 +110,11 @@ fn run_threads(
     let open_marker = |extension| public_key.map(|key| MarkerFile::new(&config, extension, &key));
     let start_file = open_marker(STARTED_EXTENSION).transpose()?.filter(|_| dialer.is_voter);
     let fence_file = open_marker(FENCED_EXTENSION).transpose()?;
+    let history = public_key.map(|key| HostHistory::load(&config, key)).transpose()?;
     let RecoveredWal { wal, replay, mark_file, mark } =
-        recover_wal(&config, start_file.as_ref(), fence_file.as_ref())?;
+        recover_wal(&config, start_file.as_ref(), &history.unwrap_or_default())?;
+    let manifest = dialer.manifests.get_newest();
+    retire_predecessors(&config, &manifest.contents, peer_address.as_deref(), &mark_file)?;
     let (core, events) = CoreHandle::new();
     let (context, checkpoints) =
         open_context(&config, &dialer, &core, metrics, (connections_max, host_share))?;
@@ -313,10 +318,15 @@ fn find_host_share(host: &Host, dialer: &PeerDialer) -> (HostShare, u32) {
     let own = host.peer_address.clone().map(|address| (dialer.node, address));
     let followers = Vec::from_iter(learners.chain(own));
     let manifest = &dialer.manifests.get_newest().contents;
-    let member = manifest.members().find(|member| member.id == dialer.node);
-    let address = member.map(|member| &member.peer_address).or(host.peer_address.as_ref());
-    let cell_count = address.map_or(1, |address| count_host_cells(address, manifest));
+    let address = find_peer_address(host, dialer);
+    let cell_count = address.map_or(1, |address| count_host_cells(&address, manifest));
     (HostShare::new(dialer.node, manifest, &followers), cell_count)
+}
+
+fn find_peer_address(host: &Host, dialer: &PeerDialer) -> Option<String> {
+    let manifest = &dialer.manifests.get_newest().contents;
+    let member = manifest.members().find(|member| member.id == dialer.node);
+    member.map(|member| &member.peer_address).or(host.peer_address.as_ref()).cloned()
 }
 
 fn count_client_threads(config: &NodeConfig, manifest: &Manifest, host_share: HostShare) -> usize {

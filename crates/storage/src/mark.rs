@@ -9,12 +9,16 @@
 //! The mark also holds the position of the last sync at which a shard had completed log recovery. A
 //! WAL that lacks both positions is provably old. Only the second counts as that proof, because a
 //! process that merely waited on a wrong or unmounted volume says nothing about the right one.
+//!
+//! The mark belongs to the host. That of a [later node](is_later_node) proves every disk of an earlier
+//! one old, and the earlier node leaves it in place.
 
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::IDENTITY_ID_STEP;
 
 use crate::StorageError;
 use crate::error::{WithPath, ignore_corruption};
@@ -77,13 +81,23 @@ pub struct MarkFile {
     /// The bytes of the last [`Self::write`].
     last_record: Vec<u8>,
     last_recovered_position: Option<WalPosition>,
+    /// The node whose mark the file holds.
+    marked_node_id: Option<u64>,
+}
+
+/// Returns whether one host can run `node_id` only after `other_id`. A host uses its identities in
+/// ascending order, and a node that is installed in its place has a higher host id.
+pub fn is_later_node(node_id: u64, other_id: u64) -> bool {
+    let get_rank = |id: u64| (id % u64::from(IDENTITY_ID_STEP), id);
+    get_rank(node_id) > get_rank(other_id)
 }
 
 impl MarkFile {
     /// Opens the mark in `runtime_directory`, which is created if necessary.
     ///
-    /// Only an intact mark of this cluster, node and boot is evidence. It stays in place until the
-    /// next [`Self::write`], so the caller must record a rollback in the WAL before that.
+    /// Only an intact mark of this cluster and boot, and of this node or a later one, is evidence. The
+    /// node's own stays until the next [`Self::write`], so the caller must record a rollback in the WAL
+    /// before that.
     pub fn open(
         runtime_directory: &Path,
         cluster_id: &[u8],
@@ -97,12 +111,20 @@ impl MarkFile {
             Ok::<_, StorageError>(Identity { cluster_id: cluster_id.to_vec(), node_id, boot_id })
         };
         let stored = match read_record(&path)? {
-            Some(record) if record.identity == load_identity()? => Some(record),
+            Some(record)
+                if record.identity
+                    == Identity { node_id: record.identity.node_id, ..load_identity()? }
+                    && !is_later_node(node_id, record.identity.node_id) =>
+            {
+                Some(record)
+            }
             _ => None,
         };
+        let marked_node_id = stored.as_ref().map(|record| record.identity.node_id);
         let last_recovered_position =
             stored.as_ref().and_then(|record| record.last_recovered_position);
         let evidence = match (&stored, last_recovered_position) {
+            _ if marked_node_id.is_some_and(|id| id != node_id) => DiskEvidence::RolledBack,
             (Some(Record { mark, .. }), _) if wal_contains(&mark.wal_position) => {
                 DiskEvidence::Current(*mark)
             }
@@ -120,16 +142,31 @@ impl MarkFile {
             );
             // This process will not update an existing mark, so it must not become valid again.
             remove_file_if_present(&path)?;
-            return Ok((
-                Self { path, output: None, last_record: Vec::new(), last_recovered_position: None },
-                DiskEvidence::Unknown,
-            ));
+            let (output, last_record, last_recovered_position, marked_node_id) = Default::default();
+            let file = Self { path, output, last_record, last_recovered_position, marked_node_id };
+            return Ok((file, DiskEvidence::Unknown));
         }
         if stored.is_none() {
             remove_file_if_present(&path)?;
         }
         let output = Some((open_for_writing(&path)?, load_identity()?));
-        Ok((Self { path, output, last_record: Vec::new(), last_recovered_position }, evidence))
+        let last_record = stored.map(|record| FORMAT.encode_record(&record)).unwrap_or_default();
+        Ok((Self { path, output, last_record, last_recovered_position, marked_node_id }, evidence))
+    }
+
+    /// Unless the file holds a mark, writes one that names the node and proves nothing about its disk.
+    pub fn record_node(&mut self) -> Result<(), StorageError> {
+        let wal_position = WalPosition { sequence: u64::MAX, chain: [0; 32] };
+        match self.marked_node_id {
+            Some(_) => Ok(()),
+            None => self.write(&Mark { incarnation: 0, recovered_shard_mask: 0, wal_position }),
+        }
+    }
+
+    /// Names this node in the mark in the `runtime_directory` of an earlier node.
+    pub fn supersede_directory(&self, runtime_directory: &Path) -> Result<(), StorageError> {
+        let Some((_, Identity { cluster_id, node_id, .. })) = &self.output else { return Ok(()) };
+        Self::open(runtime_directory, cluster_id, *node_id, |_| false)?.0.record_node()
     }
 
     /// Replaces the mark with one system call. The node must stop if this fails.
@@ -137,7 +174,10 @@ impl MarkFile {
     /// A signal does not interrupt a write within one page, so `kill -9` leaves the old mark or the
     /// new one. A partial write would fail the checksum and count as no mark.
     pub fn write(&mut self, mark: &Mark) -> Result<(), StorageError> {
-        let Some((file, identity)) = &self.output else { return Ok(()) };
+        let Some((file, identity)) = self.output.as_ref().filter(|_| self.is_enabled()) else {
+            return Ok(());
+        };
+        self.marked_node_id = Some(identity.node_id);
         self.last_recovered_position =
             mark.get_recovered_position().or(self.last_recovered_position);
         let record =
@@ -163,12 +203,15 @@ impl MarkFile {
             *file = new_file;
             tracing::warn!(?path, "rewrote the runtime mark, which was deleted or replaced");
         }
-        Ok(true)
+        Ok(self.is_enabled())
     }
 
-    /// Returns whether the directory can hold a valid mark. If not, [`Self::write`] does nothing.
+    /// Returns whether the directory can hold a valid mark, and holds none of a later node. If not,
+    /// [`Self::write`] does nothing.
     pub fn is_enabled(&self) -> bool {
-        self.output.is_some()
+        let is_own =
+            |identity: &Identity| self.marked_node_id.is_none_or(|id| id == identity.node_id);
+        self.output.as_ref().is_some_and(|(_, identity)| is_own(identity))
     }
 }
 
@@ -270,6 +313,38 @@ mod tests {
             let opened = MarkFile::open(directory.path(), cluster_id, node_id, |_| true);
             assert_eq!(opened.unwrap().1, Unknown);
             assert_eq!(read_mark(directory.path()), Unknown);
+        }
+    }
+
+    /// Each sequence of five starts, on a disk that is current for the node that starts.
+    #[test]
+    fn disk_is_old_exactly_if_a_later_node_has_started_in_either_directory() {
+        const STEP: u64 = IDENTITY_ID_STEP as u64;
+        const NODE_IDS: [u64; 4] = [1, 1 + STEP, 6, 6 + STEP];
+        for sequence in 0..4usize.pow(5) {
+            let root = tempfile::tempdir_in("/dev/shm").unwrap();
+            let mut latest_index = None;
+            for index in (0..5).map(|position| sequence >> (2 * position) & 3) {
+                let (node_id, first_directory) = (NODE_IDS[index], root.path().join("1"));
+                let directory = root.path().join((node_id % STEP).to_string());
+                let (mut file, evidence) =
+                    MarkFile::open(&directory, b"cluster", node_id, |it| *it == MARK.wal_position)
+                        .unwrap();
+                let expected = match Some(index).cmp(&latest_index) {
+                    std::cmp::Ordering::Less => RolledBack,
+                    std::cmp::Ordering::Equal => Current(MARK),
+                    std::cmp::Ordering::Greater => Unknown,
+                };
+                assert_eq!(evidence, expected, "node {node_id} in sequence {sequence}");
+                file.record_node().unwrap();
+                if directory != first_directory {
+                    file.supersede_directory(&first_directory).unwrap();
+                }
+                file.write(&MARK).unwrap();
+                fs::remove_dir_all(&directory).unwrap();
+                assert_eq!(file.repair_file().unwrap(), expected != RolledBack);
+                latest_index = latest_index.max(Some(index));
+            }
         }
     }
 
