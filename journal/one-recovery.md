@@ -1,5 +1,7 @@
 # One recovery: a restore of one cell from its surviving disks
 
+[discarded-stores](discarded-stores.md) replaces the deletion of a store that is no proven prefix.
+
 ## Problem
 
 A cell that had lost writes resumed with its old keys, so no node could tell a head of the discarded history from a new rollback. Fence records, resets,

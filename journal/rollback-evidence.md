@@ -1,5 +1,7 @@
 # Evidence that a disk is old
 
+[evidence-of-a-host](evidence-of-a-host.md) replaces the rule that only a node's own mark counts.
+
 ## Problem
 Revoke with two nodes down, restore the other three data directories, and start all five. On 3582383 a new client was
 `allowed as editor`. Each runtime mark named a WAL position that its disk lacked, and was deleted like the mark of an
