@@ -3,6 +3,7 @@
 //! A call splits into jobs, one for each shard that it needs. The [`engine`] batches the waiting jobs
 //! of a cell under a new nonce, and completes a job only with a verified answer.
 
+mod abandoned_departures;
 mod api;
 mod backoff;
 mod call;

@@ -16,6 +16,7 @@ use freshledger_wire::{LearnerList, NodeLocation};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::abandoned_departures::AbandonedDepartures;
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::fork_report_state::{ForkReports, ReportedHeads};
@@ -68,6 +69,7 @@ pub(crate) struct ClientState {
     /// Whether any shard has proven that it has an index of reverse records.
     pub(crate) has_index: AtomicBool,
     pub(crate) removed_edges: Mutex<RemovedEdges>,
+    pub(crate) abandoned_departures: Mutex<AbandonedDepartures>,
     /// The nodes whose connections the engine must close at its next step without jobs.
     pub(crate) avoided_nodes: Mutex<Vec<NodeId>>,
     pub(crate) dictionary: Dictionary,
@@ -126,6 +128,7 @@ impl ClientState {
             parent_hints: ParentHints::default(),
             has_index: AtomicBool::new(false),
             removed_edges: Mutex::default(),
+            abandoned_departures: Mutex::default(),
             avoided_nodes: Mutex::default(),
             dictionary: Dictionary::default(),
             clock_alert: ClockAlert::default(),

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use freshledger_protocol::{
-    Actor, DocumentChange, GroupChange, Head, InputError, NewParent, Principal, RequestId, Role,
-    ShardId, UnixTime, Version, Write, WriteBody,
+    Actor, Assignment, DocumentChange, GroupChange, Head, Header, InputError, NewParent, Principal,
+    RequestId, Role, ShardId, UnixTime, Version, Write, WriteBody,
 };
+
+use crate::PendingWrite;
 
 /// One atomic write to one object.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -20,6 +22,10 @@ pub struct WriteRequest {
     pub(crate) base_head: Option<Box<Head>>,
     /// The `request_id` of the one reissue of a write with an `identity`.
     pub(crate) reissue_id: Option<RequestId>,
+    /// Whether the body's last change of the parent is sent as it is.
+    has_exact_restriction: bool,
+    /// Whether the next attempt restricts a document that its move would otherwise unrestrict.
+    is_restriction_kept: bool,
     /// The index and duration of each change whose expiry was counted from this host's clock.
     relative_expiries: Vec<(usize, Duration)>,
 }
@@ -68,6 +74,22 @@ impl WriteRequest {
     #[must_use]
     pub fn if_version(self, version: Version) -> Self {
         Self { if_version: Some(version), ..self }
+    }
+
+    /// Makes a [`DocumentChange::SetParent`] or a [`DocumentChange::ClearParent`] end the document's
+    /// restriction. Without this, the client keeps it, unless the request was made from a [`Write`].
+    #[must_use]
+    pub fn lift_restriction(self) -> Self {
+        Self { has_exact_restriction: true, ..self }
+    }
+
+    /// Returns whether the request moves its document, and leaves its restriction as it is.
+    pub fn keeps_restriction(&self) -> bool {
+        let restriction = self.body.list_assignments().rev().find_map(|it| match it {
+            Assignment::Parent(_, is_restricted) => Some(is_restricted),
+            _ => None,
+        });
+        restriction == Some(false) && !self.has_exact_restriction && !self.has_identity()
     }
 
     /// Records in the write's leaf on whose behalf it is made.
@@ -183,7 +205,10 @@ impl WriteRequest {
     }
 
     pub(crate) fn to_write(&self, (request_id, base_size): (RequestId, u64)) -> Write {
-        let Self { body, if_version, actor, .. } = self.clone();
+        let Self { mut body, if_version, actor, .. } = self.clone();
+        if let (true, WriteBody::Document { changes, .. }) = (self.is_restriction_kept, &mut body) {
+            changes.iter_mut().for_each(|change| change.set_restriction(true));
+        }
         Write { request_id, base_size, if_version, actor, body }
     }
 
@@ -191,6 +216,34 @@ impl WriteRequest {
     pub(crate) fn advance_identity(&mut self) -> bool {
         let Some((request_id, _)) = &mut self.identity else { return true };
         self.reissue_id.take().map(|reissue_id| *request_id = reissue_id).is_some()
+    }
+}
+
+/// What a move takes from its document's header.
+impl PendingWrite {
+    /// See [`WriteRequest::keeps_restriction`].
+    pub fn keeps_restriction(&self) -> bool {
+        self.request.keeps_restriction()
+    }
+
+    /// Gives the next attempt the restriction of `header`, if the write keeps it. The attempt's base
+    /// must not be after the read of `header`, so that a later restriction makes it stale.
+    pub fn keep_restriction(&mut self, header: Option<&Header>) {
+        let is_restricted = header.is_some_and(Header::is_restricted)
+            || self.body().list_assignments().any(|it| matches!(it, Assignment::Parent(_, true)));
+        self.request.is_restriction_kept = is_restricted && self.keeps_restriction();
+    }
+
+    /// Returns whether the next attempt leaves a document without a parent restricted.
+    pub fn needs_version_6(&self) -> bool {
+        self.body().list_assignments().any(|assignment| {
+            matches!(assignment, Assignment::Parent(None, is_restricted) if is_restricted || self.request.is_restriction_kept)
+        })
+    }
+
+    /// Returns whether the write demands a version that precedes that of `header`, and so cannot apply.
+    pub fn has_outdated_version(&self, header: Option<&Header>) -> bool {
+        self.request.if_version.is_some_and(|it| it < header.and_then(|header| header.version))
     }
 }
 
@@ -205,6 +258,8 @@ impl From<WriteBody> for WriteRequest {
             identity: None,
             base_head: None,
             reissue_id: None,
+            has_exact_restriction: false,
+            is_restriction_kept: false,
             relative_expiries: Vec::new(),
         }
     }

@@ -78,6 +78,12 @@ impl<'a> ChainReader<'a> {
         self.follow_parents(documents).await
     }
 
+    /// Reads `documents` without their ancestors.
+    pub(super) async fn read_documents(mut self, documents: Vec<Identifier>) -> AncestorHeaders {
+        (self.depth_max, self.build_read) = (0, |object| Read::Header { object });
+        self.follow_parents(documents).await
+    }
+
     fn find_known_header(&self, id: &Identifier) -> Option<&'a ProvenRead> {
         self.known_headers?.get(id)?.as_ref().ok()
     }

@@ -2,8 +2,10 @@
 
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{CredentialRole, FormatVersion, LeafRead, ShardId, WriteBody};
+use freshledger_wire::filter_changes::build_empty_write;
 use futures_util::future::try_join_all;
 
+use super::unwrap_single;
 use super::write_pipeline::WritePipeline;
 use crate::call::CallContext;
 use crate::{Client, Error};
@@ -19,6 +21,19 @@ impl CallContext<'_> {
         let page = self.read_leaves(shard, LeafRead::Range { start, count: 1 }).await?;
         let leaf = page.leaves.first().map(|leaf| leaf.decode().map_err(Error::InvalidProof));
         Ok(leaf.transpose()?.map(|leaf| leaf.format_version))
+    }
+}
+
+impl WritePipeline<'_> {
+    /// Returns the version of the newest leaf of `shard`. An empty shard gets a leaf first.
+    pub(super) async fn fetch_active_version(self, shard: ShardId) -> Result<FormatVersion, Error> {
+        loop {
+            if let Some(version) = self.context.fetch_format_version(shard).await? {
+                return Ok(version);
+            }
+            let write = build_empty_write(shard, self.context.state.shard_count);
+            unwrap_single(self.send_index_writes([write]).await)?;
+        }
     }
 }
 

@@ -4,18 +4,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use freshledger_protocol::{Edge, Identifier, Outcome, Rejection, ShardId, WriteBody};
+use freshledger_protocol::{
+    Edge, FormatVersion, Identifier, InputError, Outcome, Rejection, ShardId, WriteBody,
+};
 use freshledger_verifier::PendingWrite;
 use futures_util::future::{OptionFuture, join, join_all};
 
-use super::departures::WrittenDeparture;
 use super::move_guard::{GuardedMoves, MoveGuard};
+use super::move_records::MoveRecords;
 use super::reverse_index::{KnownSizes, SharedRecords};
 use super::write_base::Base;
 use super::write_bodies::{adds_edge, changes_member, find_deleted_document, find_guarded_move};
 use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
 use crate::Error;
 use crate::backoff::Backoff;
+use crate::call::CallContext;
 
 /// The delay of a move that another move or a deletion is in the way of.
 const CONFLICT_BACKOFF: Backoff = Backoff::from_millis(5, 200);
@@ -36,19 +39,25 @@ pub(super) struct HierarchySteps<'s> {
     stale_counts: BTreeMap<usize, u32>,
     /// The indexes of the additions whose records are permanent.
     permanent_indexes: BTreeSet<usize>,
-    /// The records of each move of the present attempt, by its index.
-    departures: BTreeMap<usize, Vec<WrittenDeparture>>,
-    /// A size of the shard from after those records, if a move's identity is its caller's.
+    move_records: MoveRecords<'s>,
+    /// A size of the shard from after the present attempt's records, if a move's identity is its caller's.
     departed_size: Option<u64>,
-    /// The records whose moves have been applied.
-    obsolete_departures: Vec<WrittenDeparture>,
-    /// The index and the document of each write that departure records have rejected, and whether it
-    /// is a move.
-    blocked_writes: Vec<(usize, Identifier, bool)>,
+    blocked_writes: Vec<BlockedWrite>,
+    /// Whether the shard has proven format version 6.
+    has_version_6: bool,
     /// The link that each move of the present attempt replaces, by its index.
     left_links: BTreeMap<usize, Edge>,
     /// From before the present attempt, if that removes an edge.
     known_sizes: Option<KnownSizes>,
+}
+
+/// A move or a deletion that departure records have rejected.
+struct BlockedWrite {
+    index: usize,
+    document: Identifier,
+    is_move: bool,
+    /// Whether the client may reissue it any number of times.
+    is_repeatable: bool,
 }
 
 /// The result of [`HierarchySteps::prepare_attempt`].
@@ -62,6 +71,7 @@ pub(super) struct Preparation {
 
 impl<'s> HierarchySteps<'s> {
     pub(super) fn new(
+        context: CallContext<'s>,
         shard: ShardId,
         move_guard: MoveGuard<'s>,
         shared: &'s SharedRecords,
@@ -74,10 +84,10 @@ impl<'s> HierarchySteps<'s> {
             conflict_count: 0,
             stale_counts: BTreeMap::new(),
             permanent_indexes: BTreeSet::new(),
-            departures: BTreeMap::new(),
+            move_records: MoveRecords::new(context),
             departed_size: None,
-            obsolete_departures: Vec::new(),
             blocked_writes: Vec::new(),
+            has_version_6: false,
             left_links: BTreeMap::new(),
             known_sizes: None,
         }
@@ -85,7 +95,8 @@ impl<'s> HierarchySteps<'s> {
 
     /// Returns whether `chunk` needs [`Self::prepare_attempt`].
     pub(super) fn is_needed(&self, chunk: &[PendingWrite]) -> bool {
-        self.move_guard.is_needed(chunk) || chunk.iter().any(|it| adds_edge(it.body()))
+        self.move_guard.is_needed(chunk)
+            || chunk.iter().any(|it| adds_edge(it.body()) || it.needs_version_6())
     }
 
     /// Chooses the base of `chunk`, writes its records, and keeps the writes that may be attempted now.
@@ -105,8 +116,13 @@ impl<'s> HierarchySteps<'s> {
         });
         let (index, moves) =
             join(build_sender().prove_index(self.shard), OptionFuture::from(guard)).await;
-        let GuardedMoves { mut errors, size, departures, left_links } = moves.unwrap_or_default();
+        let GuardedMoves { mut errors, size, mut departures, left_links, mismatched_indexes } =
+            moves.unwrap_or_default();
         self.left_links = left_links;
+        if index.is_ok() {
+            errors.extend(self.validate_format(build_sender(), chunk).await);
+            departures.retain(|index, _| !errors.contains_key(index));
+        }
         let sender = build_sender();
         // A later base could follow another move of a document, or the begin of a backfill.
         let index_size = index.as_ref().ok().and_then(|index| index.size);
@@ -118,7 +134,11 @@ impl<'s> HierarchySteps<'s> {
         let mut outdated_indexes = Default::default();
         if base.is_ok() && index.is_ok_and(|index| index.has_index) {
             let (sender, mut cell_errors) = (build_sender(), self.cell_errors.clone());
-            let additions = chunk.iter().filter(|it| !self.permanent_indexes.contains(&it.index()));
+            let additions = chunk.iter().filter(|it| {
+                !self.permanent_indexes.contains(&it.index())
+                    && !mismatched_indexes.contains(&it.index())
+            });
+            self.move_records.add_departures(chunk, &departures);
             let (member_errors, results) = join(
                 sender.add_reverse_records(additions.collect(), self.shared, &mut cell_errors),
                 sender.write_departures(&departures, &mut self.cell_errors),
@@ -126,13 +146,14 @@ impl<'s> HierarchySteps<'s> {
             .await;
             self.cell_errors.append(&mut cell_errors);
             errors.extend(member_errors.into_iter().chain(results.errors));
-            (self.departures, outdated_indexes) = (results.records, results.outdated_indexes);
+            self.move_records.record_results(results.records);
+            outdated_indexes = results.outdated_indexes;
         }
         chunk.retain(|pending| !errors.contains_key(&pending.index()));
         let is_outdated = |pending: &mut PendingWrite| outdated_indexes.contains(&pending.index());
         let deferred_writes = Vec::from_iter(chunk.extract_if(.., is_outdated));
         self.departed_size = None;
-        if chunk.iter().any(|it| !it.needs_base() && self.departures.contains_key(&it.index())) {
+        if chunk.iter().any(|it| !it.needs_base() && self.move_records.has_records(it.index())) {
             let head = build_sender().context.get_base_size(self.shard, Duration::ZERO).await;
             self.departed_size = head.ok().map(|(size, _)| size);
         }
@@ -140,6 +161,31 @@ impl<'s> HierarchySteps<'s> {
             self.wait_after_conflict(sender).await;
         }
         Preparation { base, refusals: errors, deferred_writes }
+    }
+
+    /// Below format version 6, removes the writes of `chunk` that need it, and returns their errors. A
+    /// node's refusal would prove nothing, so their outcome would be unknown.
+    async fn validate_format(
+        &mut self,
+        sender: WritePipeline<'_>,
+        chunk: &mut Vec<PendingWrite>,
+    ) -> Vec<(usize, Error)> {
+        if self.has_version_6 || !chunk.iter().any(PendingWrite::needs_version_6) {
+            return Vec::new();
+        }
+        let error = match sender.fetch_active_version(self.shard).await {
+            Ok(version) if version >= FormatVersion::V6 => {
+                self.has_version_6 = true;
+                return Vec::new();
+            }
+            Ok(_) => {
+                let reason = "nothing was written: a restricted document without a parent needs format version 6; run `cluster upgrade`";
+                InputError::new("format_version", reason).into()
+            }
+            Err(error) => error,
+        };
+        let refused = chunk.extract_if(.., |pending| pending.needs_version_6());
+        refused.map(|pending| (pending.index(), error.clone())).collect()
     }
 
     /// Returns whether any addition of `chunk` was due. After a failure, it gets ordinary records.
@@ -177,7 +223,6 @@ impl<'s> HierarchySteps<'s> {
         pending: &PendingWrite,
         proof: &ProofResult,
     ) {
-        let departures = self.departures.remove(&pending.index());
         let left_link = self.left_links.remove(&pending.index());
         let Some(receipt) = find_receipt(proof) else { return };
         if receipt.outcome == Outcome::Changed {
@@ -188,8 +233,12 @@ impl<'s> HierarchySteps<'s> {
                 Outcome::Rejected(Rejection::HasDepartures),
                 body @ WriteBody::Document { document, .. },
             ) => {
-                let is_move = find_guarded_move(body).is_some();
-                self.blocked_writes.push((pending.index(), document.clone(), is_move));
+                self.blocked_writes.push(BlockedWrite {
+                    index: pending.index(),
+                    document: document.clone(),
+                    is_move: find_guarded_move(body).is_some(),
+                    is_repeatable: pending.needs_base(),
+                });
             }
             (Outcome::Rejected(Rejection::StaleBase), WriteBody::Group { .. })
                 if !self.permanent_indexes.contains(&pending.index()) =>
@@ -200,7 +249,7 @@ impl<'s> HierarchySteps<'s> {
             // An earlier call may have applied the write, and another move may rely on a renewed record.
             _ if !pending.needs_base()
                 && self.departed_size.is_none_or(|size| receipt.leaf_index < size) => {}
-            _ => self.obsolete_departures.extend(departures.into_iter().flatten()),
+            _ => self.move_records.record_application(pending.index()),
         }
     }
 
@@ -224,7 +273,13 @@ impl<'s> HierarchySteps<'s> {
 
     /// Returns whether the last attempt needs [`Self::finish_attempt`].
     pub(super) fn needs_finish(&self) -> bool {
-        !self.obsolete_departures.is_empty() || !self.blocked_writes.is_empty()
+        self.move_records.has_obsolete_records() || self.has_blocked_writes()
+    }
+
+    /// Returns whether departure records have rejected a write of the last attempt. Its document then
+    /// takes no new ones for a short time only, so its reissue must not back off.
+    pub(super) fn has_blocked_writes(&self) -> bool {
+        !self.blocked_writes.is_empty()
     }
 
     /// Prunes the records that the last attempt has made obsolete, and those that have rejected one of
@@ -234,18 +289,18 @@ impl<'s> HierarchySteps<'s> {
         sender: WritePipeline<'_>,
         queue: &mut VecDeque<PendingWrite>,
     ) -> Vec<IndexedResult> {
-        let records = std::mem::take(&mut self.obsolete_departures);
-        _ = sender.with_prune_timeout().prune_departures(records).await;
+        self.move_records.prune_obsolete_records(sender.with_prune_timeout()).await;
         let blocked_writes = std::mem::take(&mut self.blocked_writes);
         // Two moves could abort each other. A deletion does not wait, since it is a narrowing.
-        if !blocked_writes.is_empty() && blocked_writes.iter().all(|(.., is_move)| *is_move) {
+        if !blocked_writes.is_empty() && blocked_writes.iter().all(|it| it.is_move) {
             self.wait_after_conflict(sender).await;
         }
         let is_only_work = queue.len() <= blocked_writes.len();
         let pruner =
             if is_only_work { sender } else { sender.with_context(sender.halve_timeout()) };
-        let clearings = blocked_writes.iter().map(|(index, document, _)| async move {
-            Some((*index, pruner.clear_departures(document).await.err()?))
+        let clearings = blocked_writes.iter().map(|write| async move {
+            let result = pruner.clear_departures(&write.document, write.is_repeatable).await;
+            Some((write.index, result.err()?))
         });
         let mut errors = BTreeMap::from_iter(join_all(clearings).await.into_iter().flatten());
         let mut results = Vec::new();
@@ -254,6 +309,19 @@ impl<'s> HierarchySteps<'s> {
             error.map(|error| results.push((pending.index(), Err(error)))).is_none()
         });
         results
+    }
+
+    /// Returns whether the queue needs [`Self::finish_queue`].
+    pub(super) fn has_written_records(&self) -> bool {
+        self.move_records.is_used()
+    }
+
+    /// Removes the records of the moves that were not applied.
+    pub(super) async fn finish_queue(&mut self, sender: WritePipeline<'_>) {
+        if self.move_records.queue_failed_links() {
+            _ = self.shared.prune_shard.set(self.shard);
+        }
+        self.move_records.remove_records(sender.with_prune_timeout(), &self.cell_errors).await;
     }
 
     async fn wait_after_conflict(&mut self, sender: WritePipeline<'_>) {

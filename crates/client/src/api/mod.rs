@@ -22,6 +22,7 @@ mod hierarchy_steps;
 mod index_writes;
 mod listings;
 mod move_guard;
+mod move_records;
 mod nodes;
 mod object_order;
 mod pacer;

@@ -1,12 +1,13 @@
-//! Refuses a move out of or into a deleted folder, before each of its attempts (R8).
+//! Before each attempt of a move, refuses one out of or into a deleted folder (R8), and gives it the
+//! restriction that it keeps.
 //!
-//! An attempt's base is not after the read of its document, so the ledger rejects it if another move
-//! precedes it. Its [departure records](super::departures) exclude a deletion after the reads.
+//! An attempt's base is not after the read of its document, so the ledger rejects it if another move or
+//! restriction precedes it. Its [departure records](super::departures) exclude a deletion after the reads.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::{
-    Edge, Identifier, InputError, ObjectKey, ObjectStatus, ShardId, WriteBody,
+    Edge, Identifier, InputError, ObjectKey, ObjectStatus, Parent, ShardId,
 };
 use freshledger_verifier::PendingWrite;
 
@@ -38,6 +39,34 @@ pub(super) struct GuardedMoves {
     pub(super) departures: BTreeMap<usize, Departure>,
     /// The links to the parents that they leave, by their indexes.
     pub(super) left_links: BTreeMap<usize, Edge>,
+    /// The moves that the ledger will reject for their `if_version`. They need no records.
+    pub(super) mismatched_indexes: BTreeSet<usize>,
+}
+
+impl GuardedMoves {
+    /// Adds the permitted move `pending`, whose document is among `headers`.
+    fn add_move(
+        &mut self,
+        pending: &mut PendingWrite,
+        headers: &AncestorHeaders,
+        departure: Option<Departure>,
+    ) {
+        let (child, new_parent) = find_guarded_move(pending.body()).expect("the write is a move");
+        let read = headers[child].as_ref().expect("a permitted move has read its document");
+        self.size = self.size.into_iter().chain([read.size()]).min();
+        if let Some(Parent { document, .. }) =
+            read.parent().filter(|it| new_parent != Some(&it.document))
+        {
+            let link = Edge::Child { child: child.clone(), parent: document.clone() };
+            self.left_links.insert(pending.index(), link);
+        }
+        if pending.has_outdated_version(read.header()) {
+            self.mismatched_indexes.insert(pending.index());
+        } else {
+            self.departures.extend(departure.map(|it| (pending.index(), it)));
+        }
+        pending.keep_restriction(read.header());
+    }
 }
 
 enum MoveDecision {
@@ -55,8 +84,16 @@ impl<'k> MoveGuard<'k> {
 
     /// Returns whether [`Self::guard_moves`] has anything to read for `chunk`.
     pub(super) fn is_needed(&self, chunk: &[PendingWrite]) -> bool {
-        self.policy != DeletionPolicy::Override
-            && chunk.iter().any(|pending| find_guarded_move(pending.body()).is_some())
+        chunk.iter().any(|pending| self.find_move(pending).is_some())
+    }
+
+    /// Returns the document and the new parent of `pending`, if it is a move that needs a read.
+    fn find_move<'p>(
+        &self,
+        pending: &'p PendingWrite,
+    ) -> Option<(&'p Identifier, Option<&'p Identifier>)> {
+        find_guarded_move(pending.body())
+            .filter(|_| self.policy != DeletionPolicy::Override || pending.keeps_restriction())
     }
 
     /// Keeps the writes of `chunk` that may be attempted now. All are for one shard. Each round of reads
@@ -69,17 +106,16 @@ impl<'k> MoveGuard<'k> {
     ) -> GuardedMoves {
         let mut errors = BTreeMap::new();
         loop {
-            let list_moves = || chunk.iter().filter_map(|it| find_guarded_move(it.body()));
+            let moves = Vec::from_iter(chunk.iter().filter_map(|it| self.find_move(it)));
             let (context, error_count) = (build_context(), cell_errors.len());
             let deletion_filter = DeletionFilter::new(context.state);
-            let headers = self.read_chains(context, list_moves().collect(), cell_errors).await;
-            let documents = list_moves().filter_map(|(id, _)| headers[id].as_ref().ok());
-            let size = documents.map(|header| header.size()).min();
-            let (mut is_confirmed, mut departures) = (true, BTreeMap::new());
-            chunk.retain(|pending| {
-                match self.decide_move(&headers, pending.body(), deletion_filter) {
+            let headers = self.read_chains(context, &moves, cell_errors).await;
+            let (mut is_confirmed, mut moves) = (true, GuardedMoves::default());
+            chunk.retain_mut(|pending| {
+                let Some((document, parent)) = self.find_move(pending) else { return true };
+                match self.decide_move(&headers, document, parent, deletion_filter) {
                     MoveDecision::Permitted(departure) => {
-                        departures.extend(departure.map(|it| (pending.index(), it)));
+                        moves.add_move(pending, &headers, departure);
                     }
                     MoveDecision::Unconfirmed => is_confirmed = false,
                     MoveDecision::Refused(error) => {
@@ -89,9 +125,6 @@ impl<'k> MoveGuard<'k> {
                 }
                 true
             });
-            let find_link =
-                |it: &PendingWrite| Some((it.index(), find_left_link(&headers, it.body())?));
-            let left_links = chunk.iter().filter_map(find_link).collect();
             for (id, header) in headers {
                 match header {
                     Ok(header) if header.status() == ObjectStatus::Deleted => {
@@ -107,7 +140,7 @@ impl<'k> MoveGuard<'k> {
             }
             // The other reads have aged while a failed one was awaited.
             if is_confirmed && cell_errors.len() == error_count {
-                return GuardedMoves { errors, size, departures, left_links };
+                return GuardedMoves { errors, ..moves };
             }
         }
     }
@@ -121,7 +154,7 @@ impl<'k> MoveGuard<'k> {
     async fn read_chains(
         &mut self,
         context: CallContext<'_>,
-        moves: Vec<(&Identifier, Option<&Identifier>)>,
+        moves: &[(&Identifier, Option<&Identifier>)],
         cell_errors: &BTreeMap<usize, Error>,
     ) -> AncestorHeaders {
         let is_recent =
@@ -130,6 +163,11 @@ impl<'k> MoveGuard<'k> {
         let mut reader = ChainReader::new(context)
             .with_cell_errors(cell_errors)
             .with_known_headers(known_headers);
+        if self.policy == DeletionPolicy::Override {
+            return reader
+                .read_documents(moves.iter().map(|(id, _)| (*id).clone()).collect())
+                .await;
+        }
         let may_delete = self.policy == DeletionPolicy::RefuseRevival;
         let ids = moves.iter().flat_map(|&(id, parent)| [Some(id), parent.filter(|_| !may_delete)]);
         let mut headers = reader.read_chains(ids.flatten().cloned().collect()).await;
@@ -144,12 +182,14 @@ impl<'k> MoveGuard<'k> {
     fn decide_move(
         &self,
         headers: &AncestorHeaders,
-        body: &WriteBody,
+        document: &Identifier,
+        parent: Option<&Identifier>,
         deletion_filter: DeletionFilter,
     ) -> MoveDecision {
-        let Some((document, parent)) = find_guarded_move(body) else {
-            return MoveDecision::Permitted(None);
-        };
+        if self.policy == DeletionPolicy::Override {
+            let error = headers[document].as_ref().err().cloned();
+            return error.map_or(MoveDecision::Permitted(None), MoveDecision::Refused);
+        }
         let may_delete = self.policy == DeletionPolicy::RefuseRevival;
         if may_delete && is_top_level(headers, document) {
             return MoveDecision::Permitted(None);
@@ -168,7 +208,9 @@ impl<'k> MoveGuard<'k> {
         let is_proven = |root, subject| root == subject || self.deleted_documents.contains(root);
         let (field, subject, root) = match (old_root, new_root.zip(parent)) {
             (None, new_root) if new_root.is_none() || may_delete => {
-                return MoveDecision::Permitted(Departure::new(headers, document, parent));
+                return MoveDecision::Permitted(Departure::new(
+                    headers, document, parent, may_delete,
+                ));
             }
             // The new parent stays deleted, so the move revives nothing.
             (_, Some((root, parent))) if may_delete => {
@@ -207,14 +249,6 @@ impl CallContext<'_> {
             cell_errors.entry(self.state.get_cell_index(shard)).or_insert_with(|| error.clone());
         }
     }
-}
-
-/// Returns the link in `headers` that the move in `body` replaces.
-fn find_left_link(headers: &AncestorHeaders, body: &WriteBody) -> Option<Edge> {
-    let (child, new_parent) = find_guarded_move(body)?;
-    let parent = &headers[child].as_ref().ok()?.parent()?.document;
-    (new_parent != Some(parent))
-        .then(|| Edge::Child { child: child.clone(), parent: parent.clone() })
 }
 
 /// Returns whether `document` was read, and has no parent. No move can then revive it.

@@ -84,7 +84,7 @@ impl WritePipeline<'_> {
         let ledger_deadline_ms = self.find_ledger_deadline(shard);
         let [first_reading, mut received_at] = [self.read_clocks(); 2];
         let move_guard = MoveGuard::new(self.client.get_deletion_policy(), self.known_chains);
-        let mut steps = HierarchySteps::new(shard, move_guard, shared);
+        let mut steps = HierarchySteps::new(self.context, shard, move_guard, shared);
         while !queue.is_empty() {
             take_results(&mut results);
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
@@ -124,11 +124,12 @@ impl WritePipeline<'_> {
                 }
             }
             let is_rejected = results.len() == result_count;
+            let is_contended = is_rejected && !steps.has_blocked_writes();
             if steps.needs_finish() {
                 results.extend(Box::pin(steps.finish_attempt(sender, &mut queue)).await);
             }
             rejection_count =
-                if is_rejected { rejection_count + u32::from(counts_rejection) } else { 0 };
+                if is_contended { rejection_count + u32::from(counts_rejection) } else { 0 };
             self.context.has_started = is_rejected;
             // However slow a rejection was, a fetch would take as long to return a newer head.
             let rejection_latency = is_rejected.then(|| attempt.end - attempt.start);
@@ -141,6 +142,10 @@ impl WritePipeline<'_> {
                     .sleep_until(self.compute_reissue_time(attempt.start, rejection_count))
                     .await;
             }
+        }
+        if steps.has_written_records() {
+            take_results(&mut results);
+            Box::pin(steps.finish_queue(self)).await;
         }
         // No write of this call may follow a narrowing that begins after the call has returned.
         if let Some(expired_at) = expired_at {

@@ -50,7 +50,8 @@ impl Client {
     }
 
     /// Makes `document` inherit the roles, the trash and the deletion of `parent`, instead of any
-    /// earlier parent's. It first reads the old and the new ancestors, and fails with
+    /// earlier parent's. A restricted document stays so, unless the move is a request with
+    /// [`WriteRequest::lift_restriction`]. It first reads the old and the new ancestors, and fails with
     /// [`Error::InvalidInput`] for a deleted one, a cycle or more than 100.
     pub async fn set_parent(
         &self,
@@ -90,7 +91,7 @@ impl Client {
         self.change_document(document, DocumentChange::Unblock(account.clone())).await
     }
 
-    /// Removes the parent of `document`. It fails with [`Error::InvalidInput`] if an ancestor is deleted.
+    /// Removes the parent of `document`, and keeps its restriction. It fails with [`Error::InvalidInput`] if an ancestor is deleted.
     pub async fn clear_parent(&self, document: &Identifier) -> Result<Receipt, Error> {
         self.change_document(document, DocumentChange::ClearParent).await
     }

@@ -1,9 +1,9 @@
 //! No move takes a document out of a deleted folder, or into one.
 
-use freshledger_client::{Decision, DeletionPolicy, Error, Receipt, Unavailable};
+use freshledger_client::{Decision, DeletionPolicy, Error, Receipt, Unavailable, WriteRequest};
 use freshledger_protocol::{
-    DocumentChange, Identifier, IndexWrite, Principal, Read, RequestId, Role, ShardId, Write,
-    WriteBody,
+    DocumentChange, Identifier, IndexWrite, Principal, Read, Rejection, RequestId, Role, ShardId,
+    Write, WriteBody,
 };
 
 use crate::ancestor_hints::list_documents;
@@ -12,6 +12,7 @@ use crate::ledger::build_id;
 use crate::runtime::CallResult;
 
 const ALLOWED: Decision = Decision::Allowed(Role::Viewer);
+const ROUND_TRIP_MS: u64 = 150;
 
 type WriteResults = CallResult<Vec<Result<Receipt, Error>>>;
 
@@ -210,7 +211,7 @@ fn unreadable_chain_does_not_withhold_the_deletion_of_the_moved_document() {
 }
 
 /// Answers requests up to the one with the move itself, and returns that one.
-fn wait_for_move(harness: &mut Harness) -> Received {
+pub(crate) fn wait_for_move(harness: &mut Harness) -> Received {
     loop {
         let request = wait_for_write(harness);
         let mut writes = request.list_shard_requests().iter().flat_map(|it| &it.writes);
@@ -222,7 +223,10 @@ fn wait_for_move(harness: &mut Harness) -> Received {
 }
 
 /// Answers requests and lets backoffs pass until `results` are ready.
-fn finish_writes(harness: &mut Harness, results: &WriteResults) -> Vec<Result<Receipt, Error>> {
+pub(crate) fn finish_writes(
+    harness: &mut Harness,
+    results: &WriteResults,
+) -> Vec<Result<Receipt, Error>> {
     let find_results = |_| {
         harness.answer_requests();
         harness.advance_ms(10);
@@ -350,11 +354,152 @@ fn retry_of_an_applied_move_prunes_no_record() {
     for expected_count in [0, 1] {
         let write = write.clone();
         let result = harness.start_call(async move |client| {
-            client.write(freshledger_client::WriteRequest::from_write_unchecked(write)).await
+            client.write(WriteRequest::from_write_unchecked(write)).await
         });
         harness.answer_requests();
         assert_eq!(result.take().unwrap().unwrap().leaf_index, base_size);
         assert_eq!(count_departures(&mut harness, &folder), expected_count);
         harness.ledger.write(build_move(&document, Some(&folder)));
     }
+}
+
+#[test]
+fn move_in_flight_does_not_follow_a_deletion_in_its_new_chain() {
+    for depth in [1, 2] {
+        for has_old_parent in [false, true] {
+            for wait_for_step in [wait_for_write, wait_for_move] {
+                let mut harness = Harness::new(0);
+                let chain = write_chain(&mut harness);
+                let (document, old_parent) = (build_id(1_000), build_id(1_001));
+                harness.ledger.write(build_move(&document, has_old_parent.then_some(&old_parent)));
+                let results =
+                    start_writes(&mut harness, vec![build_move(&document, Some(&chain[1]))]);
+                let mut delayed_requests = vec![wait_for_step(&mut harness)];
+                delayed_requests.extend(harness.requests.drain(..));
+                run_writes(&mut harness, vec![build_deletion(&chain[depth])]).remove(0).unwrap();
+                delayed_requests.iter().for_each(|request| harness.send_answer(request));
+                let results = finish_writes(&mut harness, &results);
+                assert_eq!(find_refused_field(&results[0]), Some("parent"), "{results:?}");
+                assert_eq!(get_decision(&mut harness, &document), Decision::Denied);
+                for ancestor in [&old_parent, &chain[1], &chain[2]] {
+                    assert_eq!(count_departures(&mut harness, ancestor), 0, "{ancestor:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn move_in_flight_does_not_follow_the_move_of_its_new_folder_into_a_deleted_one() {
+    let mut harness = Harness::new(0);
+    let [document, folder, other_folder] = [1_000, 1_001, 1_002].map(build_id);
+    let results = start_writes(&mut harness, vec![build_move(&document, Some(&folder))]);
+    let request = wait_for_move(&mut harness);
+    for body in [build_move(&folder, Some(&other_folder)), build_deletion(&other_folder)] {
+        let results = start_writes(&mut harness, vec![body]);
+        assert!(finish_writes(&mut harness, &results)[0].is_ok());
+    }
+    harness.send_answer(&request);
+    assert_eq!(find_refused_field(&finish_writes(&mut harness, &results)[0]), Some("parent"));
+    assert_eq!(get_decision(&mut harness, &document), Decision::Denied);
+}
+
+#[test]
+fn new_documents_share_their_records_and_an_import_needs_none() {
+    for (policy, record_leaf_count) in
+        [(DeletionPolicy::RefuseAll, 4), (DeletionPolicy::RefuseRevival, 0)]
+    {
+        let mut harness = Harness::new(0);
+        harness.client = harness.client.with_deletion_policy(policy);
+        let [_, folder, _] = write_chain(&mut harness);
+        let leaf_count = count_leaves(&harness);
+        let bodies = list_documents(0).skip(1).take(200).map(|it| build_move(&it, Some(&folder)));
+        assert!(run_writes(&mut harness, bodies.collect()).iter().all(Result::is_ok));
+        assert_eq!(count_leaves(&harness) - leaf_count, 200 + 1 + record_leaf_count);
+    }
+}
+
+/// Clearing the first records outlasts one pause, and another client keeps writing new ones.
+#[test]
+fn deletion_is_not_starved_by_moves_into_its_folder() {
+    let mut harness = Harness::new(0);
+    let folder = build_id(0);
+    let mut first_indexes = (10_000..).step_by(400);
+    let mut write_records = |harness: &mut Harness| {
+        let documents = first_indexes.next().into_iter().flat_map(|it| it..it + 400).map(build_id);
+        let (ancestor, documents) = (folder.clone(), documents.collect());
+        harness.ledger.write(IndexWrite::Depart { ancestor, parent: None, documents }.into());
+    };
+    (0..6).for_each(|_| write_records(&mut harness));
+    let results = start_writes(&mut harness, vec![build_deletion(&folder)]);
+    let find_results = |_| {
+        let requests = Vec::from_iter(harness.requests.drain(..));
+        harness.advance_ms(ROUND_TRIP_MS);
+        write_records(&mut harness);
+        requests.iter().for_each(|request| harness.send_answer(request));
+        results.take()
+    };
+    let results = (0..=TIMEOUT_MS / ROUND_TRIP_MS).find_map(find_results).expect("the call ends");
+    assert!(results[0].is_ok(), "{results:?}");
+}
+
+fn start_move_with_version(harness: &mut Harness, body: WriteBody, version: u64) -> WriteResults {
+    let request = WriteRequest::from(body).if_version(Some(version));
+    harness.start_call(async move |client| vec![client.write(request).await])
+}
+
+#[test]
+fn rejected_move_leaves_no_record() {
+    let expected = [Err(Error::Rejected(Rejection::VersionMismatch))];
+    let mut harness = Harness::new(0);
+    let [document, folder, root] = write_chain(&mut harness);
+    let other_folder = build_id(1_000);
+    let body = build_move(&document, Some(&other_folder));
+    let leaf_count = count_leaves(&harness);
+    let results = start_move_with_version(&mut harness, body.clone(), 0);
+    assert_eq!(finish_writes(&mut harness, &results), expected);
+    assert_eq!(count_leaves(&harness), leaf_count + 1);
+
+    let results = start_move_with_version(&mut harness, body, 1);
+    let request = wait_for_move(&mut harness);
+    assert_eq!(count_departures(&mut harness, &folder), 1);
+    harness.ledger.write(build_body(&document, DocumentChange::Trash));
+    harness.send_answer(&request);
+    assert_eq!(finish_writes(&mut harness, &results), expected);
+    for ancestor in [&folder, &root, &other_folder] {
+        assert_eq!(count_departures(&mut harness, ancestor), 0, "{ancestor:?}");
+    }
+}
+
+#[test]
+fn reissued_move_leaves_no_record_on_its_former_chain() {
+    let mut harness = Harness::new(0);
+    let [document, folder, root] = write_chain(&mut harness);
+    let results = start_writes(&mut harness, vec![build_move(&document, None)]);
+    let request = wait_for_move(&mut harness);
+    harness.ledger.write(build_move(&document, Some(&build_id(1_000))));
+    harness.send_answer(&request);
+    finish_writes(&mut harness, &results).remove(0).unwrap();
+    for ancestor in [&folder, &root] {
+        assert_eq!(count_departures(&mut harness, ancestor), 0, "{ancestor:?}");
+    }
+}
+
+#[test]
+fn later_move_removes_the_records_of_one_that_failed_in_an_outage() {
+    let mut harness = Harness::new(0);
+    let (document, folder) = (list_documents(2).next().unwrap(), list_documents(0).next().unwrap());
+    let results = start_writes(&mut harness, vec![build_move(&document, Some(&folder))]);
+    let late_request = wait_for_move(&mut harness);
+    answer_first_cell(&mut harness);
+    assert!(matches!(results.take().unwrap()[0], Err(Error::OutcomeUnknown(_))));
+    harness.advance_ms(2_000);
+    assert_eq!(count_departures(&mut harness, &folder), 1);
+    let body = build_move(&list_documents(2).nth(1).unwrap(), Some(&folder));
+    let results = start_writes(&mut harness, vec![body]);
+    finish_writes(&mut harness, &results).remove(0).unwrap();
+    assert_eq!(count_departures(&mut harness, &folder), 0);
+    run_writes(&mut harness, vec![build_deletion(&folder)]).remove(0).unwrap();
+    harness.build_response(&late_request);
+    assert_eq!(get_decision(&mut harness, &document), Decision::Denied);
 }

@@ -23,6 +23,7 @@ mod node_changes;
 mod pings;
 mod relays;
 mod restores;
+mod restrictions;
 mod reverse_index;
 mod revoke_all;
 mod runtime;

@@ -1,5 +1,5 @@
-//! Checks R8: a document whose chain has reached a deleted one stays deleted. It uses neither the
-//! departure records nor their rules.
+//! Checks R8: a document whose chain has reached a deleted one stays deleted, and no move deletes a
+//! live one. It uses neither the departure records nor their rules.
 
 use std::collections::HashMap;
 
@@ -33,10 +33,13 @@ pub(super) fn check_deletions(
         }
     }
     for operation in &shard.operations {
-        if is_revival(shard, CallContext::new(history, shards, operation)) {
-            violations
-                .add(Property::R8, format_args!("the move revives its document: {operation:?}"));
-        }
+        let effect = match find_deleted_chains(shard, CallContext::new(history, shards, operation))
+        {
+            Some([true, false]) => "revives",
+            Some([false, true]) => "deletes",
+            _ => continue,
+        };
+        violations.add(Property::R8, format_args!("the move {effect} its document: {operation:?}"));
     }
 }
 
@@ -52,22 +55,22 @@ fn list_checks<'a>(shard: &Shard<'a>) -> impl Iterator<Item = (&'a Operation, Ob
     })
 }
 
-/// Returns whether `call` is a move from a deleted chain to a live one, whenever it took effect.
-fn is_revival(shard: &Shard<'_>, call: CallContext<'_>) -> bool {
-    let Call::Write(write) = call.operation.call else { return false };
+/// If `call` is a move, returns whether its old and its new chain were deleted, if both are certain.
+fn find_deleted_chains(shard: &Shard<'_>, call: CallContext<'_>) -> Option<[bool; 2]> {
+    let Call::Write(write) = call.operation.call else { return None };
     let logged = shard.replay.writes.get(&call.operation.id);
-    let Some(logged) =
-        logged.filter(|it| it.outcome == Outcome::Changed && write.changes.0.is_move())
-    else {
-        return false;
-    };
+    let logged = logged.filter(|it| it.outcome == Outcome::Changed && write.changes.0.is_move())?;
     let [old, new] =
         [0, 1].map(|it| shard.replay.get_revision(write.object, logged.last_index + it));
     let (start_ns, end_ns) =
         (*shard.compute_lifetime(&new).start(), *shard.compute_lifetime(&old).end());
     let call = CallContext { start_ns, end_ns, ..call };
     let is_deleted = |chain: &Chain| find_status(chain) == Some(ObjectStatus::Deleted);
-    start_ns <= end_ns
-        && !call.is_chain_possible(&[(write.object, old.state)], &|chain| !is_deleted(chain))
-        && !call.is_chain_possible(&[(write.object, new.state)], &is_deleted)
+    let decide_deletion = |state| {
+        let may_be = |expected| {
+            call.is_chain_possible(&[(write.object, state)], &|it| is_deleted(it) == expected)
+        };
+        (start_ns <= end_ns && may_be(true) != may_be(false)).then(|| may_be(true))
+    };
+    Some([decide_deletion(old.state)?, decide_deletion(new.state)?])
 }

@@ -226,7 +226,11 @@ fn build_write_request(namespace: Namespace, id: u64, call: &WriteCall) -> Write
         (None, Some(version)) => WriteRequest::from(body).if_version(version),
         (None, None) => body.into(),
     };
-    namespace.build_actor(call).into_iter().fold(request, WriteRequest::with_actor)
+    // A call states both the parent and the restriction.
+    namespace
+        .build_actor(call)
+        .into_iter()
+        .fold(request.lift_restriction(), WriteRequest::with_actor)
 }
 
 fn convert_check(result: CheckResult) -> Reply {

@@ -251,7 +251,8 @@ impl LiveCall {
         let issue_write = |body: WriteBody| {
             observer.record_write_call(self.process_id, &body);
             if !matches!(self.call, Call::ExpiringWrite(_)) {
-                return body.into();
+                // The observer compares each leaf with the stated body.
+                return WriteRequest::from(body).lift_restriction();
             }
             let (heads, shard) = (client.trusted_heads(), body.compute_shard(config.shard_count));
             let base_size = heads.get_head(shard).map_or(0, |head| head.size);

@@ -15,7 +15,7 @@ use super::HierarchyVariant::*;
 use super::departures::{
     DOCUMENT_COUNT, DocumentSet, INITIAL_PARENTS, Parents, list_chain, list_documents, to_set,
 };
-use super::{FINAL_DELETION, HierarchyModel};
+use super::{FINAL_DELETION, HierarchyModel, NO_LATE_MOVE};
 use crate::model::REACHABILITY;
 
 pub(super) struct ConcurrentMoveModel(pub(super) HierarchyModel);
@@ -27,6 +27,7 @@ pub(super) struct State {
     /// The movers whose bases are current, sorted.
     movers: Vec<Mover>,
     has_revival: bool,
+    has_late_move: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,6 +50,14 @@ pub(super) enum Action {
     Delete(u8),
 }
 
+impl Mover {
+    /// Returns the old and the new chain. Each ends with its first document that lacks the record, if any.
+    fn list_chains(&self, new_parent: Option<u8>) -> [Vec<u8>; 2] {
+        [self.parents[usize::from(self.document)], new_parent]
+            .map(|first| list_chain(&self.parents, first, 1 << self.document))
+    }
+}
+
 impl State {
     fn has_record_on(&self, ancestor: u8) -> bool {
         self.movers.iter().any(|mover| mover.departed & 1 << ancestor != 0)
@@ -68,12 +77,20 @@ impl ConcurrentMoveModel {
     /// Returns whether `mover` has a record on its whole old chain, or on both chains below a common
     /// ancestor.
     fn has_required_records(&self, mover: &Mover, new_parent: Option<u8>) -> bool {
-        // Each chain ends with its first document that lacks the record, if it has one.
-        let [old_chain, new_chain] = [mover.parents[usize::from(mover.document)], new_parent]
-            .map(|first| list_chain(&mover.parents, first, 1 << mover.document));
+        let [old_chain, new_chain] = mover.list_chains(new_parent);
         let is_new_chain_unguarded = self.0.has_variant(UnguardedNewPath) && new_parent.is_some();
         to_set(&old_chain) & !mover.departed == 0
             || old_chain.iter().any(|it| new_chain.contains(it) || is_new_chain_unguarded)
+    }
+
+    /// Returns whether `mover`, which has the required records, also has those of a client that refuses
+    /// a move into a deleted folder. An import's moves lack them.
+    fn guards_new_chain(&self, mover: &Mover, new_parent: Option<u8>) -> bool {
+        let [old_chain, new_chain] = mover.list_chains(new_parent).map(|it| to_set(&it));
+        match self.0.variant {
+            None => new_chain & !mover.departed == 0 || old_chain & new_chain != 0,
+            Some(variant) => variant == UnguardedNewTree,
+        }
     }
 }
 
@@ -120,7 +137,13 @@ impl Model for ConcurrentMoveModel {
                 next.movers[index].departed |= 1 << ancestor;
                 next.movers[index].parents[usize::from(ancestor)] = get_parent(ancestor);
             }
-            Action::Move(index, parent) => next.set_parent(state.movers[index].document, parent),
+            Action::Move(index, parent) => {
+                let mover @ Mover { document, .. } = state.movers[index];
+                next.set_parent(document, parent);
+                next.has_late_move |= self.guards_new_chain(&mover, parent)
+                    && !state.reaches_deletion(document)
+                    && next.reaches_deletion(document);
+            }
             Action::ConfirmParent(document) => next.set_parent(document, get_parent(document)),
             Action::Delete(document) => {
                 next.set_parent(document, None);
@@ -136,6 +159,7 @@ impl Model for ConcurrentMoveModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(FINAL_DELETION, |_, state: &State| !state.has_revival),
+            Property::always(NO_LATE_MOVE, |_, state: &State| !state.has_late_move),
             // The page has left its folder, which was then deleted.
             Property::sometimes(REACHABILITY, |_, state: &State| {
                 state.deleted == 1 << 1 && state.parents[0] == Some(3)

@@ -17,6 +17,8 @@ use crate::model::{ModelReport, search_model};
 pub const SUPERSET: &str = "a complete index has a record for each membership";
 /// The name of R8.
 pub const FINAL_DELETION: &str = "no move revives a document whose chain has reached a deleted one";
+/// The name of the property of a move that has records on both of its chains.
+pub const NO_LATE_MOVE: &str = "no move puts a live document below a deleted one";
 /// The name of the property that lets a model omit the prunes.
 pub const KEPT_RECORDS: &str = "a mover whose base is current has all records that it has written";
 
@@ -45,6 +47,8 @@ pub enum HierarchyVariant {
     UncheckedParent,
     /// A move writes no record to its new chain below the common ancestor.
     UnguardedNewPath,
+    /// A move writes no record to a new chain that has no ancestor in common with the old one.
+    UnguardedNewTree,
     /// A rejected move prunes its records.
     PruneAfterRejection,
 }

@@ -250,6 +250,12 @@ impl Observer {
                         || self.reaches_deletion(Some(document)),
                     "{write:?} has revived its document"
                 );
+                check_property!(
+                    FinalDeletion,
+                    self.reaches_deletion(old.parent.as_ref())
+                        || !self.reaches_deletion(new.parent.as_ref()),
+                    "{write:?} has put a live document into a deleted folder"
+                );
                 find_link(document, new).map_or(Ok(()), |edge| self.check_edge(&edge))
             }
             WriteBody::Index(write) => match &**write {

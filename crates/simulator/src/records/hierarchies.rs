@@ -127,7 +127,7 @@ fn race_writes(
     calls.into_iter().try_for_each(|call| world.wait_for_result(call).map(drop))
 }
 
-/// Two documents of a tree move while one of its folders is deleted.
+/// Two documents of a tree move, and a third enters it, while one of its folders is deleted.
 fn race_moves_and_deletion(world: &mut World, random: &mut Random) -> Result<(), Violation> {
     let tree @ [page, folder, workspace, root, sibling] =
         [(); 5].map(|()| world.environment.allocate_id() as u32);
@@ -147,7 +147,9 @@ fn race_moves_and_deletion(world: &mut World, random: &mut Random) -> Result<(),
         )
     }));
     let deletion = build_document_write(random.choose_from(&tree[1..]), DocumentChange::Delete);
-    bodies.insert(random.random_range(1..=2), deletion);
+    let deletion_index = random.random_range(1..=2);
+    let entry = build_move(world.environment.allocate_id() as u32, Some(page));
+    bodies.splice(deletion_index..deletion_index, [entry, deletion]);
     race_writes(world, random, bodies)?;
     run_call(world, 1, &world.list_nodes(), build_check(page, 0)).map(drop)
 }

@@ -34,6 +34,13 @@ fn three_concurrent_movers_revive_no_document_unless_a_rule_is_removed() {
 }
 
 #[test]
+fn move_without_records_on_its_new_chain_enters_a_deleted_folder() {
+    let model =
+        HierarchyModel { mover_count: 1, variant: Some(HierarchyVariant::UnguardedNewTree) };
+    assert_eq!(model.check_concurrent_moves(1).violated_property, Some(NO_LATE_MOVE));
+}
+
+#[test]
 fn each_variant_violates_its_properties() {
     use HierarchyVariant::*;
     for &variant in HierarchyVariant::value_variants() {
@@ -47,6 +54,7 @@ fn each_variant_violates_its_properties() {
             | UncheckedParent
             | UnguardedNewPath
             | PruneAfterRejection => (false, true),
+            UnguardedNewTree => (false, false),
         };
         let model = HierarchyModel { mover_count: 2, variant: Some(variant) };
         let expected = breaks_superset.then_some(SUPERSET);
