@@ -61,6 +61,7 @@ def build_write_arguments(write: Json) -> list[str]:
     kind = fields.pop("kind")
     command = fields.pop("action", kind).replace("_", "-")
     fields.pop("changes", None)
+    fields["inherit"] = fields.get("no_inherit") is False
     if "role" in fields:
         fields["granted_role"] = fields.pop("role")
     return ["group"] * (kind == "group") + [command, *build_arguments(fields)]

@@ -61,8 +61,11 @@ def get_object(write: Json) -> str:
     return str(write.get("document") or write.get("group") or write["account"])
 
 
-def list_assignments(write: Json) -> dict[Key, Any]:
-    """Return the values that a write, or its leaf, assigns. None is a record's initial value."""
+def list_assignments(write: Json, is_restricted: bool = False) -> dict[Key, Any]:
+    """Return the values that a write, or its leaf, assigns. None is a record's initial value.
+
+    A move without `no_inherit` assigns `is_restricted`.
+    """
     name = get_object(write)
     if write["kind"] in ACCOUNT_STATUSES:
         return {("status", name): ACCOUNT_STATUSES[write["kind"]]}
@@ -75,10 +78,11 @@ def list_assignments(write: Json) -> dict[Key, Any]:
                 assignments["entry", name, change["principal"]] = None
             case "block" | "unblock":
                 assignments["block", name, change["principal"]] = action == "block" or None
-            case "set_parent":
-                assignments["parent", name] = Link(change["parent"], bool(change.get("no_inherit")))
-            case "clear_parent":
-                assignments["parent", name] = None
+            case "set_parent" | "clear_parent":
+                is_restricted = change.get("no_inherit", is_restricted)
+                link = Link(change["parent"], is_restricted) if "parent" in change else None
+                assignments["parent", name] = link
+                assignments["restriction", name] = is_restricted or None
             case _:
                 assignments["status", name] = DOCUMENT_STATUSES[action]
     return assignments

@@ -55,7 +55,8 @@ def build_random_writes(client: Client) -> list[Json]:
             return [build_document_write(document, "revoke", principal=grantee)]
         case "move" if index and generator.random() < 0.85:
             fields = {"parent": generator.choice(DOCUMENTS[: min(index, FOLDER_COUNT)])}
-            fields |= {"no_inherit": True} if has_hierarchy and generator.random() < 0.2 else {}
+            if has_hierarchy and (draw := generator.random()) < 0.7:
+                fields["no_inherit"] = draw < 0.2
             return [build_document_write(document, "set_parent", **fields)]
         case "move":
             return [build_document_write(document, "clear_parent")]
@@ -172,12 +173,15 @@ def list_conditions(index: int, has_hierarchy: bool) -> list[tuple[Json, Json]]:
         (build(folder, "untrash"), build(folder, "trash")),
         ({"kind": "resume_account", "account": user}, {"kind": "suspend_account", "account": user}),
     ]
-    link = build(folder, "set_parent", parent=top)
     if not has_hierarchy:
+        link = build(folder, "set_parent", parent=top)
         return [*conditions, (link, build(folder, "clear_parent"))]
     return [
         *conditions,
-        (link, build(folder, "set_parent", parent=top, no_inherit=True)),
+        (
+            build(folder, "set_parent", parent=top, no_inherit=False),
+            build(folder, "set_parent", parent=top, no_inherit=True),
+        ),
         (build(page, "unblock", principal=user), build(page, "block", principal=user)),
         (build(top, "unblock", principal=user), build(top, "block", principal=user)),
     ]

@@ -19,7 +19,7 @@ def is_widening(key: Key, old: Any, new: Any) -> bool:
 
 
 def is_narrowing(key: Key, new: Any) -> bool:
-    return key[0] != "parent" and (new is None) == (key[0] == "entry")
+    return key[0] not in ("parent", "restriction") and (new is None) == (key[0] == "entry")
 
 
 class WriteRules:
@@ -54,7 +54,8 @@ class WriteRules:
         require, name, index = self.report.require_condition, get_object(leaf), leaf["index"]
         assignments = list_assignments(leaf)
         if call["body"]["kind"] != "revoke_all":
-            is_equal = assignments == list_assignments(call["body"])
+            was_restricted = bool(self.timeline.get_value(("restriction", name), index))
+            is_equal = assignments == list_assignments(call["body"], was_restricted)
             require(is_equal, "W5", "the leaf differs from its call", leaf, call)
         changed = [
             it for it in assignments if self.timeline.get_value(it, index) != assignments[it]
@@ -69,7 +70,7 @@ class WriteRules:
             self.check_move(leaf, assignments["parent", name])
 
     def check_move(self, leaf: Json, new_link: Link | None) -> None:
-        """A move in flight may follow a deletion only if its document stays deleted."""
+        """A move may follow a deletion only if its document is deleted both before and after."""
         timeline, shard, index = self.timeline, leaf["shard"], leaf["index"]
         start, end = timeline.earliest[shard][index], timeline.latest[shard][index]
         old_link = timeline.get_value(("parent", leaf["document"]), index)
@@ -79,6 +80,10 @@ class WriteRules:
         is_deleted = new_link and after.has_status(new_link.parent, "deleted")
         message = "a move revived its document"
         self.report.require_condition(is_deleted or not was_deleted, "R8", message, leaf)
+        is_late = new_link and before.has_status(new_link.parent, "deleted")
+        may_be_deleted = old_link and after.has_status(old_link.parent, "deleted")
+        message = "a move put a live document into a deleted folder"
+        self.report.require_condition(may_be_deleted or not is_late, "R8", message, leaf)
 
     def check_lateness(self, leaf: Json, call: Json) -> None:
         name, assignments = get_object(leaf), list_assignments(leaf)
