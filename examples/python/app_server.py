@@ -138,9 +138,8 @@ class DocumentStore:
     def move_document(self, user: str, document: str, parent: str) -> None:
         version = self._require_role(user, document, "owner")
         self._require_role(user, parent, "editor")
-        # A private document stays private. The version covers that read too.
-        no_inherit = "no_inherit" in self._ledger.post("/v1/document-status", document=document)
-        move = {"parent": parent, "no_inherit": no_inherit, "require_role": "owner"}
+        # A move without `no_inherit` keeps a private document private.
+        move = {"parent": parent, "require_role": "owner"}
         self._write_acl("/v1/set-parent", user, document, **move, if_version=version)
 
     def block_user(self, user: str, document: str, blocked: str) -> None:
@@ -165,6 +164,10 @@ class DocumentStore:
             grant = {"action": "grant", "principal": user, "role": "owner"}
             write = {"kind": "document", "changes": [restriction, grant]}
             self._write_acl("/v1/write", user, document, **write, if_version=version)
+        else:
+            # The restriction applies to any later folder. Without `if_version`, no grant can make
+            # this fail, but it undoes a concurrent move.
+            self._write_acl("/v1/clear-parent", user, document, no_inherit=True)
         # Revoking each entry of a listing would miss a grant that timed out and is still in flight.
         self._write_acl("/v1/revoke-all", user, document, **{"except": [user]})
 

@@ -126,6 +126,25 @@ def test_subgroups_restrictions_and_blocks_decide_checks(agent: Agent, document:
     assert "add_reverse" in [line.get("operation") for line in lines]
 
 
+def test_move_keeps_a_restriction_unless_it_lifts_it(agent, document):
+    folder, user = f"{document}-folder", f"user:{document}"
+    agent.post("/v1/grant", document=folder, principal=user, role="editor")
+    entry, exit_move = {"action": "set_parent", "parent": folder}, {"action": "clear_parent"}
+    agent.post("/v1/clear-parent", document=document, no_inherit=True)
+    agent.post("/v1/set-parent", document=document, parent=folder)
+    assert agent.get_decision(document, user) == "denied"
+    agent.post("/v1/clear-parent", document=document)
+    for changes, expected in [
+        ([entry], "denied"),
+        ([exit_move | {"no_inherit": False}, entry], "allowed"),
+        ([exit_move | {"no_inherit": True}, entry], "denied"),
+    ]:
+        agent.post("/v1/writes", writes=[build_write(document, *changes)])
+        assert agent.get_decision(document, user) == expected, changes
+    agent.post("/v1/clear-parent", document=document, no_inherit=False)
+    assert "no_inherit" not in agent.post("/v1/document-status", document=document)
+
+
 def test_required_role_decides_single_writes_and_batches(agent: Agent, document: str) -> None:
     other, user = f"{document}-other", f"user:{document}"
     guard = {"actor": user, "require_role": "editor"}

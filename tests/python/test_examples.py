@@ -261,6 +261,16 @@ def test_app_server_authorizes_moves_and_links(agent: Agent, tmp_path: Path) -> 
         assert app.send_request("alice", "GET", menu) == (200, "menu")
 
 
+def test_app_server_keeps_a_document_private_in_its_first_folder(
+    agent: Agent, tmp_path: Path
+) -> None:
+    with start_app_server(tmp_path / "app.db", agent) as app:
+        team, plan = map(app.create_shared_document, ["team", "plan"])
+        for path in ["private", f"parent/{team}"]:
+            assert app.send_request("alice", "PUT", f"{plan}/{path}") == (200, "")
+        assert app.send_request("bob", "GET", plan) == (403, "denied")
+
+
 def test_app_server_blocks_and_restricts_within_a_folder(agent: Agent, tmp_path: Path) -> None:
     with start_app_server(tmp_path / "app.db", agent) as app:
         team, other, plan = map(app.create_shared_document, ["team", "other", "plan"])

@@ -43,7 +43,8 @@ pub(crate) fn describe_write_target(body: &WriteBody, target: TargetStatus) -> O
                 [DocumentChange::Grant(..)
                     | DocumentChange::GrantUntil(..)
                     | DocumentChange::SetParent(_)
-                    | DocumentChange::SetRestrictedParent(_)]
+                    | DocumentChange::SetRestrictedParent(_)
+                    | DocumentChange::ClearRestrictedParent]
             ) =>
         {
             Some(format!("new document: {}", quote_id(document)))

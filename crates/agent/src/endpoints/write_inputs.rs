@@ -20,6 +20,7 @@ pub(crate) struct WriteOptions {
     pub(super) deadline_ms: Deadline,
     /// The index of each change whose `expires_at` is a duration, and that duration.
     relative_expiries: Vec<(usize, Duration)>,
+    lifts_restriction: bool,
 }
 
 impl WriteOptions {
@@ -33,8 +34,24 @@ impl WriteOptions {
             expiries.filter_map(|(index, expiry)| Some((index, expiry?.0.duration?))).collect();
     }
 
+    /// Takes the write's `actions`, of which the last with `no_inherit` decides the restriction.
+    pub(super) fn record_restriction<'a>(
+        &mut self,
+        actions: impl DoubleEndedIterator<Item = &'a DocumentAction>,
+    ) {
+        let restriction = actions.rev().find_map(|action| match action {
+            DocumentAction::SetParent { no_inherit, .. }
+            | DocumentAction::ClearParent { no_inherit } => no_inherit.0,
+            _ => None,
+        });
+        self.lifts_restriction = restriction == Some(false);
+    }
+
     pub(super) fn build_request(self, body: WriteBody) -> WriteRequest {
         let mut request = WriteRequest::from(body).with_relative_expiries(self.relative_expiries);
+        if self.lifts_restriction {
+            request = request.lift_restriction();
+        }
         if let Some(version) = self.if_version.0 {
             request = request.if_version(version);
         }
@@ -69,8 +86,8 @@ macro_rules! define_input {
         impl $name {
             pub(super) fn into_parts(self) -> ($($type,)* WriteOptions) {
                 let Self { $($field,)* if_version, actor, require_role, deadline_ms } = self;
-                let relative_expiries = Vec::new();
-                ($($field,)* WriteOptions { if_version, actor, require_role, deadline_ms, relative_expiries })
+                let (relative_expiries, lifts_restriction) = (Vec::new(), false);
+                ($($field,)* WriteOptions { if_version, actor, require_role, deadline_ms, relative_expiries, lifts_restriction })
             }
         }
     };
@@ -88,7 +105,12 @@ define_input!(ParentInput {
     document: Document,
     parent: Parent,
     #[serde(default)]
-    no_inherit: bool
+    no_inherit: Optional<bool>
+});
+define_input!(ClearParentInput {
+    document: Document,
+    #[serde(default)]
+    no_inherit: Optional<bool>
 });
 define_input!(BlockInput { document: Document, principal: Account });
 define_input!(DocumentInput { document: Document });
@@ -161,9 +183,12 @@ pub(crate) enum DocumentAction {
     SetParent {
         parent: Parent,
         #[serde(default)]
-        no_inherit: bool,
+        no_inherit: Optional<bool>,
     },
-    ClearParent {},
+    ClearParent {
+        #[serde(default)]
+        no_inherit: Optional<bool>,
+    },
     Block {
         principal: Account,
     },
@@ -210,11 +235,13 @@ impl From<DocumentAction> for DocumentChange {
             DocumentAction::Untrash {} => Self::Untrash,
             DocumentAction::Delete {} => Self::Delete,
             DocumentAction::SetParent { parent, no_inherit } => {
-                Self::for_move(Some(parent.0), no_inherit)
+                Self::for_move(Some(parent.0), no_inherit.0 == Some(true))
             }
             DocumentAction::Block { principal } => Self::Block(principal.0),
             DocumentAction::Unblock { principal } => Self::Unblock(principal.0),
-            DocumentAction::ClearParent {} => Self::ClearParent,
+            DocumentAction::ClearParent { no_inherit } => {
+                Self::for_move(None, no_inherit.0 == Some(true))
+            }
         }
     }
 }
@@ -239,6 +266,7 @@ impl WriteInput {
                     DocumentAction::Grant { expires_at, .. } => expires_at.0.as_ref(),
                     _ => None,
                 }));
+                options.record_restriction(actions.iter().map(|action| &action.0));
                 let changes = actions.into_iter().map(|action| action.0.into()).collect();
                 return (WriteBody::Document { document, changes }, options);
             }

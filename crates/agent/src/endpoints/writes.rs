@@ -17,8 +17,9 @@ use serde::Serialize;
 use super::State;
 use super::batch::build_batch_response;
 use super::write_inputs::{
-    AccountInput, AdditionInput, BlockInput, DocumentAction, DocumentInput, GrantInput,
-    GroupAction, ParentInput, RemovalInput, RevokeInput, WriteInput, WriteOptions, WritesInput,
+    AccountInput, AdditionInput, BlockInput, ClearParentInput, DocumentAction, DocumentInput,
+    GrantInput, GroupAction, ParentInput, RemovalInput, RevokeInput, WriteInput, WriteOptions,
+    WritesInput,
 };
 use crate::caller::Caller;
 use crate::deadline::Deadline;
@@ -60,9 +61,7 @@ pub(crate) async fn handle_revoke(writer: Writer<'_>, input: RevokeInput) -> Api
 
 pub(crate) async fn handle_set_parent(writer: Writer<'_>, input: ParentInput) -> ApiResult {
     let (document, parent, no_inherit, options) = input.into_parts();
-    writer
-        .change_document((document, options), DocumentChange::for_move(Some(parent.0), no_inherit))
-        .await
+    writer.move_document(document, DocumentAction::SetParent { parent, no_inherit }, options).await
 }
 
 pub(crate) async fn handle_block(writer: Writer<'_>, input: BlockInput) -> ApiResult {
@@ -75,8 +74,9 @@ pub(crate) async fn handle_unblock(writer: Writer<'_>, input: BlockInput) -> Api
     writer.change_document((document, options), DocumentChange::Unblock(account.0)).await
 }
 
-pub(crate) async fn handle_clear_parent(writer: Writer<'_>, input: DocumentInput) -> ApiResult {
-    writer.change_document(input.into_parts(), DocumentChange::ClearParent).await
+pub(crate) async fn handle_clear_parent(writer: Writer<'_>, input: ClearParentInput) -> ApiResult {
+    let (document, no_inherit, options) = input.into_parts();
+    writer.move_document(document, DocumentAction::ClearParent { no_inherit }, options).await
 }
 
 pub(crate) async fn handle_trash(writer: Writer<'_>, input: DocumentInput) -> ApiResult {
@@ -160,6 +160,16 @@ impl Writer<'_> {
         change: DocumentChange,
     ) -> ApiResult {
         self.send_write(WriteBody::Document { document, changes: vec![change] }, options).await
+    }
+
+    async fn move_document(
+        self,
+        document: Document,
+        action: DocumentAction,
+        mut options: WriteOptions,
+    ) -> ApiResult {
+        options.record_restriction([&action].into_iter());
+        self.change_document((document, options), action.into()).await
     }
 
     async fn change_group(

@@ -19,14 +19,12 @@ pub(super) fn run_listing(
     let (listing, entry_count) = client
         .run_operation(async |client| spool_entries(client, target, is_json, &mut spool).await)?;
     let Listing { status, version, shard, .. } = listing;
-    let parent = listing
-        .parent
-        .as_ref()
-        .map(|parent| {
-            let restriction = if listing.no_inherit { " (no-inherit)" } else { "" };
-            format!(", parent: {}{restriction}", quote_id(parent))
-        })
-        .unwrap_or_default();
+    let parent = match (&listing.parent, listing.no_inherit) {
+        (Some(parent), true) => format!(", parent: {} (no-inherit)", quote_id(parent)),
+        (Some(parent), false) => format!(", parent: {}", quote_id(parent)),
+        (None, true) => ", no parent (no-inherit)".to_owned(),
+        (None, false) => String::new(),
+    };
     let blocks = listing.blocked.iter().map(|account| format!("\nblocked: {}", quote_id(account)));
     let blocks = String::from_iter(blocks);
     let summary = format!(

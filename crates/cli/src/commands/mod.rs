@@ -162,9 +162,7 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
             write::change_account(&arguments, WriteBody::ResumeAccount)
         }
         Command::SetParent(arguments) => write::run_set_parent(&arguments),
-        Command::ClearParent(arguments) => {
-            write::move_document(&arguments, DocumentChange::ClearParent)
-        }
+        Command::ClearParent(arguments) => write::move_document(&arguments, None),
         Command::Block(arguments) => write::change_block(&arguments, DocumentChange::Block),
         Command::Unblock(arguments) => write::change_block(&arguments, DocumentChange::Unblock),
         Command::Group(arguments) => group::run_group_command(arguments, is_json),

@@ -69,6 +69,8 @@ fn build_status_report(summary: ObjectSummary) -> Report {
     if let Some(parent) = &summary.parent {
         text += &format!("\nparent: {}", quote_id(parent));
         text += if summary.no_inherit { " (no-inherit)" } else { "" };
+    } else if summary.no_inherit {
+        text += "\nno parent (no-inherit)";
     }
     if let Some(ancestor) = &summary.ancestor {
         text += &format!("\nthe ancestor {} is {status}", quote_id(ancestor));

@@ -47,6 +47,12 @@ pub(crate) struct MoveArguments {
     /// Move although an old or new ancestor is deleted, as after a restore; needs --config admin.toml
     #[arg(long)]
     override_deletion: bool,
+    /// Restrict the document: it inherits none of its ancestors' grants, but still their blocks, trash and deletion
+    #[arg(long)]
+    no_inherit: bool,
+    /// End the document's restriction, which a move otherwise keeps
+    #[arg(long, conflicts_with = "no_inherit")]
+    inherit: bool,
 }
 
 #[derive(Debug, Args)]
@@ -55,9 +61,6 @@ pub(crate) struct SetParentArguments {
     source: MoveArguments,
     /// The parent's id
     parent: String,
-    /// Inherit none of the ancestors' grants, but still their blocks, trash and deletion
-    #[arg(long)]
-    no_inherit: bool,
 }
 
 #[derive(Debug, Args)]
@@ -118,21 +121,31 @@ pub(crate) fn run_grant(arguments: &GrantArguments) -> anyhow::Result<Report> {
     let (write, expiry) = (&arguments.write, arguments.expires);
     let change =
         DocumentChange::for_grant(principal, arguments.role.parse()?, expiry.map(|it| it.time));
-    submit_change(write, change, expiry, DeletionPolicy::default())
+    submit_document_write(
+        write,
+        build_request(build_body(write, change)?, expiry),
+        DeletionPolicy::default(),
+    )
 }
 
 pub(crate) fn run_set_parent(arguments: &SetParentArguments) -> anyhow::Result<Report> {
     let parent = Identifier::parse("parent", &arguments.parent)?;
-    move_document(&arguments.source, DocumentChange::for_move(Some(parent), arguments.no_inherit))
+    move_document(&arguments.source, Some(parent))
 }
 
 pub(crate) fn move_document(
-    MoveArguments { write, override_deletion }: &MoveArguments,
-    change: DocumentChange,
+    arguments: &MoveArguments,
+    parent: Option<Identifier>,
 ) -> anyhow::Result<Report> {
-    let policy =
-        if *override_deletion { DeletionPolicy::Override } else { DeletionPolicy::default() };
-    submit_change(write, change, None, policy)
+    let policy = match arguments.override_deletion {
+        true => DeletionPolicy::Override,
+        false => DeletionPolicy::default(),
+    };
+    let body =
+        build_body(&arguments.write, DocumentChange::for_move(parent, arguments.no_inherit))?;
+    let request = WriteRequest::from(body);
+    let request = if arguments.inherit { request.lift_restriction() } else { request };
+    submit_document_write(&arguments.write, request, policy)
 }
 
 pub(crate) fn run_revoke(arguments: &RevokeArguments) -> anyhow::Result<Report> {
@@ -159,19 +172,34 @@ pub(crate) fn change_document(
     arguments: &DocumentWriteArguments,
     change: DocumentChange,
 ) -> anyhow::Result<Report> {
-    submit_change(arguments, change, None, DeletionPolicy::default())
+    let request = build_body(arguments, change)?.into();
+    submit_document_write(arguments, request, DeletionPolicy::default())
 }
 
-fn submit_change(
-    DocumentWriteArguments { document, condition, role, client }: &DocumentWriteArguments,
+fn build_body(
+    arguments: &DocumentWriteArguments,
     change: DocumentChange,
-    expiry: Option<ParsedExpiry>,
+) -> anyhow::Result<WriteBody> {
+    Ok(WriteBody::Document {
+        document: parse_document(&arguments.document)?,
+        changes: vec![change],
+    })
+}
+
+/// `expiry` is that of the only change in `body`.
+fn build_request(body: WriteBody, expiry: Option<ParsedExpiry>) -> WriteRequest {
+    let relative_expiry = expiry.and_then(|expiry| Some((0, expiry.duration?)));
+    WriteRequest::from(body).with_relative_expiries(relative_expiry)
+}
+
+fn submit_document_write(
+    DocumentWriteArguments { condition, role, client, .. }: &DocumentWriteArguments,
+    request: WriteRequest,
     deletion_policy: DeletionPolicy,
 ) -> anyhow::Result<Report> {
-    let body = WriteBody::Document { document: parse_document(document)?, changes: vec![change] };
     let configure_client =
         |client: Client| role.build_client(&client.with_deletion_policy(deletion_policy));
-    submit_with_client(client, condition, body, expiry, configure_client)
+    submit_with_client(client, condition, request, configure_client)
 }
 
 /// `expiry` is that of the only change in `body`.
@@ -181,18 +209,16 @@ pub(crate) fn submit_write(
     body: WriteBody,
     expiry: Option<ParsedExpiry>,
 ) -> anyhow::Result<Report> {
-    submit_with_client(client, condition, body, expiry, Ok)
+    submit_with_client(client, condition, build_request(body, expiry), Ok)
 }
 
 fn submit_with_client(
     client: &ClientArguments,
     condition: &WriteCondition,
-    body: WriteBody,
-    expiry: Option<ParsedExpiry>,
+    mut request: WriteRequest,
     configure_client: impl FnOnce(Client) -> Result<Client, InputError>,
 ) -> anyhow::Result<Report> {
-    let relative_expiry = expiry.and_then(|expiry| Some((0, expiry.duration?)));
-    let mut request = WriteRequest::from(body.clone()).with_relative_expiries(relative_expiry);
+    let body = request.body().clone();
     if let Some(ExpectedVersion(version)) = condition.if_version {
         request = request.if_version(version);
     }

@@ -71,6 +71,30 @@ fn restricted_document_inherits_blocks_and_deletion_but_no_grant() {
 }
 
 #[test]
+fn restriction_survives_moves_until_one_lifts_it() {
+    let cluster = TestCluster::start();
+    cluster.run_script("grant company user:bob viewer; clear-parent salaries --no-inherit");
+    for command in ["set-parent salaries finance", "clear-parent salaries"] {
+        cluster.run_successfully(command);
+        assert_eq!(cluster.run_successfully("document-status salaries")["no_inherit"], true);
+    }
+    for command in ["acl", "document-status"] {
+        let output = cluster.run_command(&format!("{command} salaries --timeout 2m"));
+        assert!(output.stdout.contains("no parent (no-inherit)"), "{output:?}");
+    }
+    let restriction = json!([{ "action": "clear_parent", "no_inherit": true }]);
+    assert_eq!(cluster.run_successfully("history salaries")["entries"][0]["changes"], restriction);
+    cluster.run_command("clear-parent salaries --inherit --no-inherit").expect_code(2);
+    let admin_options = "--override-deletion --config admin.toml";
+    for (options, expected) in [("", "denied"), (admin_options, "denied"), ("--inherit", "viewer")]
+    {
+        cluster.run_successfully(format!("set-parent salaries company {options}").trim_end());
+        assert_eq!(cluster.check_access("salaries user:bob"), expected, "{options}");
+    }
+    cluster.run_successfully("audit");
+}
+
+#[test]
 fn import_writes_subgroups_restrictions_and_blocks_and_undoes_none() {
     let cluster = TestCluster::start();
     let blocks = String::from_iter((0..300).map(|index| format!("team,user:{index}\n")));

@@ -134,6 +134,8 @@ fn check_upgrade(cluster: &TestCluster) {
         wait_until(|| fetch_node_metric(cluster, node, "format_version") == expected);
     }
     tokio::runtime::Runtime::new().unwrap().block_on(assert_expired_grant_is_rejected(cluster));
+    cluster.run_script("clear-parent secret --no-inherit; set-parent secret public");
+    assert_eq!(cluster.check_access("secret user:bob"), "denied");
     // The audit compares the backfill with every grant and parent of the fixture.
     cluster.run_script("grant plan user:erin viewer; audit --state audit");
     let count_grants =

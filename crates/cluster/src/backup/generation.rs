@@ -130,7 +130,7 @@ impl RestoredData<'_> {
             let moves = concurrent_moves
                 .iter()
                 .chain(uncertain_parents)
-                .map(|it| cycle.build_move(it.document.clone()));
+                .map(|it| cycle.build_move(it.document.clone(), it.is_restricted));
             let moves = cycle.list_writes().into_iter().chain(moves).collect();
             writes.extend(select_moves(moves, shard, shard_count, version));
         }

@@ -23,7 +23,7 @@ pub struct ConcurrentMove {
     pub document: Identifier,
     /// The parent that its last move gave it.
     pub parent: Option<Identifier>,
-    /// Whether that move restricted it. Repeating it without that would give the parent's grants.
+    /// Whether that move left it restricted.
     pub is_restricted: bool,
 }
 
@@ -67,12 +67,12 @@ impl ParentCycle {
     pub(super) fn list_writes(&self) -> [WriteBody; 2] {
         let [first, second] = self.0.clone();
         let changes = vec![DocumentChange::for_parent(Some(second.clone()))];
-        [WriteBody::Document { document: first, changes }, self.build_move(second)]
+        [WriteBody::Document { document: first, changes }, self.build_move(second, false)]
     }
 
-    /// Returns the write that puts `document` below the cycle.
-    pub(super) fn build_move(&self, document: Identifier) -> WriteBody {
-        let changes = vec![DocumentChange::for_parent(Some(self.0[0].clone()))];
+    /// Returns the write that puts `document` below the cycle. Its next move keeps `is_restricted`.
+    pub(super) fn build_move(&self, document: Identifier, is_restricted: bool) -> WriteBody {
+        let changes = vec![DocumentChange::for_move(Some(self.0[0].clone()), is_restricted)];
         WriteBody::Document { document, changes }
     }
 }

@@ -336,9 +336,10 @@ fn describe_move(
 ) -> (String, Value) {
     let (quoted_document, mut row) =
         (quote_id(document), json!({ "document": document, "parent": parent }));
-    let mut command = if parent.is_some() { "set-parent" } else { "clear-parent" };
+    let mut command = String::from(if parent.is_some() { "set-parent" } else { "clear-parent" });
     if *is_restricted {
-        (command, row["no_inherit"]) = ("set-parent --no-inherit", json!(true));
+        command += " --no-inherit";
+        row["no_inherit"] = json!(true);
     }
     let ids = Vec::from_iter([document].into_iter().chain(parent).map(quote_id)).join(" ");
     (format!("{quoted_document} {advice}: {command} --override-deletion -- {ids}"), row)
