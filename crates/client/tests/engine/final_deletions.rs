@@ -345,22 +345,28 @@ fn deletion_behind_a_record_needs_the_moving_documents_cell_and_a_trash_does_not
 
 /// The retry gets the outcome of a move that preceded its records, which another move may rely on.
 #[test]
-fn retry_of_an_applied_move_prunes_no_record() {
+fn retry_of_an_applied_move_prunes_no_record_that_another_move_relies_on() {
     let mut harness = Harness::new(0);
     let [document, folder, _] = write_chain(&mut harness);
     let base_size = harness.ledger.shards[0].machine.version().head.size;
     let (request_id, body) = (RequestId([1; 16]), build_move(&document, None));
     let write = Write { request_id, base_size, if_version: None, actor: None, body };
-    for expected_count in [0, 1] {
-        let write = write.clone();
-        let result = harness.start_call(async move |client| {
-            client.write(WriteRequest::from_write_unchecked(write)).await
-        });
+    let send_write = |harness: &mut Harness| {
+        let request = WriteRequest::from_write_unchecked(write.clone());
+        let result = harness.start_call(async move |client| client.write(request).await);
         harness.answer_requests();
         assert_eq!(result.take().unwrap().unwrap().leaf_index, base_size);
-        assert_eq!(count_departures(&mut harness, &folder), expected_count);
-        harness.ledger.write(build_move(&document, Some(&folder)));
-    }
+        assert_eq!(count_departures(harness, &folder), 0);
+    };
+    send_write(&mut harness);
+    harness.ledger.write(build_move(&document, Some(&folder)));
+    let results = start_writes(&mut harness, vec![build_move(&document, None)]);
+    let other_move = wait_for_move(&mut harness);
+    send_write(&mut harness);
+    run_writes(&mut harness, vec![build_deletion(&folder)]).remove(0).unwrap();
+    harness.send_answer(&other_move);
+    assert_eq!(find_refused_field(&finish_writes(&mut harness, &results)[0]), Some("document"));
+    assert_eq!(get_decision(&mut harness, &document), Decision::Deleted);
 }
 
 #[test]
