@@ -116,7 +116,7 @@ fn last_complete_backup_is_of_one_instant_and_gets_the_later_credential_revocati
     back_up_first_cell(&cluster);
 
     let report = restore_with_option(&cluster, "--last-complete");
-    assert_eq!([&report["leaf_count"], &report["has_cut"]], [&json!(3), &json!(true)]);
+    assert_eq!([&report["leaf_count"], &report["has_cut"]], [&json!(5), &json!(true)]);
     assert_eq!(cluster.check_access(&format!("{document} user:bob")), "denied");
     assert_eq!(read_credential_status(&cluster), "revoked");
     cluster.run_json(BACKUP).expect_error(4, "back up to a new one").expect_error(4, "not fenced");
