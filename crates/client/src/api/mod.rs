@@ -3,6 +3,7 @@
 mod account_filter;
 mod backfill;
 mod base_heads;
+mod base_times;
 mod batch_plan;
 mod batch_planning;
 mod chain_reads;
@@ -38,6 +39,7 @@ mod restore;
 mod reverse_index;
 mod revoke_all;
 mod role_barrier;
+mod role_pacing;
 mod stray_ids;
 mod subgroups;
 mod summaries;

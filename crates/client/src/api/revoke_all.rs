@@ -4,6 +4,9 @@
 //! commits a fence, which is a revocation. Such a grant then precedes the fence and is listed, or
 //! follows it and is rejected. An unexpired attempt of a canceled call can follow a fence, so a
 //! second pass begins when all of those have expired.
+//!
+//! A call that requires a role revokes the grant that gives it after both passes. Until then, others who
+//! hold a role through that grant can add entries, so further passes follow under the last check.
 
 use std::collections::BTreeSet;
 
@@ -24,6 +27,9 @@ use crate::call::CallContext;
 use crate::{Client, Error};
 
 const FENCE_ID_PREFIX: &str = "revoke-all-fence-";
+/// As many as a call without a required role makes. The first revokes a member's grant to that member,
+/// and the second what that grant has permitted meanwhile.
+const FINAL_PASS_COUNT: usize = 2;
 
 /// The result of [`Client::revoke_all`] and [`Client::remove_all_members`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -49,7 +55,8 @@ impl Client {
     ///
     /// No write applies afterward that rests on a [required role](Self::with_required_role) from those grants.
     /// For a document with children, that needs every cell. If this call requires a role, each of its writes
-    /// checks it, and the grant that gives it is revoked last.
+    /// rests on a check of it. The grant that gives it is revoked last, except for entries that were added
+    /// meanwhile. If those outlast that check's 400 ms, the outcome is unknown.
     ///
     /// A document that inherits grants is not private, so the call then ends with [`Error::InheritedAccess`].
     pub async fn revoke_all(
@@ -137,9 +144,7 @@ impl Client {
             revocation.commit_fence().await?;
             revocation.revoke_listed_entries(&mut summary).await?;
             if let Some(grantee) = revocation.last_grantee.take() {
-                let body = (revocation.build_body)(&[grantee]);
-                pipeline.with_exact_ids().write_one(body.into()).await?;
-                summary.revoked_count += 1;
+                revocation.revoke_last_grant(grantee, &mut summary).await?;
             }
             if summary.revoked_count > first_count {
                 narrowed_at = pipeline.read_clocks();
@@ -182,29 +187,66 @@ impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
     /// Finds every entry that is unchanged since the fence. The pages need not share a version and
     /// the writes have no condition, so concurrent writes cause no retry.
     async fn revoke_listed_entries(&self, summary: &mut RevocationSummary) -> Result<(), Error> {
-        let context = self.get_read_context();
-        let (object, limit) = (self.fence.compute_object_key(), SHARD_LIST_ENTRIES_MAX as u32);
         summary.kept.clear();
         let mut next_start = Some(EntryPosition::FIRST);
-        while let Some(start) = next_start {
-            let page = context.read_one(Read::List { object, start, limit }).await?;
-            next_start = page.find_next_start();
-            let is_restricted = page.header().is_some_and(Header::is_restricted);
-            summary.parent =
-                page.parent().filter(|_| !is_restricted).map(|parent| parent.document.clone());
-            let principals = page.into_entries().into_iter().map(|entry| entry.principal);
-            let principals = principals.filter(|it| self.last_grantee.as_ref() != Some(it));
-            let (kept, revoked): (Vec<_>, Vec<_>) =
-                principals.partition(|principal| self.except.contains(principal));
+        while next_start.is_some() {
+            let revoked = self.read_next_page(&mut next_start, summary).await?;
             let bodies = revoked.chunks(WRITE_CHANGES_MAX).map(&self.build_body);
             let requests = bodies.map(Into::into).collect();
             let results = self.pipeline.with_exact_ids().write_many(requests).await;
             results.into_iter().try_for_each(|result| result.map(drop))?;
             summary.revoked_count += revoked.len() as u64;
-            summary.kept.extend(kept);
         }
-        summary.kept.sort_unstable();
         Ok(())
+    }
+
+    /// Revokes the grant that gives the actor its role, and then the entries that it has let others add.
+    async fn revoke_last_grant(
+        &self,
+        grantee: Principal,
+        summary: &mut RevocationSummary,
+    ) -> Result<(), Error> {
+        let pipeline = self.pipeline.with_exact_ids();
+        let mut receipt = pipeline.write_one((self.build_body)(&[grantee]).into()).await?;
+        summary.revoked_count += 1;
+        for _ in 0..FINAL_PASS_COUNT {
+            summary.kept.clear();
+            let (mut next_start, mut revoked) = (Some(EntryPosition::FIRST), Vec::new());
+            while next_start.is_some() {
+                revoked.extend(self.read_next_page(&mut next_start, summary).await?);
+            }
+            if revoked.is_empty() {
+                break;
+            }
+            for body in revoked.chunks(WRITE_CHANGES_MAX).map(&self.build_body) {
+                receipt = pipeline.write_under_check_of(&receipt, body).await?;
+            }
+            summary.revoked_count += revoked.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Returns the principals to revoke in the page at `next_start`, and advances that. It adds the
+    /// excepted ones to `summary`.
+    async fn read_next_page(
+        &self,
+        next_start: &mut Option<EntryPosition>,
+        summary: &mut RevocationSummary,
+    ) -> Result<Vec<Principal>, Error> {
+        let Some(start) = *next_start else { return Ok(Vec::new()) };
+        let (object, limit) = (self.fence.compute_object_key(), SHARD_LIST_ENTRIES_MAX as u32);
+        let page = self.get_read_context().read_one(Read::List { object, start, limit }).await?;
+        *next_start = page.find_next_start();
+        let is_restricted = page.header().is_some_and(Header::is_restricted);
+        summary.parent =
+            page.parent().filter(|_| !is_restricted).map(|parent| parent.document.clone());
+        let principals = page.into_entries().into_iter().map(|entry| entry.principal);
+        let principals = principals.filter(|it| self.last_grantee.as_ref() != Some(it));
+        let (kept, revoked): (Vec<_>, Vec<_>) =
+            principals.partition(|principal| self.except.contains(principal));
+        summary.kept.extend(kept);
+        summary.kept.sort_unstable();
+        Ok(revoked)
     }
 }
 

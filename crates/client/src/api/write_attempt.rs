@@ -19,8 +19,24 @@ use crate::shard_growth::RECENT_BASE_AGE;
 
 impl WritePipeline<'_> {
     /// Performs one attempt of each write of `chunk`. Returns their proofs, and whether the base
-    /// was recent. No write of `chunk` was rejected after `rejected_by`.
+    /// was recent. No write of `chunk` was rejected after `rejected_by`. It may reorder `chunk`.
     pub(super) async fn send_chunk(
+        self,
+        shard: ShardId,
+        chunk: &mut [PendingWrite],
+        base: Base,
+        rejected_by: ClockReading,
+    ) -> Result<(Vec<ProofResult>, bool), Error> {
+        let errors = self.enforce_deadline(shard, chunk, base.size).await;
+        let (mut proofs, is_recent) = match chunk.len() - errors.len() {
+            0 => (Vec::new(), false),
+            count => self.send_attempts(shard, &mut chunk[..count], base, rejected_by).await?,
+        };
+        proofs.extend(errors.into_iter().map(Err));
+        Ok((proofs, is_recent))
+    }
+
+    async fn send_attempts(
         self,
         shard: ShardId,
         chunk: &mut [PendingWrite],

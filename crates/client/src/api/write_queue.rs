@@ -14,8 +14,8 @@ use super::Receipt;
 use super::hierarchy_steps::{HierarchySteps, Preparation};
 use super::move_guard::MoveGuard;
 use super::receipt::build_receipt;
-use super::required_roles::CHUNK_CHECK_COUNT_MAX;
 use super::reverse_index::SharedRecords;
+use super::role_pacing::RolePacing;
 use super::write_base::Base;
 use super::write_conditions::ConditionResults;
 use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
@@ -75,7 +75,8 @@ impl WritePipeline<'_> {
         take_results: impl Fn(&mut Vec<IndexedResult>),
     ) -> Vec<IndexedResult> {
         let count_max = (self.context.state.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
-        order_chunks(&mut queue, count_max);
+        let mut pacing = RolePacing::new(self.context.state.shard_count);
+        order_chunks(&mut queue, count_max, &pacing);
         let mut results = Vec::with_capacity(queue.len());
         // Consecutive chunks with a recent base of which every write must be reissued.
         let mut rejection_count = 0;
@@ -87,15 +88,17 @@ impl WritePipeline<'_> {
         let mut steps = HierarchySteps::new(self.context, shard, move_guard, shared);
         while !queue.is_empty() {
             take_results(&mut results);
-            let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
+            let mut chunk: Vec<_> =
+                queue.drain(..count_chunk_writes(&queue, count_max, &pacing)).collect();
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
             let (started_at, cell_index) =
                 (self.read_clocks(), self.context.state.get_cell_index(shard));
             if chunk.iter().any(PendingWrite::is_fixed_reissue) {
                 results.extend(Box::pin(sender.remove_repeated_reissues(&mut chunk)).await);
             }
-            let (base, errors) =
-                sender.prepare_chunk(shard, &mut chunk, &mut queue, &mut steps, base_age_max).await;
+            let (base, errors) = sender
+                .prepare_chunk(shard, &mut chunk, &mut queue, &mut steps, &mut pacing, base_age_max)
+                .await;
             results.extend(errors.into_iter().map(|(index, error)| (index, Err(error))));
             let Some(base) = base else { continue };
             let sent = sender.send_chunk(shard, &mut chunk, base, received_at).await;
@@ -104,6 +107,8 @@ impl WritePipeline<'_> {
             received_at = self.read_clocks();
             let attempt = started_at.instant..received_at.instant;
             self.record_receipt_time(shard, cell_index, &proofs, started_at..received_at);
+            let resume_at =
+                pacing.record_attempt(self, &chunk, &proofs, attempt.end - attempt.start);
             // Without an expiry, only attempts in quick succession get past an object's narrowings.
             let counts_rejection = match rejection_count < IMMEDIATE_REISSUE_COUNT {
                 true => is_base_recent,
@@ -142,6 +147,9 @@ impl WritePipeline<'_> {
                     .sleep_until(self.compute_reissue_time(attempt.start, rejection_count))
                     .await;
             }
+            if let Some(resume_at) = resume_at {
+                self.context.runtime.sleep_until(resume_at).await;
+            }
         }
         if steps.has_written_records() {
             take_results(&mut results);
@@ -164,6 +172,7 @@ impl WritePipeline<'_> {
         chunk: &mut Vec<PendingWrite>,
         queue: &mut VecDeque<PendingWrite>,
         steps: &mut HierarchySteps<'_>,
+        pacing: &mut RolePacing,
         base_age_max: Duration,
     ) -> (Option<Base>, Vec<(usize, Error)>) {
         let ConditionResults { mut errors, fresh_size } =
@@ -172,10 +181,7 @@ impl WritePipeline<'_> {
             errors.extend(Box::pin(self.context.prove_base_heads(shard, chunk)).await);
         }
         if chunk.iter().any(|pending| pending.get_required_role().is_some()) {
-            let is_only_work =
-                queue.is_empty() && chunk.iter().all(|it| it.get_required_role().is_some());
-            let checker = if is_only_work { self } else { self.with_context(self.halve_timeout()) };
-            errors.extend(Box::pin(checker.prove_roles(shard, chunk)).await);
+            errors.extend(Box::pin(self.prove_roles(shard, chunk, queue, pacing)).await);
         }
         let base = if steps.is_needed(chunk) {
             let is_only_write = chunk.len() + queue.len() == 1;
@@ -244,20 +250,24 @@ fn has_expired(proof: &ProofResult) -> bool {
 
 /// Keeps a refused grant from delaying the narrowings of later chunks: a full disk refuses only the
 /// other writes, and they are retried until the deadline. A caller that chooses a base relies on the order.
-fn order_chunks(queue: &mut VecDeque<PendingWrite>, count_max: usize) {
+fn order_chunks(queue: &mut VecDeque<PendingWrite>, count_max: usize, pacing: &RolePacing) {
     if queue.len() > 1
         && queue.iter().all(PendingWrite::needs_base)
-        && count_chunk_writes(queue, count_max) < queue.len()
+        && count_chunk_writes(queue, count_max, pacing) < queue.len()
     {
         queue.make_contiguous().sort_by_cached_key(|pending| !pending.body().is_only_narrowing());
     }
 }
 
 /// Returns the length of the next chunk.
-fn count_chunk_writes(queue: &VecDeque<PendingWrite>, count_max: usize) -> usize {
+fn count_chunk_writes(
+    queue: &VecDeque<PendingWrite>,
+    count_max: usize,
+    pacing: &RolePacing,
+) -> usize {
     let (mut chunk_bytes, mut check_count) = (0, 0);
     let chunk = queue.iter().take(count_max).take_while(|pending| {
-        let has_capacity = chunk_bytes < CHUNK_BYTES && check_count < CHUNK_CHECK_COUNT_MAX;
+        let has_capacity = chunk_bytes < CHUNK_BYTES && check_count < pacing.check_count_max;
         check_count += usize::from(pending.get_required_role().is_some());
         chunk_bytes += borsh::object_length(pending.body()).expect("every length fits in a u32");
         has_capacity

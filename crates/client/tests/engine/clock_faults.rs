@@ -9,12 +9,22 @@ use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Chain, DocumentChange, NodeId, RequestId, ShardId, WriteBody};
 use freshledger_wire::MovePlan;
 
-use crate::caller_checks::{build_harness, stop_nodes};
+use crate::caller_checks::stop_nodes;
 use crate::harness::{Harness, NodeState, Received, build_member};
 use crate::ledger::{build_grant, build_id, build_user, derive_node_key};
 use crate::runtime::CallResult;
 
 const DEADLINE_MS: u64 = 3_000;
+
+/// Returns a client that has a receipt and a timed base for document 0.
+fn build_harness() -> Harness {
+    let mut harness = Harness::new(0);
+    harness.ledger.is_timed = true;
+    let _result =
+        harness.start_call(async |client| client.revoke(&build_id(0), &build_user(0)).await);
+    harness.answer_requests();
+    harness
+}
 
 fn start_grant(harness: &mut Harness) -> CallResult<Result<Receipt, Error>> {
     let deadline = harness.runtime.get_time() + Duration::from_millis(DEADLINE_MS);
@@ -40,7 +50,7 @@ fn shift_ledger_time(harness: &mut Harness, offset_ms: u64) {
 }
 
 /// Sets the client's wall clock to the Unix epoch, at which the clock of a new ledger starts.
-fn synchronize_wall_clock(harness: &Harness) {
+pub(crate) fn synchronize_wall_clock(harness: &Harness) {
     let wall_time = harness.runtime.get_wall_time().unwrap().duration_since(UNIX_EPOCH).unwrap();
     harness.runtime.shift_wall_time(-(wall_time.as_millis() as i64));
 }
@@ -130,6 +140,82 @@ fn send_time_from_one_cell_reaches_another_only_while_they_compare_clocks() {
         let mut requests = harness.requests.iter().flat_map(Received::list_shard_requests);
         assert_eq!(requests.all(|request| request.writes.is_empty()), is_move_complete);
     }
+}
+
+#[test]
+fn grant_with_a_deadline_reads_the_time_only_until_the_rounds_are_timed() {
+    let mut harness = crate::caller_checks::build_harness();
+    for expected_count in [2, 1, 1] {
+        let result = start_grant(&mut harness);
+        assert_eq!(harness.answer_requests().len(), expected_count);
+        result.take().unwrap().unwrap();
+    }
+}
+
+#[test]
+fn two_signers_or_else_the_cell_decide_whether_a_deadline_has_passed() {
+    const ERROR_MS: i64 = 60_000;
+    let offsets = [[1, 0, 0], [-1, 0, 0], [1, 1, 0], [1, 0, -1]];
+    for (offsets, is_paused) in offsets.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut harness = Harness::new(0);
+        synchronize_wall_clock(&harness);
+        harness.advance_ms(ERROR_MS as u64);
+        harness.ledger.signer_offsets_ms = offsets.map(|sign| sign * ERROR_MS);
+        let result = start_grant(&mut harness);
+        shift_ledger_time(&mut harness, if is_paused { DEADLINE_MS + 1 } else { 0 });
+        revoke_user(&mut harness, 1);
+        harness.answer_requests();
+        let result = result.take().unwrap();
+        assert_eq!(result.is_err(), is_paused, "{offsets:?}: {result:?}");
+    }
+}
+
+#[test]
+fn reissue_after_a_retry_that_spans_a_pause_is_not_applied() {
+    let mut harness = build_harness();
+    synchronize_wall_clock(&harness);
+    let (result, request) = (start_grant(&mut harness), harness.take_request());
+    revoke_user(&mut harness, 1);
+    // The rejection is stamped before the pause, but only a later head proves it.
+    harness.ledger.handle_request(&request.request, &mut [0; _]);
+    shift_ledger_time(&mut harness, DEADLINE_MS + 1);
+    revoke_user(&mut harness, 1);
+    harness.send_answer(&request);
+    harness.answer_requests();
+    assert_eq!(result.take(), Some(Err(Unavailable::LateByNodeClocks { elapsed_ms: 1 }.into())));
+}
+
+#[test]
+fn receipt_from_after_a_pause_gives_an_earlier_base_no_send_time_beyond_the_deadline() {
+    let mut harness = build_harness();
+    synchronize_wall_clock(&harness);
+    shift_ledger_time(&mut harness, DEADLINE_MS + 1);
+    revoke_user(&mut harness, 2);
+    shift_ledger_time(&mut harness, 2_000);
+    let shard = build_grant(0, 1).compute_shard(3);
+    let is_neighbor = |body: &WriteBody| body.compute_shard(3).0 + shard.0 == 1;
+    let neighbor = (1..).map(|index| build_grant(index, 0)).find(is_neighbor).unwrap();
+    let _result = harness.start_call(async |client| client.write(neighbor).await);
+    harness.answer_requests();
+    let result = start_grant(&mut harness);
+    harness.answer_requests();
+    assert!(result.take().unwrap().is_err(), "the late grant was applied");
+}
+
+#[test]
+fn deadline_that_has_passed_by_the_nodes_clocks_stops_no_narrowing_of_a_batch() {
+    let mut harness = Harness::new(0);
+    synchronize_wall_clock(&harness);
+    shift_ledger_time(&mut harness, DEADLINE_MS + 1);
+    let deadline = harness.runtime.get_time() + Duration::from_millis(DEADLINE_MS);
+    let changes = vec![DocumentChange::Revoke(build_user(2))];
+    let bodies = [build_grant(0, 1), WriteBody::Document { document: build_id(0), changes }];
+    let results = harness.start_call(async move |client| {
+        client.with_deadline(deadline).write_many(bodies.map(Into::into).into()).await
+    });
+    harness.answer_requests();
+    let errors = Vec::from_iter(results.take().unwrap().into_iter().map(Result::err));
+    assert_eq!(errors, [Some(Unavailable::LateByNodeClocks { elapsed_ms: 1 }.into()), None]);
 }
 
 /// A known failure: see `journal/client-clock-faults.md`.

@@ -22,6 +22,7 @@ mod listing_indexes;
 mod node_changes;
 mod pings;
 mod relays;
+mod required_roles;
 mod restores;
 mod restrictions;
 mod reverse_index;

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use freshledger_client::{Client, Error, RevocationSummary, TargetStatus};
 use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, WRITE_CHANGES_MAX};
-use freshledger_protocol::{DocumentChange, GroupChange, Principal, Role, WriteBody};
+use freshledger_protocol::{
+    Assignment, DocumentChange, GroupChange, Principal, Rejection, Role, WriteBody,
+};
 
 use crate::harness::{Harness, Received};
 use crate::ledger::{build_grant, build_id, build_user};
+use crate::reverse_index::write_all;
 use crate::runtime::CallResult;
 
 const VALIDITY_MS: u64 = CANCELED_WRITE_VALIDITY_MAX.as_millis() as u64;
@@ -170,4 +173,82 @@ fn jump_of_the_monotonic_clock_does_not_shorten_the_wait_for_the_second_pass() {
     harness.advance_ms(1);
     harness.answer_requests();
     assert!(result.take().unwrap().is_ok());
+}
+
+/// Starts a `revoke_all` by user 0, who is an owner through a group, like user 1.
+fn start_checked_revoke_all() -> (Harness, CallResult<Result<RevocationSummary, Error>>) {
+    let mut harness = Harness::new(0);
+    let changes = Vec::from_iter([0, 1].map(|index| GroupChange::Add(build_user(index))));
+    write_all(&mut harness, [WriteBody::Group { group: build_id(9), changes }]);
+    let changes = vec![DocumentChange::Grant(Principal::Group(build_id(9)), Role::Owner)];
+    harness.ledger.write(WriteBody::Document { document: build_id(0), changes });
+    harness.ledger.write(build_grant(0, 2));
+    let result = harness.start_call(async |client| {
+        let client = client.with_actor(build_user(0)).with_required_role(Role::Owner);
+        client.revoke_all(&build_id(0), &[build_user(2)]).await
+    });
+    (harness, result)
+}
+
+/// Answers requests until `result` is set, and calls `before_answer` with the principals that the
+/// earlier requests, and that this one, revoke.
+fn run_revoke_all(
+    harness: &mut Harness,
+    result: &CallResult<Result<RevocationSummary, Error>>,
+    mut before_answer: impl FnMut(&mut Harness, &[Principal], &[Principal]),
+) -> Result<RevocationSummary, Error> {
+    let mut revoked = Vec::new();
+    while result.borrow().is_none() {
+        let Some(request) = harness.requests.pop_front() else {
+            harness.advance_ms(1);
+            continue;
+        };
+        let writes = request.list_shard_requests().iter().flat_map(|it| &it.writes);
+        let assignments = writes.flat_map(|write| write.body.list_assignments());
+        let principals = Vec::from_iter(assignments.filter_map(|assignment| match assignment {
+            Assignment::Entry(principal, None) => Some(principal.clone()),
+            _ => None,
+        }));
+        before_answer(harness, &revoked, &principals);
+        harness.send_answer(&request);
+        revoked.extend(principals);
+    }
+    result.take().unwrap()
+}
+
+#[test]
+fn grants_by_a_member_of_the_actors_group_do_not_outlast_the_call() {
+    let (mut harness, result) = start_checked_revoke_all();
+    let (group, mut guest_indexes) = (Principal::Group(build_id(9)), 10..);
+    let summary = run_revoke_all(&mut harness, &result, |harness, revoked, _| {
+        // Before every request, user 1 grants to itself and to a guest, while either grant gives it a role.
+        let group_index = revoked.iter().position(|it| *it == group);
+        if group_index.is_none_or(|index| !revoked[index..].contains(&build_user(1))) {
+            harness.ledger.write(build_grant(0, 1));
+            harness.ledger.write(build_grant(0, guest_indexes.next().unwrap()));
+        }
+    });
+    assert_eq!(summary.unwrap().kept, [build_user(2)]);
+    assert_eq!(list_grantees(&mut harness), [build_user(2)]);
+}
+
+#[test]
+fn pass_after_the_actors_own_grant_follows_neither_its_block_nor_the_expiry_of_its_check() {
+    for is_blocked in [true, false] {
+        let (mut harness, result) = start_checked_revoke_all();
+        let group = Principal::Group(build_id(9));
+        let summary = run_revoke_all(&mut harness, &result, |harness, revoked, revoking| {
+            if revoking.contains(&group) {
+                harness.ledger.write(build_grant(0, 1));
+            } else if revoked.last() == Some(&group) && is_blocked {
+                let changes = vec![DocumentChange::Block(build_user(0))];
+                harness.ledger.write(WriteBody::Document { document: build_id(0), changes });
+            } else if revoked.last() == Some(&group) {
+                harness.advance_ms(150);
+            }
+        });
+        let cause = Box::new(Error::Rejected(Rejection::MissingRole));
+        assert_eq!(summary, Err(Error::OutcomeUnknown(cause)));
+        assert!(list_grantees(&mut harness).contains(&build_user(1)));
+    }
 }

@@ -9,6 +9,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_client::engine::{Runtime, Step};
+use freshledger_protocol::UnixTime;
 use futures_util::StreamExt;
 use futures_util::future::{BoxFuture, LocalBoxFuture};
 use futures_util::stream::FuturesUnordered;
@@ -67,6 +68,10 @@ impl Runtime for VirtualRuntime {
 
     fn get_wall_time(&self) -> Option<SystemTime> {
         Some(self.clock.lock().wall_time)
+    }
+
+    fn get_unix_time(&self) -> UnixTime {
+        self.clock.lock().wall_time.into()
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

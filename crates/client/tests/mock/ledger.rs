@@ -10,8 +10,8 @@ use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardAnswer};
 use freshledger_protocol::{
     Certificate, Command, CredentialId, DocumentChange, FormatVersion, Identifier, NodeId,
-    NodeSignature, Principal, RequestId, Role, RoundStatement, ShardMask, SigningKey, Write,
-    WriteBody, encode,
+    NodeSignature, Principal, Read, RequestId, Role, RoundStatement, ShardMask, SigningKey,
+    UnixTime, Write, WriteBody, encode,
 };
 use freshledger_replica::prover::{build_response, prove_shard};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
@@ -49,13 +49,16 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
+    pub(crate) fn get_time_ms(&self) -> u64 {
+        ((self.clock)() - self.created_at).as_millis() as u64
+    }
+
     /// Returns the leaf index of each write.
     fn apply_writes(&mut self, writes: &[Write]) -> Vec<Option<u64>> {
         let encode_write = |write: &Write| encode(&Command::Write(CredentialId(1), write.clone()));
         let mut commands = vec![encode(&Command::Upgrade(self.format_version))];
         commands.extend(writes.iter().map(encode_write));
-        let timestamp_ms = ((self.clock)() - self.created_at).as_millis() as u64;
-        let data = EntryData { timestamp_ms, commands };
+        let data = EntryData { timestamp_ms: self.get_time_ms(), commands };
         let entry =
             CommittedEntry { position: RaftPosition::default(), data: encode(&data).into() };
         let applied = self.machine.apply(&entry, |leaf, _| self.log.append(leaf.to_vec().into()));
@@ -66,6 +69,10 @@ impl Shard {
 pub(crate) struct Ledger {
     pub(crate) manifest: TrustedManifest,
     pub(crate) shards: Vec<Shard>,
+    /// As on a node, it stays set after a read of the time.
+    pub(crate) is_timed: bool,
+    /// The lead of each signer's clock over the leaves' timestamps.
+    pub(crate) signer_offsets_ms: [i64; 3],
 }
 
 impl Ledger {
@@ -93,7 +100,7 @@ impl Ledger {
             created_at: clock(),
             format_version,
         });
-        Self { shards: shards.collect(), manifest }
+        Self { shards: shards.collect(), manifest, is_timed: false, signer_offsets_ms: [0; 3] }
     }
 
     /// Applies another client's write.
@@ -133,6 +140,7 @@ impl Ledger {
         let shard_mask = request.validate(self.manifest.shard_count).unwrap();
         let mut answers: Vec<ShardAnswer> = Vec::new();
         for request in &request.shards {
+            self.is_timed |= request.reads.iter().any(|read| matches!(read, Read::Time { .. }));
             let shard = &mut self.shards[request.shard.index()];
             let indexes = shard.apply_writes(&request.writes);
             let (version, log) = (shard.machine.version(), &shard.log);
@@ -148,15 +156,14 @@ impl Ledger {
         let heads_tree = Arc::new(build_heads_tree(self.manifest.shard_count, heads));
         let (nonce_root, heads_root) = (nonce_tree.root(), heads_tree.root());
         let cluster_id = self.manifest.cluster_id;
-        let statement =
-            RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time: None };
+        let time_ms = self.shards[request.shards[0].shard.index()].get_time_ms();
         let cell_index = self.manifest.find_shard_cell(request.shards[0].shard).unwrap();
         let signers = &self.manifest.cells[cell_index].members[..3];
-        let signatures = signers.iter().map(|member| member.id).map(|node| NodeSignature {
-            node,
-            shard_mask,
-            signature: derive_node_key(node).sign(&statement),
-            time: None,
+        let signatures = signers.iter().zip(self.signer_offsets_ms).map(|(member, offset_ms)| {
+            let time = self.is_timed.then_some(UnixTime(time_ms.saturating_add_signed(offset_ms)));
+            let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time };
+            let signature = derive_node_key(member.id).sign(&statement);
+            NodeSignature { node: member.id, shard_mask, signature, time }
         });
         let certificate = Certificate { nonce_root, heads_root, signatures: signatures.collect() };
         let round = CertifiedRound { certificate, nonce_tree, heads_tree, subtree_path: None };
