@@ -36,6 +36,25 @@ fn lower_role_or_earlier_expiry_is_refused_if_stray_characters_would_make_it_mis
 }
 
 #[test]
+fn block_or_move_is_refused_for_a_stray_id_of_a_folder_without_a_record() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant plan user:3 editor; set-parent plan folder");
+    for template in [
+        "block folder# user:3",
+        "set-parent folder# archive",
+        "set-parent memo folder#",
+        "trash folder#",
+    ] {
+        run_with_stray(&cluster, template, " ").expect_error(2, "--exact-ids");
+    }
+    // These are confirmed, or their clean ids are not in use.
+    for template in ["block folder# user:3 --exact-ids", "set-parent memo# drafts#"] {
+        assert_eq!(run_with_stray(&cluster, template, " ").expect_json(0)["changed"], true);
+    }
+    assert_eq!(cluster.check_access("plan user:3"), "editor");
+}
+
+#[test]
 fn trash_or_deletion_is_refused_for_a_stray_id_of_a_folder_without_a_record() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_script("grant plan anyone viewer; set-parent plan folder");

@@ -30,8 +30,10 @@ pub(super) struct StrayId {
 enum ChangeKind {
     /// It narrows only an id that has a record.
     Record,
-    /// It also narrows a document without a record, because that may be a parent.
+    /// It also narrows a document without a record, which may be a parent or get one later.
     Status,
+    /// It moves a document without a record, or into one, which is in use if it has a child.
+    Folder,
     /// It narrows an entry that exceeds this access.
     Grant(Access),
 }
@@ -82,6 +84,15 @@ impl StrayId {
         Self { cleaned_read, change: ChangeKind::Grant(access), ..self.clone() }
     }
 
+    /// Returns the tests of a moved document or of its new parent.
+    fn list_for_move(field: &'static str, id: &Identifier) -> Option<[Self; 2]> {
+        let record = Self::for_object(field, id, ObjectKey::for_document)?;
+        let children = Read::for_children(&id.remove_stray_characters()?, EntryPosition::FIRST, 1);
+        let folder =
+            Self { cleaned_read: Some(children), change: ChangeKind::Folder, ..record.clone() };
+        Some([record, folder])
+    }
+
     /// For an id that the ledger does not hold as given, returns an error if the write would miss.
     /// `cleaned` answers `cleaned_read`.
     fn find_error(&self, cleaned: Option<&ProvenRead>) -> Option<InputError> {
@@ -93,6 +104,9 @@ impl StrayId {
                 Access { role, expires_at }.exceeds(access).then_some(true)?
             }
             (_, None) => self.exact_read.is_none(),
+            (ChangeKind::Folder, Some(cleaned)) => {
+                cleaned.reverse_records().first().map(|_| true)?
+            }
             (_, Some(cleaned)) if is_found(cleaned) => false,
             (ChangeKind::Status, Some(_)) => true,
             (ChangeKind::Record, Some(_)) => return None,
@@ -142,6 +156,7 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
     };
     let find_entry =
         |principal| StrayId::for_principal(principal, || Some(body.compute_object_key()));
+    let status = object.clone().map(|id| StrayId { change: ChangeKind::Status, ..id });
     let mut ids = Vec::new();
     for assignment in body.list_assignments() {
         match assignment {
@@ -157,21 +172,20 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
             | Assignment::Status(ObjectStatus::Active)
             | Assignment::Block(_, false) => {}
             Assignment::Block(account, true) => {
-                ids.extend(object.clone());
+                ids.extend(status.clone());
                 ids.extend(StrayId::for_principal(account, || None));
             }
             Assignment::Entry(principal, None) => {
                 ids.extend(object.clone());
                 ids.extend(find_entry(principal));
             }
-            Assignment::Status(_) => {
-                ids.extend(object.clone().map(|id| StrayId { change: ChangeKind::Status, ..id }));
-            }
-            Assignment::Parent(parent, _) => {
-                ids.extend(object.clone());
-                ids.extend(parent.and_then(|parent| {
-                    StrayId::for_object("parent", &parent.document, ObjectKey::for_document)
-                }));
+            Assignment::Status(_) | Assignment::Parent(None, true) => ids.extend(status.clone()),
+            Assignment::Parent(None, false) => ids.extend(object.clone()),
+            Assignment::Parent(Some(parent), _) => {
+                let moved =
+                    body.find_document().and_then(|it| StrayId::list_for_move("document", it));
+                let parent = StrayId::list_for_move("parent", &parent.document);
+                ids.extend(moved.into_iter().chain(parent).flatten());
             }
         }
     }
