@@ -218,7 +218,7 @@ fn deadline_that_has_passed_by_the_nodes_clocks_stops_no_narrowing_of_a_batch() 
     assert_eq!(errors, [Some(Unavailable::LateByNodeClocks { elapsed_ms: 1 }.into()), None]);
 }
 
-/// A known failure: see `journal/client-clock-faults.md`.
+/// A known failure: see `journal/paused-client-deadlines.md`.
 #[test]
 #[should_panic(expected = "known issue")]
 fn first_write_of_a_client_with_a_slow_clock_is_reissued() {
@@ -233,13 +233,12 @@ fn first_write_of_a_client_with_a_slow_clock_is_reissued() {
     let result = start_grant(&mut harness);
     harness.answer_requests();
     let result = result.take().unwrap();
-    assert_ne!(result, Err(Unavailable::DeadlinePassed.into()), "known issue");
+    let known = Unavailable::LateByNodeClocks { elapsed_ms: 10_000 - DEADLINE_MS };
+    assert_ne!(result, Err(known.into()), "known issue");
     result.unwrap();
 }
 
-/// A known failure: see `journal/client-clock-faults.md`.
 #[test]
-#[should_panic(expected = "the late grant was applied")]
 fn grant_whose_base_is_fetched_after_both_clocks_stood_still_is_not_applied() {
     let mut harness = Harness::new(0);
     synchronize_wall_clock(&harness);
