@@ -8,7 +8,7 @@
 //! [`PreviousCursor`]: its heads count only for the listed objects, and every other object keeps the
 //! position of the last complete list, however many reconciliations lack it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use freshledger_client::{Client, Error, ProvenRead, SavedHeads};
 use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
@@ -16,10 +16,11 @@ use freshledger_protocol::{
     Assignment, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, ShardId,
     WriteBody,
 };
+use freshledger_verifier::Ancestry;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use crate::ancestors::{Ancestors, is_truncated};
+use crate::ancestors::{read_ancestry, resolve_statuses};
 use crate::list_evidence::{IncompleteReconciliation, ListEvidence};
 use crate::principals::{PrincipalChanges, PrincipalReader};
 use crate::resumption::{
@@ -176,30 +177,33 @@ impl Reconciliation {
         objects: &[ObjectKey],
         changes: &mut DocumentChanges,
     ) -> Result<Vec<Identifier>, Error> {
-        let reads = self.read_headers(objects).await?;
-        let ancestors = Ancestors::read_all(&self.client, &reads).await?;
-        let statuses = ancestors.resolve_statuses(&self.client, &reads, &self.target).await?;
-        let newer_reads = reads.iter().chain(ancestors.list_headers()).filter(|read| {
+        let ancestry = read_ancestry(&self.client, objects).await?;
+        let statuses = resolve_statuses(&self.client, &ancestry, objects, &self.target).await?;
+        let newer_reads = Vec::from_iter(ancestry.list_documents().filter(|read| {
             read.status() != ObjectStatus::Deleted && self.is_after_cursor(read, read.version())
-        });
-        let newer_reads = Vec::from_iter(newer_reads);
+        }));
         let get_size = |shard| get_cursor_size(&self.start, shard);
         let changed_objects = select_changed_objects(&self.client, get_size, newer_reads).await?;
         let skipped_documents =
-            select_skipped_documents(&self.client, &self.start, &reads, &ancestors).await?;
-        let is_changed = |read: &ProvenRead| changed_objects.contains(read.read().object());
+            select_skipped_documents(&self.client, &self.start, objects, &ancestry).await?;
+        let with_change =
+            ancestry.find_nearest_matches(|it| changed_objects.contains(it.read().object()));
+        let with_write = ancestry.find_nearest_matches(|it| self.is_after_cursor(it, it.version()));
+        let with_status = ancestry.find_nearest_matches(|it| it.status() != ObjectStatus::Active);
+        let uncovered = ancestry.find_nearest_matches(|it| self.is_uncovered(it));
         let mut changed = Vec::new();
-        for ((document, read), status) in documents.iter().zip(&reads).zip(statuses) {
-            changes.unknown_count += u64::from(read.header().is_none());
-            let chain = ancestors.list_chain(read);
-            // An unread ancestor may have changed. And if a read has shown a trash or a deletion that
-            // no longer applies, `changed_objects` has wrongly ignored that ancestor's status.
-            let is_uncertain = is_truncated(&chain)
-                || status == ObjectStatus::Active && chain.iter().any(|it| it.status() != status);
-            if is_uncertain || chain.iter().any(|it| self.is_after_cursor(it, it.version())) {
-                self.list.changed_documents.insert(*read.read().object());
+        for ((document, object), status) in documents.iter().zip(objects).zip(statuses) {
+            let header = ancestry.find_document(object).and_then(|read| read.header());
+            changes.unknown_count += u64::from(header.is_none());
+            // If a read has shown a trash or a deletion that no longer applies, `changed_objects` has
+            // wrongly ignored that ancestor's status.
+            let is_uncertain = status == ObjectStatus::Active && with_status.contains_key(object);
+            if is_uncertain || with_write.contains_key(object) {
+                self.list.changed_documents.insert(*object);
             }
-            chain.iter().for_each(|it| self.record_reported(read.read().object(), it));
+            if uncovered.contains_key(object) {
+                self.record_reported(object);
+            }
             match status {
                 ObjectStatus::Deleted => changes.deleted.push(document.clone()),
                 ObjectStatus::Trashed => changes.trashed.push(document.clone()),
@@ -207,8 +211,8 @@ impl Reconciliation {
             }
             if status != ObjectStatus::Deleted
                 && (is_uncertain
-                    || skipped_documents.contains(read.read().object())
-                    || chain.into_iter().any(is_changed))
+                    || skipped_documents.contains(object)
+                    || with_change.contains_key(object))
             {
                 changed.push(document.clone());
             }
@@ -216,11 +220,15 @@ impl Reconciliation {
         Ok(changed)
     }
 
-    /// Makes the cursor cover `object` up to its heads, if it would otherwise report `header` again.
-    fn record_reported(&mut self, object: &ObjectKey, header: &ProvenRead) {
-        if let Some(previous) = self.target.get_previous_mut()
-            && header.version() >= Some(previous.get_size(header.shard()))
-        {
+    /// Returns whether the new cursor reports `header` again, for each object that it does not record.
+    fn is_uncovered(&self, header: &ProvenRead) -> bool {
+        let previous = self.target.get_previous();
+        previous.is_some_and(|it| header.version() >= Some(it.get_size(header.shard())))
+    }
+
+    /// Makes the cursor cover `object` up to its heads.
+    fn record_reported(&mut self, object: &ObjectKey) {
+        if let Some(previous) = self.target.get_previous_mut() {
             previous.record_reported(object);
         }
     }
@@ -238,7 +246,11 @@ impl Reconciliation {
         let changes = self.principals.read_changes().await?;
         let headers = self.principals.take_listed_headers();
         if self.target.get_previous().is_some_and(|previous| previous.has_principal_list) {
-            headers.iter().for_each(|header| self.record_reported(header.read().object(), header));
+            for header in &headers {
+                if self.is_uncovered(header) {
+                    self.record_reported(header.read().object());
+                }
+            }
         }
         if changes.is_none() {
             self.list.search_unlisted_document(&self.client, &self.start, &self.target).await?;
@@ -253,26 +265,21 @@ impl Reconciliation {
 async fn select_skipped_documents(
     client: &Client,
     cursor: &SavedHeads,
-    documents: &[ProvenRead],
-    ancestors: &Ancestors,
+    documents: &[ObjectKey],
+    ancestry: &Ancestry,
 ) -> Result<HashSet<ObjectKey>, Error> {
     let Some(previous) = cursor.get_previous() else { return Ok(HashSet::new()) };
-    let list_unreported =
-        || documents.iter().filter(|read| !previous.is_reported(read.read().object()));
-    let is_newer = |read: &&ProvenRead| {
+    let list_unreported = || documents.iter().filter(|it| !previous.is_reported(it));
+    let mut newer_reads = ancestry.list_with_ancestors(list_unreported());
+    newer_reads.retain(|read| {
         read.status() != ObjectStatus::Deleted
             && read.version() >= Some(previous.get_size(read.shard()))
-    };
-    let chains = list_unreported().flat_map(|read| ancestors.list_chain(read));
-    // Chains share ancestors, but the two reads of a listed folder may differ.
-    let newer_reads: HashMap<_, _> =
-        chains.filter(is_newer).map(|it| ((it.read().object(), it.version()), it)).collect();
-    let (get_size, reads) = (|it| previous.get_size(it), newer_reads.into_values().collect());
-    let changed_objects = select_changed_objects(client, get_size, reads).await?;
-    let is_changed = |read: &ProvenRead| changed_objects.contains(read.read().object());
-    let skipped =
-        list_unreported().filter(|read| ancestors.list_chain(read).into_iter().any(is_changed));
-    Ok(skipped.map(|read| *read.read().object()).collect())
+    });
+    let get_size = |shard| previous.get_size(shard);
+    let changed_objects = select_changed_objects(client, get_size, newer_reads).await?;
+    let with_change =
+        ancestry.find_nearest_matches(|it| changed_objects.contains(it.read().object()));
+    Ok(list_unreported().filter(|it| with_change.contains_key(*it)).copied().collect())
 }
 
 /// Applies [`select_changed`] to all `reads`.

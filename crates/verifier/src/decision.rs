@@ -65,7 +65,8 @@ pub struct CheckResult {
     pub size: u64,
     /// The document's version at that head. For an allow, this version is active. It has the parent
     /// of an inherited grant, or else has the grant while any membership held.
-    /// The account was active during the call, perhaps before it.
+    /// The account was active during the call, perhaps before it. For a denial by the document's own
+    /// block, this version has that block.
     ///
     /// A restore's allow has `None` if it has not proven that of the membership. The document then has
     /// a version, so a write with this one as its `if_version` is rejected.
@@ -96,7 +97,7 @@ pub struct DecidingGrant {
     /// The ancestors between the document and `inherited_from`, nearest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub via_folders: Vec<Identifier>,
-    /// The subgroups that lead from the grantee down to the account.
+    /// The subgroups that lead from the grantee down to the checked principal.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub via_groups: Vec<Principal>,
     /// The earliest expiry of the grant and of its memberships. Another grant may last longer.

@@ -153,7 +153,9 @@ impl CheckDriver {
 
     pub(crate) fn build_result(&self, conclusion: &Conclusion<'_>, clocks: Clocks) -> CheckResult {
         let evaluation @ Evaluation { decision, reason, chain, .. } = &conclusion.evaluation;
-        let (subject, path) = (chain.get_subject(), conclusion.get_path());
+        // A block is read after its document, whose earlier version may lack it.
+        let subject = evaluation.find_own_block().unwrap_or(chain.get_subject());
+        let path = conclusion.get_path();
         CheckResult {
             decision: *decision,
             grant: path.map(|path| Box::new(path.to_deciding_grant(chain))),

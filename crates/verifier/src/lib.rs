@@ -16,6 +16,7 @@
 
 #![forbid(unsafe_code)]
 
+mod ancestry;
 mod anchor;
 mod answer;
 mod attested_sizes;
@@ -52,6 +53,7 @@ mod unlinked_heads;
 mod write_conditions;
 mod write_request;
 
+pub use ancestry::{Ancestry, ChainMatches, INHERITED_STATUSES, list_early_status_reads};
 pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
 pub use broken_variant::BrokenVariant;
 pub use call::{PendingCall, RemainingProofs, VerifiedPart};

@@ -90,6 +90,7 @@ mod runtime_directory;
 mod scrub;
 mod serving_members;
 mod slow_node;
+mod statuses;
 mod storage;
 mod stored_formats;
 mod stored_hierarchies;

@@ -6,7 +6,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::Query;
 use super::records::Records;
-use crate::{BrokenVariant, DenialReason, ReadResult};
+use crate::{BrokenVariant, DenialReason, INHERITED_STATUSES, ReadResult};
 
 /// What follows the last document of a [`Chain`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -125,8 +125,7 @@ impl<'a, Proof> Chain<'a, Proof> {
         let find_depth = |status| {
             Some((status, self.list_documents().position(|document| document.status() == status)?))
         };
-        find_depth(ObjectStatus::Deleted)
-            .or_else(|| find_depth(ObjectStatus::Trashed))
+        (INHERITED_STATUSES.into_iter().find_map(find_depth))
             .filter(|(_, depth)| *depth == 0 || !BrokenVariant::UninheritedStatus.is_enabled())
             .unwrap_or_default()
     }

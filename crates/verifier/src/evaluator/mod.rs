@@ -152,6 +152,11 @@ impl<'a, Proof> Evaluation<'a, Proof> {
         blocks.copied().find(|(_, record)| record.block().is_some_and(|block| block.is_blocked))
     }
 
+    /// Returns the result that shows the document's own block, if that is the reason of a denial.
+    pub(crate) fn find_own_block(&self) -> Option<&'a ReadResult<Proof>> {
+        self.find_denying_block().filter(|(depth, _)| *depth == 0).map(|(_, block)| block)
+    }
+
     /// Returns the ancestor from which the document inherits its trash, deletion or block.
     pub(crate) fn find_denying_ancestor(&self) -> Option<&'a Identifier> {
         let status_depth = self.reason.is_none().then(|| self.chain.find_status().1);

@@ -28,8 +28,13 @@ pub(crate) struct Witness<'a, Proof> {
 
 impl<'a, Proof> Witness<'a, Proof> {
     /// Returns the fact that the object of `record` has its present version.
-    pub(super) fn for_version(record: &'a ReadResult<Proof>) -> Self {
+    pub(crate) fn for_version(record: &'a ReadResult<Proof>) -> Self {
         Self { start_index: record.version(), record }
+    }
+
+    /// Returns the fact that `document` has its present parent, whatever its status is.
+    pub(crate) fn for_parent(document: &'a ReadResult<Proof>) -> Self {
+        Self { start_index: document.parent().map(|parent| parent.added_index), record: document }
     }
 
     pub(super) fn for_account(record: &'a ReadResult<Proof>) -> Self {

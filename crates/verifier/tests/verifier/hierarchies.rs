@@ -43,6 +43,17 @@ fn get_decision(ledger: &mut TestLedger) -> Decision {
 }
 
 #[test]
+fn denial_by_an_own_block_reports_a_version_with_that_block() {
+    for goals in [Goals::ALL, Goals::RESTORE, Goals::for_decision(Role::Viewer)] {
+        let mut ledger = create_ledger("grant d user:u editor; block d user:u; unblock d user:u");
+        let racing = run_check(&mut ledger, goals, "block d user:u").0.unwrap();
+        let later = run_check(&mut ledger, goals, "").0.unwrap();
+        assert_eq!(racing.reason, Some(DenialReason::Blocked));
+        assert_eq!((racing.version, racing.size), (later.version, later.size), "{goals:?}");
+    }
+}
+
+#[test]
 fn path_has_at_most_16_edges_upward_and_downward() {
     for index_state in ["complete-index", "begin-index"] {
         let edges = build_script(GROUP_LEVELS_MAX, |it| format!("join {} group:{it}", it + 1));
