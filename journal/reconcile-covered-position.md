@@ -1,5 +1,7 @@
 # `reconcile` omitted a revocation after two lists that lacked its document
 
+[feed-inherited-changes](feed-inherited-changes.md) has replaced its rule for `changes`.
+
 Found by an independent model, on real processes. This closes what [reconcile-previous-cursor](reconcile-previous-cursor.md) left.
 
 ## Cause

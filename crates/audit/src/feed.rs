@@ -2,7 +2,8 @@
 //!
 //! They are complete because the feed reads every leaf index from the cursor's size up to the size
 //! of a fresh head, which is proven to extend the cursor. The cursor of a reconciliation covers its
-//! last leaves only for some objects, so the feed begins before those, and returns the others' changes.
+//! last leaves only for some objects, so the feed begins before those. It omits only the changes of
+//! the groups and accounts that were reported.
 
 use freshledger_client::{CertifiedHead, Client, Error, SavedHeads};
 use freshledger_protocol::ObjectKind;
@@ -98,15 +99,16 @@ impl ChangeFeed {
         Ok(Some(changes))
     }
 
-    /// Returns whether the reconciliation that returned the cursor has left out `change`, which is
-    /// below the cursor's head.
+    /// Returns whether the reconciliation that returned the cursor may have left out an effect of `change`,
+    /// which is below the cursor's head. A listed document may have descendants that no list has named.
     fn is_unreported(&self, change: &Change) -> bool {
         self.cursor.get_previous().zip(change.get_effective_write()).is_some_and(
             |(previous, body)| {
                 let object = body.compute_object_key();
-                let needs_listing = object.kind == ObjectKind::Document
-                    || previous.has_principal_list && body.to_principal().is_some();
-                needs_listing && !previous.is_reported(&object)
+                object.kind == ObjectKind::Document
+                    || previous.has_principal_list
+                        && body.to_principal().is_some()
+                        && !previous.is_reported(&object)
             },
         )
     }
