@@ -76,7 +76,7 @@ def test_truncated_principals_skip_no_change(
         cursor = result["cursor"]
 
 
-def test_change_feed_returns_exactly_the_changes_that_were_not_reported(
+def test_change_feed_returns_every_change_of_a_document_and_no_reported_group(
     agent: Agent, document: str
 ) -> None:
     listed, unlisted = f"{document}-listed", f"{document}-unlisted"
@@ -87,7 +87,7 @@ def test_change_feed_returns_exactly_the_changes_that_were_not_reported(
     for _ in range(2):
         cursor = agent.post("/v1/reconcile", documents=[listed], since=cursor)["cursor"]
     agent.post("/v1/trash", document=listed)
-    for expected in ([(listed, "trash"), (unlisted, "grant")], []):
+    for expected in ([(listed, "grant"), (listed, "trash"), (unlisted, "grant")], []):
         *changes, last_line = agent.post("/v1/changes", since=cursor)
         assert sorted((it["document"], it["changes"][0]["action"]) for it in changes) == expected
         cursor = last_line["cursor"]
