@@ -1,5 +1,7 @@
 # Proven listings
 
+[listing-changed-records](listing-changed-records.md) has replaced the rule that only old records produce candidates, and the 64 nested roots.
+
 `list-documents`, `list-principals`, `list-children` and `list-groups`. `crates/listing` is the pure evaluator, whose modules state the safety argument.
 
 ## Problem

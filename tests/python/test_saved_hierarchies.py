@@ -1,12 +1,13 @@
 """The independent verifier on nested groups, blocks, restrictions and sufficient roles."""
 
 import json
+from pathlib import Path
 
 import pytest
 
 from independent_verifier.check_rules import Decision
 from independent_verifier.primitives import VerificationError
-from local_cluster import start_cluster
+from local_cluster import run_program, start_cluster
 from test_saved_proofs import SavedProof
 
 WRITES = """
@@ -34,6 +35,8 @@ CASES = {
     "plan user:removed": Decision("denied"),
     "plan user:bob": Decision("denied"),
     "plan user:eve": Decision("denied"),
+    "plan group:emea": Decision("allowed", "editor"),
+    "salaries group:emea": Decision("denied"),
     "salaries user:ann": Decision("allowed", "viewer"),
     "salaries user:returned": Decision("denied"),
     "salaries user:eve": Decision("denied"),
@@ -73,3 +76,15 @@ def test_proof_supports_only_the_expected_decision(save_proof, case):
     for count in range(1, len(proof.content["steps"])):
         with pytest.raises(VerificationError, match="reaches no decision"):
             proof.verify(steps=proof.content["steps"][:count], reads=proof.content["reads"][:count])
+
+
+def test_denial_of_a_subgroup_by_release_0_4_0_verifies_with_its_limitation(tmp_path):
+    saved = json.loads((Path(__file__).parent / "fixtures/group-check-0.4.0.json").read_text())
+    root_key, nonce, path = saved["root_key"], saved["nonce"], tmp_path / "proof.json"
+    keys = bytes.fromhex(root_key), bytes.fromhex(nonce)
+    assert SavedProof(saved["proof"], *keys, "plan", "group:sales").verify() == Decision("denied")
+    arguments = "verify", path, "--root-key", root_key, "--nonce", nonce, "--json"
+    path.write_text(json.dumps(saved["proof"]))
+    assert "ignores the groups above" in json.loads(run_program(*arguments).stdout)["limitation"]
+    path.write_text(json.dumps(saved["proof"] | {"format_version": 5}))
+    run_program(*arguments, exit_codes=(4,))

@@ -31,12 +31,13 @@ pub(crate) fn list_children<Proof>(
         let document = &record.reverse_records()[index].target;
         match records.find_result(Read::Header { object: ObjectKey::for_document(document) }) {
             None => page.add_prediction(mean_yield.get_mean())?,
-            Some(child) if child.parent_key() == Some(&parent) && records.has_old_link(child) => {
-                page.add_candidate(Candidate::Child(ListedChild {
+            Some(child) if child.parent_key() == Some(&parent) => {
+                let item = ListedChild {
                     document: document.clone(),
                     status: child.status(),
                     no_inherit: child.header().is_some_and(Header::is_restricted),
-                }))?;
+                };
+                page.add_candidate(Candidate::Child(item), records.has_old_link(child))?;
                 mean_yield.add_sample(1.0);
             }
             Some(_) => mean_yield.add_sample(0.0),

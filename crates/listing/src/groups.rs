@@ -57,19 +57,27 @@ pub(crate) fn find_groups<Proof>(
     Ok(groups)
 }
 
-/// Every old edge began before the page and was read during it, so all held when the page began.
+/// Every old edge began before the page and was read during it, so all held when the page began. A path of
+/// several edges with a new one needs a check.
 pub(crate) fn list_groups<Proof>(
     records: &Records<'_, '_, Proof>,
     member: &Principal,
     now: UnixTime,
     page: &mut PageBuilder,
 ) -> Result<Flow, ListingError> {
-    let groups = find_groups(records, member, (EdgeAge::Old, now))?.into_iter();
+    let old_groups = find_groups(records, member, (EdgeAge::Old, now))?;
+    let old_groups = HashSet::<_>::from_iter(old_groups.into_iter().map(|it| it.group));
+    let groups = find_groups(records, member, (EdgeAge::Any, now))?.into_iter();
     let digests = groups.map(|it| (EntryPosition::FIRST.with_target(&it.group).digest, it));
     let mut groups = Vec::from_iter(digests.filter(|(it, _)| *it >= page.cursor.next_digest));
     groups.sort_unstable_by_key(|(digest, _)| *digest);
     Ok(groups.into_iter().try_for_each(|(digest, group)| {
-        page.add_candidate(Candidate::Group(group))?;
+        let is_old = old_groups.contains(&group.group);
+        let candidate = match is_old || group.is_direct {
+            true => Candidate::Group(group),
+            false => Candidate::UnprovenGroup(group),
+        };
+        page.add_candidate(candidate, is_old)?;
         page.cursor.next_digest = increment_digest(digest);
         Flow::Continue(())
     }))

@@ -7,8 +7,13 @@
 //! its check.
 //!
 //! A listing's [`Position`] holds a certified size of each shard from before its first page. A grant, a
-//! membership or a parent link is *old* if it began below that size. Only old records produce
-//! candidates. They can only disappear, so the listing ends, however many records are written meanwhile.
+//! membership or a parent link is *old* if it began below that size. A new record may have replaced one
+//! that gave the same access, so it produces candidates too. Children, groups, principals and shared
+//! documents are listed in the order of their digests, which no write changes. So none repeats, and none
+//! that qualifies throughout is omitted. [`documents`] has the rules for a descent through folders.
+//!
+//! Old records can only disappear, and [`NEW_ITEM_EXCESS_MAX`] bounds the other candidates. So a listing
+//! ends, however many records are written meanwhile.
 
 #![forbid(unsafe_code)]
 
@@ -27,8 +32,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{Read, UnixTime};
 use freshledger_verifier::ReadResult;
 
-use self::page::PageBuilder;
 pub use self::page::{Candidate, ListedChild, ListedGroup};
+use self::page::{Flow, PageBuilder};
+use self::position::Progress;
 pub use self::position::{Position, list_start_reads};
 pub use self::query::{DocumentQuery, ListingError, ListingQuery, PrincipalQuery};
 use self::records::Records;
@@ -41,6 +47,10 @@ pub const GATEWAY_ITEM_COUNT_MAX: u32 = 1_024;
 pub const GROUP_COUNT_MAX: usize = 16_384;
 /// The separately shared folders that a page token records as listed.
 pub const TOKEN_FOLDER_COUNT_MAX: usize = 8_192;
+/// The first documents of a listing, which its page token records as listed.
+pub const TOKEN_DOCUMENT_COUNT_MAX: usize = 2_048;
+/// How far the items that a listing finds only through new records may outnumber its other items.
+pub const NEW_ITEM_EXCESS_MAX: i64 = 2_048;
 
 /// One page of a listing, as a gateway receives it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,7 +80,7 @@ pub fn evaluate_listing<'a, Proof: 'a>(
     now: UnixTime,
     find_result: impl Fn(&Read) -> Option<&'a ReadResult<Proof>>,
 ) -> Result<PageStep, ListingError> {
-    let Position { start, cursor } = &request.position;
+    let Position { start, cursor, progress } = &request.position;
     let records = Records::new(start, &find_result);
     let mut page = PageBuilder::new(request.limit, cursor.clone());
     let flow = match &request.query {
@@ -85,6 +95,20 @@ pub fn evaluate_listing<'a, Proof: 'a>(
     if !missing_reads.is_empty() {
         return Ok(PageStep::Missing(missing_reads));
     }
-    let next = flow.is_break().then(|| Position { start: start.clone(), cursor: page.cursor });
+    // Whatever a final pass finds had no old path in the first.
+    let page_excess =
+        if progress.is_final_pass { page.candidates.len() as i64 } else { page.new_item_excess };
+    let new_item_excess = progress.new_item_excess.saturating_add(page_excess);
+    if page.is_ambiguous || flow.is_break() && new_item_excess > NEW_ITEM_EXCESS_MAX {
+        return Err(ListingError::ConcurrentWrites);
+    }
+    let progress = Progress { new_item_excess, ..progress.clone() };
+    let mut next = Position { start: start.clone(), cursor: page.cursor, progress };
+    next.cursor.record_documents(page.listed_documents);
+    let is_descent = matches!(&request.query, ListingQuery::Documents(query) if !query.is_shared);
+    let next = match flow {
+        Flow::Break(()) => Some(next),
+        Flow::Continue(()) => next.begin_final_pass().filter(|_| is_descent),
+    };
     Ok(PageStep::Finished(page.candidates, next))
 }

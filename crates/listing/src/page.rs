@@ -1,5 +1,6 @@
 //! The candidates of a page, and when the page ends.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use freshledger_protocol::{Identifier, ObjectStatus, Principal, Role};
@@ -25,6 +26,8 @@ pub enum Candidate {
     Child(ListedChild),
     /// A proven group.
     Group(ListedGroup),
+    /// A group whose memberships are not proven to have held at one instant.
+    UnprovenGroup(ListedGroup),
 }
 
 /// A document with the listed one as its parent.
@@ -40,7 +43,7 @@ pub struct ListedChild {
     pub no_inherit: bool,
 }
 
-/// A group of the listed principal, by unexpired memberships that all held when the page began.
+/// A group of the listed principal, by unexpired memberships that all held at one instant.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct ListedGroup {
@@ -59,6 +62,12 @@ pub(crate) struct PageBuilder {
     pub(crate) limit: u32,
     pub(crate) cursor: Cursor,
     pub(crate) candidates: Vec<Candidate>,
+    /// The number of `candidates` without a path of old records, minus that of the others.
+    pub(crate) new_item_excess: i64,
+    /// The fingerprints of the page's documents, if the cursor has room for any.
+    pub(crate) listed_documents: BTreeSet<u64>,
+    /// Whether the page has ended at a document that an earlier page may or may not have listed.
+    pub(crate) is_ambiguous: bool,
     /// The candidates that the missing reads are expected to produce.
     predicted_count: f64,
     remaining_record_count: usize,
@@ -67,7 +76,17 @@ pub(crate) struct PageBuilder {
 impl PageBuilder {
     pub(crate) fn new(limit: u32, cursor: Cursor) -> Self {
         let remaining_record_count = RECORD_COUNT_MIN + RECORD_COUNT_PER_ITEM * limit as usize;
-        Self { limit, cursor, candidates: Vec::new(), predicted_count: 0.0, remaining_record_count }
+        let (candidates, new_item_excess, listed_documents, is_ambiguous) = Default::default();
+        Self {
+            limit,
+            cursor,
+            candidates,
+            new_item_excess,
+            listed_documents,
+            is_ambiguous,
+            predicted_count: 0.0,
+            remaining_record_count,
+        }
     }
 
     /// Returns the number of found and predicted candidates.
@@ -76,12 +95,19 @@ impl PageBuilder {
     }
 
     /// A full page ends only at a further candidate, so that the last page has no token.
-    pub(crate) fn add_candidate(&mut self, candidate: Candidate) -> Flow {
+    pub(crate) fn add_candidate(&mut self, candidate: Candidate, is_old: bool) -> Flow {
         if self.estimate_count() >= self.limit.into() {
             return Flow::Break(());
         }
         self.candidates.push(candidate);
+        self.new_item_excess += if is_old { -1 } else { 1 };
         Flow::Continue(())
+    }
+
+    /// Ends the listing with [`ListingError::ConcurrentWrites`](crate::ListingError).
+    pub(crate) fn fail_listing<T>(&mut self) -> ControlFlow<(), T> {
+        self.is_ambiguous = true;
+        ControlFlow::Break(())
     }
 
     /// Notes that a missing read is expected to produce `candidate_count` candidates.

@@ -7,13 +7,26 @@ use freshledger_proof::{Hash, hash_concatenation};
 use freshledger_protocol::{EntryPosition, ObjectKey, ObjectKind, Read, ShardId, UnixTime};
 use freshledger_verifier::{BrokenVariant, ProvenRead};
 
-use crate::ListingError;
+use crate::{ListingError, TOKEN_DOCUMENT_COUNT_MAX};
 
 /// All state of a listing between two pages. It holds no authority.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Position {
     pub(crate) start: Start,
     pub(crate) cursor: Cursor,
+    #[borsh(skip)]
+    pub(crate) progress: Progress,
+}
+
+/// The part of a [`Position`] that selects no read. A page token has it, and a gateway does not.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Progress {
+    /// See [`NEW_ITEM_EXCESS_MAX`](crate::NEW_ITEM_EXCESS_MAX).
+    pub(crate) new_item_excess: i64,
+    pub(crate) is_final_pass: bool,
+    /// A fresh size of each shard from before the present page, unless that is the first.
+    #[borsh(skip)]
+    pub(crate) page_sizes: Option<Vec<u64>>,
 }
 
 /// What the first page has fixed.
@@ -40,8 +53,27 @@ pub(crate) struct Cursor {
     pub(crate) stack: Vec<(ObjectKey, Hash)>,
     /// The fingerprint of each root from which a descent has begun.
     pub(crate) expanded_roots: BTreeSet<u64>,
-    /// The fingerprints of the first few roots that a descent has listed.
-    pub(crate) nested_roots: BTreeSet<u64>,
+    /// The fingerprints of the first [`TOKEN_DOCUMENT_COUNT_MAX`] listed documents.
+    pub(crate) listed_documents: BTreeSet<u64>,
+}
+
+impl Cursor {
+    /// Returns whether `listed_documents` has every document that an earlier page has listed.
+    pub(crate) fn has_all_documents(&self) -> bool {
+        self.listed_documents.len() < TOKEN_DOCUMENT_COUNT_MAX
+    }
+
+    /// Adds `fingerprints` to `listed_documents`, as far as there is room.
+    pub(crate) fn record_documents(&mut self, fingerprints: BTreeSet<u64>) {
+        let free_count = TOKEN_DOCUMENT_COUNT_MAX.saturating_sub(self.listed_documents.len());
+        self.listed_documents.extend(fingerprints.into_iter().take(free_count));
+    }
+
+    /// Returns whether no page of the present pass has ended.
+    pub(crate) fn is_at_start(&self) -> bool {
+        (self.phase, self.next_digest, self.is_single_descent) == Default::default()
+            && self.stack.is_empty()
+    }
 }
 
 /// Lists the reads with which each page begins: the state of every shard's indexes, in order of shard.
@@ -67,7 +99,7 @@ impl Position {
         }
         let sizes = states.iter().map(|result| result.size()).collect();
         let start = Start { time: now, sizes, index_digest: compute_short_digest(&ids) };
-        Ok(Self { start, cursor: Cursor::default() })
+        Ok(Self { start, cursor: Cursor::default(), progress: Progress::default() })
     }
 
     /// Checks that the listing can continue. `states` answer [`list_start_reads`] anew.
@@ -77,6 +109,26 @@ impl Position {
             && first.sizes.len() == current.sizes.len()
             && first.sizes.iter().zip(&current.sizes).all(|(first, current)| first <= current);
         if is_valid { Ok(()) } else { Err(ListingError::OutdatedToken) }
+    }
+
+    /// Returns this position for a later page, after [`Self::validate_states`].
+    pub fn resume_listing(&self, states: &[ProvenRead]) -> Result<Self, ListingError> {
+        self.validate_states(states)?;
+        let mut position = self.clone();
+        position.progress.page_sizes = Some(states.iter().map(|result| result.size()).collect());
+        Ok(position)
+    }
+
+    /// Takes the end of a pass over the documents. Returns the start of another, which finds those that have
+    /// moved between the pages, if any write has happened and the cursor can tell which are listed.
+    pub(crate) fn begin_final_pass(self) -> Option<Self> {
+        let Self { start, cursor, progress } = self;
+        let sizes = progress.page_sizes.filter(|sizes| *sizes != start.sizes)?;
+        (cursor.has_all_documents() && !progress.is_final_pass).then(|| Self {
+            start: Start { sizes, ..start },
+            cursor: Cursor { listed_documents: cursor.listed_documents, ..Cursor::default() },
+            progress: Progress { is_final_pass: true, page_sizes: None, ..progress },
+        })
     }
 
     /// Returns whether an evaluation can begin here, in a cluster of `shard_count` shards.

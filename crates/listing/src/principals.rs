@@ -1,7 +1,7 @@
 //! The principals of a document: a merge of the grants of its chain, and of the members of their groups.
 //!
 //! The order is that of the principals' digests, so none repeats. Each page finds the chain and the
-//! groups anew. A principal is a candidate if its own grant or membership is old.
+//! groups anew.
 
 use std::collections::BTreeMap;
 
@@ -58,10 +58,16 @@ pub(crate) fn list_principals<Proof>(
     let public_role = grantees.get(&Principal::Anyone.compute_digest()).map(|(_, role)| *role);
     let raise_role = |role: Role| public_role.map_or(role, |it| it.max(role));
     if page.cursor.phase == 0 {
+        let old_grants = documents.iter().flat_map(|document| {
+            document.entries().iter().filter(|grant| records.is_old_entry(document, grant))
+        });
+        let old_grantees = HashSet::<_>::from_iter(old_grants.map(|grant| &grant.principal));
         for (digest, (principal, role)) in grantees.range(page.cursor.next_digest..) {
-            let candidate = Candidate::Principal((*principal).clone(), raise_role(*role));
+            // A group may have a higher role through a group above it.
+            let role = if query.is_for_groups { Role::Owner } else { raise_role(*role) };
+            let candidate = Candidate::Principal((*principal).clone(), role);
             if matches!(principal, Principal::Group(_)) == query.is_for_groups {
-                if page.add_candidate(candidate).is_break() {
+                if page.add_candidate(candidate, old_grantees.contains(principal)).is_break() {
                     return Ok(Flow::Break(()));
                 }
                 page.cursor.next_digest = increment_digest(*digest);
@@ -136,18 +142,19 @@ fn merge_members<Proof>(
     let Some(mut merge) = Merge::open(records, &ranges, page.limit) else { return Flow::Break(()) };
     page.raise_record_limit(sources.len());
     while let Some((digest, found)) = merge.take_records() {
-        let (mut highest_role, mut is_candidate) = (required_role, false);
+        let (mut highest_role, mut is_candidate, mut is_old) = (required_role, false, false);
         for &(source_index, (record, index)) in &found {
             let entry = &record.entries()[index];
             if let Some(role) = find_role(records, entry, sources[source_index].1) {
                 highest_role = highest_role.max(role);
-                is_candidate |= role >= required_role && records.is_old_entry(record, entry);
+                is_candidate |= role >= required_role;
+                is_old |= records.is_old_entry(record, entry);
             }
         }
         if is_candidate {
             let (_, (record, index)) = found[0];
             let principal = record.entries()[index].principal.clone();
-            page.add_candidate(Candidate::Principal(principal, raise_role(highest_role)))?;
+            page.add_candidate(Candidate::Principal(principal, raise_role(highest_role)), is_old)?;
         }
         page.cursor.next_digest = increment_digest(digest);
         // Only the start of a missing page precedes the other ranges' next records.

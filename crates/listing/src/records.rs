@@ -65,6 +65,11 @@ impl<'a, 'b, Proof> Records<'a, 'b, Proof> {
         self.is_old_leaf(document, document.header().and_then(|it| it.extension?.link_index))
     }
 
+    /// Returns whether no write has changed `document` since the first page.
+    pub(crate) fn has_old_version(&self, document: &ReadResult<Proof>) -> bool {
+        self.is_old_leaf(document, document.version())
+    }
+
     fn is_old_leaf(&self, record: &ReadResult<Proof>, leaf_index: Option<u64>) -> bool {
         let shard = record.read().object().compute_shard(self.start.sizes.len() as u8);
         leaf_index.is_none_or(|index| index < self.start.sizes[shard.index()])

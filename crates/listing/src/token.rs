@@ -4,13 +4,13 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshledger_protocol::{ClusterId, decode, encode};
 
-use crate::position::compute_short_digest;
+use crate::position::{Progress, compute_short_digest};
 use crate::{ListingError, ListingQuery, Position, TOKEN_FOLDER_COUNT_MAX};
 
 /// The first byte of a token, which therefore never starts like a command line option.
-const TOKEN_VERSION: u8 = 1;
+const TOKEN_VERSION: u8 = 2;
 
-type Fields = (u8, [u8; 8], [u8; 8], Position);
+type Fields = (u8, [u8; 8], [u8; 8], Position, Progress);
 
 fn compute_digests(cluster_id: ClusterId, query: &ListingQuery) -> ([u8; 8], [u8; 8]) {
     (compute_short_digest(&cluster_id.0), compute_short_digest(&encode(query)))
@@ -27,7 +27,8 @@ impl Position {
             return Err(ListingError::TooManyFolders);
         }
         let (cluster_digest, query_digest) = compute_digests(cluster_id, query);
-        let mut bytes = encode(&(TOKEN_VERSION, cluster_digest, query_digest, self));
+        let mut bytes =
+            encode(&(TOKEN_VERSION, cluster_digest, query_digest, self, &self.progress));
         bytes.extend(compute_short_digest(&bytes));
         Ok(URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -41,7 +42,10 @@ impl Position {
         let bytes = URL_SAFE_NO_PAD.decode(token.trim()).unwrap_or_default();
         let body =
             bytes.split_last_chunk().filter(|(body, sum)| compute_short_digest(body) == **sum);
-        let Some((TOKEN_VERSION, cluster_digest, query_digest, position)) =
+        if body.is_some_and(|(body, _)| body.first().is_some_and(|it| *it < TOKEN_VERSION)) {
+            return Err(ListingError::OutdatedToken);
+        }
+        let Some((TOKEN_VERSION, cluster_digest, query_digest, position, progress)) =
             body.and_then(|(body, _)| decode::<Fields>(body).ok())
         else {
             return Err(ListingError::MalformedToken);
@@ -50,7 +54,7 @@ impl Position {
             (expected, _) if expected != cluster_digest => Err(ListingError::OtherCluster),
             (_, expected) if expected != query_digest => Err(ListingError::OtherQuery),
             _ if !position.is_well_formed(shard_count) => Err(ListingError::MalformedToken),
-            _ => Ok(position),
+            _ => Ok(Self { progress, ..position }),
         }
     }
 }

@@ -233,7 +233,7 @@ impl PlannedCheck {
             CheckStep::Undecided(conclusion) => conclusion,
         };
         let paths = conclusion.evaluation.paths.as_ref();
-        self.may_inherit_group_role = self.driver.get_query().get_account().is_some()
+        self.may_inherit_group_role = self.driver.get_query().get_member().is_some()
             && paths.is_some_and(|paths| paths.direct_role < Some(Role::Owner));
         self.reads = list_next_reads(conclusion, self.finished_step_count == 1);
         None

@@ -93,7 +93,7 @@ define_variants! {
     DenyFromIncompleteIndex,
     /// A block counts as absent although its document was deleted before its read.
     AbsentBlockOfDeletedDocument,
-    /// A listing takes a record that is newer than its first page for a candidate.
+    /// A listing takes a record that is newer than its first page for an old one.
     NewRecordAsCandidate,
     /// A listing ends each range after its first page.
     TruncatedRange,
@@ -101,6 +101,8 @@ define_variants! {
     ForgottenExpansion,
     /// A listing expands a moved root that an earlier descent may have listed.
     RelistedMovedRoot,
+    /// A listing ignores the documents that its cursor records as listed.
+    ForgottenDocument,
     /// A listing trusts incomplete indexes.
     ListingBeforeBackfill,
 }

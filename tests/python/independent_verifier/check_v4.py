@@ -1,4 +1,4 @@
-"""The decision of "Version 4 of a saved check" in docs/reference/saved-files.md."""
+"""The decision of a saved check of version 4 or 5, by docs/reference/saved-files.md."""
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -100,6 +100,9 @@ class CheckV4(Check):
             return Decision("denied")
         return self._decide_by_grants(links)
 
+    def _follows_groups(self) -> bool:
+        return bool(self._account_reads)
+
     def _build_chain(self) -> list[Record] | None:
         """Return `None` if a parent is unread. The last document of an invalid chain has one."""
         chain: list[Record] = []
@@ -191,7 +194,7 @@ class CheckV4(Check):
             yield []
         elif (
             isinstance(holder, Group)
-            and self._account_reads
+            and self._follows_groups()
             and holder not in groups
             and len(groups) < GROUP_LEVEL_COUNT_MAX
         ):
@@ -207,7 +210,7 @@ class CheckV4(Check):
         holders = [entry.principal for entry in entries if entry.role == role]
         if self._principal in holders or Anyone() in holders:
             return False
-        groups = {it.id for it in holders if isinstance(it, Group) and self._account_reads}
+        groups = {it.id for it in holders if isinstance(it, Group) and self._follows_groups()}
         return self._is_excluded_downward(groups) or self._is_excluded_upward(groups)
 
     def _is_edge_absent(self, group: str, member: Principal) -> bool:
@@ -271,3 +274,10 @@ class CheckV4(Check):
             groups = set().union(*filter(None, parents)) - visited
             members, visited = list(map(Group, groups)), visited | groups
         return not visited & granted_groups
+
+
+class CheckV5(CheckV4):
+    """The principal is a group, and has the access of the groups above it."""
+
+    def _follows_groups(self) -> bool:
+        return True

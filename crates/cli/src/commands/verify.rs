@@ -16,6 +16,8 @@ use crate::exit::ExitStatus;
 use crate::output::Report;
 use crate::quoting::quote_id;
 
+const IGNORED_SUPERGROUPS_NOTE: &str = "a file below format version 5 ignores the groups above the \
+    checked group, which may give it a higher role; save the proof again";
 const UNVALIDATED_ACCOUNT_NOTE: &str = "this file of format version 1 proves that the account was \
     active after the nonce was sent, but not that it was still active when the grant applied; \
     run `check --save-proof` again for a proof of that";
@@ -52,9 +54,11 @@ fn build_check_report(saved: &SavedCheck) -> Report {
         quote_id(&saved.principal),
         quote_id(&saved.document)
     );
-    if saved.is_account_unvalidated {
-        json["limitation"] = UNVALIDATED_ACCOUNT_NOTE.into();
-        text = format!("{text}\nlimitation: {UNVALIDATED_ACCOUNT_NOTE}");
+    let limitation = (saved.is_account_unvalidated.then_some(UNVALIDATED_ACCOUNT_NOTE))
+        .or(saved.ignores_supergroups().then_some(IGNORED_SUPERGROUPS_NOTE));
+    if let Some(limitation) = limitation {
+        json["limitation"] = limitation.into();
+        text = format!("{text}\nlimitation: {limitation}");
     }
     Report::new(text, json)
 }

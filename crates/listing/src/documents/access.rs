@@ -24,6 +24,12 @@ pub(super) struct Node<'a, Proof> {
     pub(super) is_denied: bool,
     /// Whether it is below the query's `under`, if there is one.
     pub(super) is_in_scope: bool,
+    /// Whether it has a sufficient grant to a root grantee.
+    pub(super) is_root: bool,
+    /// Whether one such grant is old, and so are the memberships that lead to its grantee.
+    pub(super) is_old_root: bool,
+    /// Whether old, unrestricted links lead to an ancestor that is an old root.
+    pub(super) has_old_root_above: bool,
 }
 
 // A derived implementation would require `Proof: Copy`.
@@ -52,9 +58,9 @@ pub(super) struct Access<'a, 'b, Proof> {
     position: EntryPosition,
     /// Decides which grants and memberships have expired.
     time: UnixTime,
-    /// The principals whose grants apply, each with whether an old grant to it makes a root.
-    grantees: HashMap<Principal, bool>,
-    /// Those for which it does, in the order of a breadth-first search.
+    /// The principals whose grants apply. For a root grantee, the value is the age of its memberships.
+    grantees: HashMap<Principal, Option<EdgeAge>>,
+    /// The principals whose grants make a root, in the order of a breadth-first search.
     pub(super) root_grantees: Vec<Principal>,
     ancestors: RefCell<HashMap<ObjectKey, Node<'a, Proof>>>,
 }
@@ -68,19 +74,24 @@ impl<'a, 'b, Proof> Access<'a, 'b, Proof> {
         // Descents need roots on which all pages agree. A shared document's check may allow by another path.
         let time = if query.is_shared { now } else { records.start.time };
         let principal = &query.principal;
-        // As in a check, only an account has the access of its groups.
-        let list_groups = |age| match principal.is_account() {
-            true => find_groups(records, principal, (age, time))
+        let list_groups = |age| match principal {
+            Principal::Anyone | Principal::Link(_) => Ok(Vec::new()),
+            _ => find_groups(records, principal, (age, time))
                 .map(|groups| groups.into_iter().map(|it| Principal::Group(it.group)).collect()),
-            false => Ok(Vec::new()),
         };
-        let (groups, mut root_grantees) = (list_groups(EdgeAge::Any)?, list_groups(EdgeAge::Old)?);
-        root_grantees.push(principal.clone());
-        if !query.is_shared && *principal != Principal::Anyone {
-            root_grantees.push(Principal::Anyone);
+        let (mut root_grantees, old_groups) =
+            (list_groups(EdgeAge::Any)?, list_groups(EdgeAge::Old)?);
+        let mut grantees = HashMap::from([(Principal::Anyone, None)]);
+        grantees.extend(root_grantees.iter().map(|it| (it.clone(), Some(EdgeAge::Any))));
+        grantees.extend(old_groups.into_iter().map(|it| (it, Some(EdgeAge::Old))));
+        // A group in a cycle is among its own groups.
+        root_grantees.retain(|it| it != principal);
+        let is_public = !query.is_shared && *principal != Principal::Anyone;
+        for grantee in [principal.clone()].into_iter().chain(is_public.then_some(Principal::Anyone))
+        {
+            grantees.insert(grantee.clone(), Some(EdgeAge::Old));
+            root_grantees.push(grantee);
         }
-        let others = groups.into_iter().chain([Principal::Anyone]).map(|it| (it, false));
-        let grantees = others.chain(root_grantees.iter().map(|it| (it.clone(), true))).collect();
         let under = query.under.as_ref().map(ObjectKey::for_document);
         let (position, ancestors) = (EntryPosition::for_principal(principal), RefCell::default());
         Ok(Self { records, query, under, position, time, grantees, root_grantees, ancestors })
@@ -117,13 +128,25 @@ impl<'a, 'b, Proof> Access<'a, 'b, Proof> {
         record: &'a ReadResult<Proof>,
         parent: Option<Node<'a, Proof>>,
     ) -> Node<'a, Proof> {
-        let grants = record.entries().iter().filter(|grant| self.find_grantee(grant).is_some());
+        let grants = record.entries().iter().filter_map(|it| Some((it, self.find_grantee(it)?)));
+        let (mut role, mut is_root, mut is_old_root) = (None, false, false);
+        for (grant, age) in grants {
+            role = role.max(grant.role);
+            if let Some(age) = age.filter(|_| grant.role >= Some(self.query.role)) {
+                is_root = true;
+                is_old_root |= age == EdgeAge::Old && self.records.is_old_entry(record, grant);
+            }
+        }
         let inherited = parent.filter(|_| !record.header().is_some_and(Header::is_restricted));
         let ancestor_count = parent.map_or(0, |parent| parent.ancestor_count + 1);
         Node {
             record,
             ancestor_count,
-            role: grants.map(|grant| grant.role).fold(inherited.and_then(|it| it.role), Ord::max),
+            role: role.max(inherited.and_then(|it| it.role)),
+            is_root,
+            is_old_root,
+            has_old_root_above: self.records.has_old_link(record)
+                && inherited.is_some_and(|it| it.is_old_root || it.has_old_root_above),
             is_denied: parent.is_some_and(|parent| parent.is_denied)
                 || ancestor_count > ANCESTORS_MAX
                 || record.status() != ObjectStatus::Active
@@ -143,19 +166,18 @@ impl<'a, 'b, Proof> Access<'a, 'b, Proof> {
                 .is_some_and(|block| block.is_blocked)
     }
 
-    /// If `grant` applies, returns whether its principal is a root grantee.
-    fn find_grantee(&self, grant: &Entry) -> Option<bool> {
+    /// If `grant` applies, returns its principal's value in `grantees`.
+    fn find_grantee(&self, grant: &Entry) -> Option<Option<EdgeAge>> {
         let is_unexpired = !grant.is_expired_at(self.time);
         self.grantees.get(&grant.principal).copied().filter(|_| is_unexpired)
     }
 
-    /// Returns whether `node` has an old, sufficient grant to one of the root grantees.
-    pub(super) fn is_root(&self, node: Node<'a, Proof>) -> bool {
-        node.record.entries().iter().any(|grant| {
-            grant.role >= Some(self.query.role)
-                && self.find_grantee(grant) == Some(true)
-                && self.records.is_old_entry(node.record, grant)
-        })
+    /// Returns whether `node` is proven not to have been a root since the pass began. A group that the
+    /// principal has left is no longer among `grantees`.
+    pub(super) fn was_never_root(&self, node: Node<'a, Proof>) -> bool {
+        let is_sufficient = |grant: &Entry| grant.role >= Some(self.query.role);
+        !node.record.entries().iter().any(is_sufficient)
+            && self.records.has_old_version(node.record)
     }
 
     /// Lists `node`, which must not be denied, and its ancestors up to the first restricted one.

@@ -1,18 +1,22 @@
 //! The documents of a principal: a scan of each shard's grant index, and a descent from what it finds.
 //!
-//! A *root* is a document with an old, sufficient grant to the principal, to `anyone`, or to a group
-//! that old memberships lead to. Old, unrestricted parent links form a forest. Roots and links can only
-//! disappear. For each root that the scan reaches, the listing follows those links upward. Unless it
-//! meets an expanded root, it *expands* the highest root on the way: it lists that root's subtree.
+//! A *root* is a document with a sufficient grant to the principal, to `anyone`, or to one of its groups.
+//! Old, unrestricted parent links form a forest, and can only disappear. For each root that the scan
+//! reaches, the listing follows those links upward. Unless it meets an expanded root, it *expands* the
+//! highest root on the way: it lists that root's subtree, without the subtrees of expanded roots.
 //!
-//! - **Complete.** An unchanged access path has a root, which the scan reaches. The root is then in an
-//!   expanded subtree, or in the one that is expanded next.
-//! - **No duplicate.** The highest root never gains a higher one, so no later expansion includes an
-//!   earlier one. The cursor remembers each expanded folder, whose grant may be revoked afterward.
-//! - **A new link** hides whether the subtree below it was part of an earlier expansion. Its root is
-//!   expanded only if the cursor proves that no descent has listed it.
+//! - **Complete.** A document that stays a root is reached by the scan, however its grants and the
+//!   memberships are rewritten. It is then in an expanded subtree, or in the one that is expanded next.
+//! - **No duplicate.** The cursor remembers each expanded folder, and the first listed documents. Once it
+//!   lacks some, an expansion can meet a listed one only below a new root or a new link. The listing then
+//!   fails, unless the document's own records show whether it was listed.
+//! - **A document that changes its root** may go from a subtree ahead of the cursor to one behind it, and
+//!   leaves no record there. If the cursor has all listed documents, a final pass over a newer forest
+//!   finds it.
 
 mod access;
+
+use std::ops::ControlFlow;
 
 use freshledger_proof::{Hash, hash_concatenation};
 use freshledger_protocol::{
@@ -24,12 +28,10 @@ use self::access::{Access, Node};
 use crate::children::build_children_read;
 use crate::merge::{Merge, compute_remaining_share};
 use crate::page::{Flow, MeanYield, PageBuilder};
-use crate::position::{Cursor, increment_digest};
+use crate::position::increment_digest;
 use crate::records::Records;
 use crate::{Candidate, DocumentQuery, ListingError};
 
-/// With this many nested roots, the cursor records no more, and so proves nothing about a new link.
-const NESTED_ROOT_COUNT_MAX: usize = 64;
 /// A smaller rest of a folder tells too little about its size.
 const RESUMED_SHARE_MIN: f64 = 0.1;
 /// The shards that the first step of a scan reads.
@@ -66,10 +68,10 @@ pub(crate) fn list_documents<Proof>(
         if folder.is_denied {
             return Ok(Flow::Continue(()));
         }
-        // Only a first page has the default cursor. Without access to the folder, few descendants have any.
-        if page.cursor == Cursor::default()
+        // Without access to the folder, few descendants have any.
+        if page.cursor.is_at_start()
             && !query.is_shared
-            && access.list_granting_nodes(folder).any(|node| access.is_root(node))
+            && access.list_granting_nodes(folder).any(|node| node.is_root)
         {
             page.cursor.is_single_descent = true;
             page.cursor.stack.push((folder.get_key(), Hash::default()));
@@ -148,13 +150,13 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
 
     /// Handles `node`, whose id `document` is in the grant index.
     fn visit_root(&mut self, document: &Identifier, node: Node<'a, Proof>) -> Flow {
-        if node.is_denied || !node.is_in_scope || !self.access.is_root(node) {
+        if node.is_denied || !node.is_in_scope || !node.is_root {
             return Flow::Continue(());
         }
         if self.query.is_shared {
             return self.add_document(document, node);
         }
-        let Some((root_id, root)) = self.find_unexpanded_root(document, node) else {
+        let Some((root_id, root)) = self.find_unexpanded_root(document, node)? else {
             return Flow::Continue(());
         };
         self.add_document(root_id, root)?;
@@ -170,35 +172,54 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
         Flow::Continue(())
     }
 
-    /// Returns the highest root that old links lead to from `start`, unless its subtree may be listed.
+    /// Returns the highest root that old links lead to from `start`, unless its subtree is listed.
     fn find_unexpanded_root<'c>(
-        &self,
+        &mut self,
         mut id: &'c Identifier,
         start: Node<'a, Proof>,
-    ) -> Option<(&'c Identifier, Node<'a, Proof>)>
+    ) -> ControlFlow<(), Option<(&'c Identifier, Node<'a, Proof>)>>
     where
         'a: 'c,
     {
-        let Cursor { expanded_roots, nested_roots, .. } = &self.page.cursor;
-        let mut highest = (id, start);
+        let (mut highest, mut has_old_root, mut has_new_link) = ((id, start), false, false);
         for node in self.access.list_granting_nodes(start) {
-            if !expanded_roots.is_empty()
-                && expanded_roots.contains(&self.compute_fingerprint(node))
-            {
-                return None;
+            if self.is_expanded(node) {
+                return ControlFlow::Continue(None);
             }
-            if self.access.is_root(node) {
+            if node.is_root {
                 highest = (id, node);
             }
-            if !self.records.has_old_link(node.record) {
-                let may_be_listed = nested_roots.len() >= NESTED_ROOT_COUNT_MAX
-                    || nested_roots.contains(&self.compute_fingerprint(highest.1));
-                let is_skipped = may_be_listed && !BrokenVariant::RelistedMovedRoot.is_enabled();
-                return (!is_skipped).then_some(highest);
+            has_old_root |= node.is_old_root;
+            has_new_link = !self.records.has_old_link(node.record);
+            if has_new_link {
+                break;
             }
             id = node.record.parent().map_or(id, |parent| &parent.document);
         }
-        Some(highest)
+        // A new link hides whether its subtree was part of an earlier expansion.
+        let cursor = &self.page.cursor;
+        let may_be_listed = has_new_link
+            && !(cursor.has_all_documents() || cursor.expanded_roots.is_empty())
+            && !BrokenVariant::RelistedMovedRoot.is_enabled();
+        match may_be_listed {
+            false => ControlFlow::Continue(Some(highest)),
+            // Each new document in a folder has a new link, and must not fail the listing.
+            true if !has_old_root || self.is_listed(highest.1) => ControlFlow::Continue(None),
+            true => self.page.fail_listing(),
+        }
+    }
+
+    fn is_expanded(&self, node: Node<'a, Proof>) -> bool {
+        let roots = &self.page.cursor.expanded_roots;
+        !roots.is_empty() && roots.contains(&self.compute_fingerprint(node))
+    }
+
+    /// Returns whether the cursor or the page records `node` as listed.
+    fn is_listed(&self, node: Node<'a, Proof>) -> bool {
+        let sets = [&self.page.cursor.listed_documents, &self.page.listed_documents];
+        let fingerprint = self.compute_fingerprint(node);
+        sets.iter().any(|it| it.contains(&fingerprint))
+            && !BrokenVariant::ForgottenDocument.is_enabled()
     }
 
     /// Finishes the subtree in which the previous page has ended, if the stack has a folder at `level`.
@@ -237,7 +258,8 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
                 (&record.reverse_records()[index].target, self.page.estimate_count());
             let node = self.find_node(child);
             let descendant = node.filter(|node| self.is_descendant(*node, &folder));
-            descendant.map_or(Flow::Continue(()), |node| self.add_descendant(child, node))?;
+            descendant
+                .map_or(Flow::Continue(()), |node| self.add_descendant((child, digest), node))?;
             self.page.cursor.stack[level].1 = increment_digest(digest);
             if let Some(node) = descendant.filter(|node| self.may_have_children(node.get_key())) {
                 self.page.cursor.stack.push((node.get_key(), Hash::default()));
@@ -263,25 +285,40 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
             && self.records.has_old_link(child.record)
             && (self.page.cursor.is_single_descent || !child.is_restricted())
             && !child.is_denied
+            && !self.is_expanded(child)
     }
 
-    fn add_descendant(&mut self, document: &Identifier, node: Node<'a, Proof>) -> Flow {
-        self.add_document(document, node)?;
-        if !self.page.cursor.is_single_descent
-            && self.page.cursor.nested_roots.len() < NESTED_ROOT_COUNT_MAX
-            && self.access.is_root(node)
-        {
-            self.page.cursor.nested_roots.insert(self.compute_fingerprint(node));
+    /// Adds `node`, unless the scan has listed it before any of its ancestors became a root.
+    fn add_descendant(
+        &mut self,
+        (document, digest): (&Identifier, Hash),
+        node: Node<'a, Proof>,
+    ) -> Flow {
+        let cursor = &self.page.cursor;
+        let shard = node.get_key().compute_shard(self.records.start.sizes.len() as u8);
+        let may_be_listed = !(cursor.has_all_documents() || node.has_old_root_above)
+            && (shard.0, digest) < (cursor.phase, cursor.next_digest);
+        if !may_be_listed || self.access.was_never_root(node) {
+            self.add_document(document, node)
+        } else if node.is_old_root || self.is_listed(node) {
+            Flow::Continue(())
+        } else {
+            self.page.fail_listing()
+        }
+    }
+
+    /// Adds `document`, whose node is `node`, if it is in scope, has a sufficient role and is unlisted.
+    fn add_document(&mut self, document: &Identifier, node: Node<'a, Proof>) -> Flow {
+        let role = node.role.filter(|role| *role >= self.query.role && node.is_in_scope);
+        let Some(role) = role.filter(|_| self.query.is_shared || !self.is_listed(node)) else {
+            return Flow::Continue(());
+        };
+        let is_old = node.is_old_root || node.has_old_root_above;
+        self.page.add_candidate(Candidate::Document(document.clone(), role), is_old)?;
+        if !self.query.is_shared && self.page.cursor.has_all_documents() {
+            self.page.listed_documents.insert(self.compute_fingerprint(node));
         }
         Flow::Continue(())
-    }
-
-    /// Adds `document`, whose node is `node`, if it is in scope and has a sufficient role.
-    fn add_document(&mut self, document: &Identifier, node: Node<'a, Proof>) -> Flow {
-        match node.role.filter(|role| *role >= self.query.role && node.is_in_scope) {
-            Some(role) => self.page.add_candidate(Candidate::Document(document.clone(), role)),
-            None => Flow::Continue(()),
-        }
     }
 
     /// The listing's start is a salt, so that nobody can choose an id with another folder's fingerprint.

@@ -1,4 +1,5 @@
-//! Whether an account is a member of any of some groups, directly or through their subgroups.
+//! Whether an account is a member of any of some groups, directly or through their subgroups. A group
+//! whose access is checked takes the part of the account.
 //!
 //! A membership rests only on entries that were read in their own groups. There are two ways to prove
 //! that no such path held throughout the call:
@@ -82,6 +83,8 @@ impl Closure {
             let mut object = member;
             if member == account {
                 closure.positions.insert(account, records.query.get_position());
+            }
+            if member.kind == ObjectKind::Account {
                 object.kind = ObjectKind::Memberships;
             }
             let build_read = |start| Read::Reverse { object, start, limit: CHECK_PAGE_MAX };

@@ -35,7 +35,8 @@ impl<'a, Proof> AccessPath<'a, Proof> {
 
     pub(crate) fn to_deciding_grant(&self, chain: &Chain<'a, Proof>) -> DecidingGrant {
         let principals = self.list_entries().map(|(_, entry)| &entry.principal);
-        let groups = principals.skip(1).filter(|it| matches!(it, Principal::Group(_)));
+        // The last entry is that of the checked principal.
+        let groups = principals.take(self.entries.len() - 1).skip(1);
         DecidingGrant {
             principal: self.entries[0].entry.principal.clone(),
             role: self.role,
@@ -108,8 +109,8 @@ impl<'a, Proof> AccessPaths<'a, Proof> {
         } else {
             paths.add_direct_path(records, &grant_records);
         }
-        let account = query.get_account().filter(|_| !query.is_sufficient(paths.direct_role));
-        let Some(account) = account else { return paths.require_grants(records, chain) };
+        let member = query.get_member().filter(|_| !query.is_sufficient(paths.direct_role));
+        let Some(member) = member else { return paths.require_grants(records, chain) };
         for &(depth, record) in &grant_records {
             for (index, entry) in record.entries().iter().enumerate() {
                 if let Some(role) = entry.role.filter(|role| Some(*role) > paths.direct_role)
@@ -122,7 +123,7 @@ impl<'a, Proof> AccessPaths<'a, Proof> {
                 }
             }
         }
-        paths.add_nested_path(&GroupSearch::new(records, account), &grant_records);
+        paths.add_nested_path(&GroupSearch::new(records, member), &grant_records);
         paths.require_grants(records, chain)
     }
 

@@ -40,6 +40,8 @@ pub struct Query {
     position: EntryPosition,
     subject_read: Read,
     account: Option<ObjectKey>,
+    /// The account or the group whose memberships count.
+    member: Option<ObjectKey>,
 }
 
 impl Query {
@@ -52,7 +54,11 @@ impl Query {
             (ObjectKind::Document, None) => Read::Access { object: document, position },
             _ => Read::Entry { object: document, position },
         };
-        Self { principal, goals, position, subject_read, account }
+        let member = match &principal {
+            Principal::Group(group) => Some(ObjectKey::for_group(group)),
+            _ => account,
+        };
+        Self { principal, goals, position, subject_read, account, member }
     }
 
     /// Asks whether `principal` is a member of `group`. A member is allowed, with the lowest role.
@@ -63,7 +69,19 @@ impl Query {
     /// Returns this query with other `goals`.
     #[must_use]
     pub fn with_goals(&self, goals: Goals) -> Self {
-        Self::for_document(*self.subject_read.object(), self.principal.clone(), goals)
+        let query = Self::for_document(*self.subject_read.object(), self.principal.clone(), goals);
+        Self { account: self.account, member: self.member, ..query }
+    }
+
+    /// Returns this query for a principal whose account has neither a status nor a block.
+    #[must_use]
+    pub fn without_account(self) -> Self {
+        Self { account: None, ..self }
+    }
+
+    /// Makes only the memberships of an account count, as in a saved check below version 5.
+    pub(crate) fn ignore_supergroups(&mut self) {
+        self.member = self.account;
     }
 
     /// Asks whether the same principal has at least `role` on `document`, whose [`Read::Access`] the
@@ -119,6 +137,11 @@ impl Query {
     /// Returns the key of the principal's account, if it is a user or a service.
     pub fn get_account(&self) -> Option<ObjectKey> {
         self.account
+    }
+
+    /// Returns the key of the principal, if it can be a member of a group.
+    pub fn get_member(&self) -> Option<ObjectKey> {
+        self.member
     }
 
     /// Returns the read of the account's status on its own shard.

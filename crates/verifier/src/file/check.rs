@@ -19,7 +19,8 @@ use crate::{CheckResult, Goals, InvalidProof, Query, TrustedManifest, VerifyErro
 pub(super) const FORMAT: &str = "freshledger-check";
 /// Version 3 has the rules of version 2. It marks a file with a record or a certificate that an older
 /// program cannot decode. Version 4 has records of format 5 or a sufficient role, and lists its reads.
-pub(super) const FORMAT_VERSIONS: &[u32] = &[1, 2, 3, 4];
+/// Version 5 is for a group, which has the access of the groups above it.
+pub(super) const FORMAT_VERSIONS: &[u32] = &[1, 2, 3, 4, 5];
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -56,6 +57,12 @@ pub struct SavedCheck {
 }
 
 impl SavedCheck {
+    /// Returns whether the file is for a group, and proves only what the grants to that group itself and
+    /// to `anyone` give. Only a file below format version 5 does.
+    pub fn ignores_supergroups(&self) -> bool {
+        self.format_version < 5 && matches!(self.principal, Principal::Group(_))
+    }
+
     /// Returns the text of a file that [`verify_file`](crate::verify_file) accepts for `result.nonce`.
     pub fn to_json(&self) -> String {
         format_versioned_file(FORMAT, self.format_version, &self.file)
@@ -130,7 +137,7 @@ impl Recorder for CheckRecorder {
         self.step_reads.push(Encoded(self.check.reads.clone()));
         let Some((result, is_account_unvalidated)) = self.check.handle_reads(&reads)? else {
             // One proof of absence answers many reads, so the file could otherwise name another.
-            if self.check.format_version == 4 {
+            if self.check.format_version >= 4 {
                 self.transcript.nonce_suffix = encode(&self.check.reads);
             }
             return Ok(None);
@@ -141,7 +148,7 @@ impl Recorder for CheckRecorder {
             document: document.to_string(),
             principal: principal.to_string(),
             sufficient_role: sufficient_role.map(|role| role.to_string()),
-            reads: if format_version == 4 { self.step_reads.clone() } else { Vec::new() },
+            reads: if format_version >= 4 { self.step_reads.clone() } else { Vec::new() },
             decision: result.decision.as_str().to_owned(),
             role: result.decision.role().map(|role| role.to_string()),
             manifest: Encoded(self.transcript.manifest().signed().clone()),
@@ -173,7 +180,10 @@ pub(super) fn verify_check(
         file.sufficient_role.as_deref().map(str::parse).transpose()?,
     );
     let check = &mut recorder.check;
-    if format_version == 4 {
+    if format_version < 5 {
+        check.ignore_supergroups();
+    }
+    if format_version >= 4 {
         check.listed_reads = Some(file.reads.iter().skip(1).rev().map(|it| it.0.clone()).collect());
     } else if format_version == 1 && file.sufficient_role.is_none() {
         check.format_version = 1;

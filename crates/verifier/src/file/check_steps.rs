@@ -1,7 +1,7 @@
 //! The reads of each step of a saved check.
 //!
 //! Up to version 3, a file holds proofs, but not the reads that they answer. So these rules are a part
-//! of its format, which `docs/reference/saved-files.md` defines. A file of version 4 lists its reads,
+//! of its format, which `docs/reference/saved-files.md` defines. From version 4 on, it lists its reads,
 //! and is valid if their results decide the check, whichever they are.
 
 use std::cell::Cell;
@@ -24,15 +24,26 @@ pub(super) struct CheckSteps {
     /// The reads of the next step.
     pub(super) reads: Vec<Read>,
     pub(super) format_version: u32,
-    /// While a file of version 4 is verified, the reads of its later steps, in reverse order.
+    /// While a file with listed reads is verified, the reads of its later steps, in reverse order.
     pub(super) listed_reads: Option<Vec<Vec<Read>>>,
 }
 
 impl CheckSteps {
     pub(super) fn new(query: Query) -> Self {
-        let format_version = if query.goals.sufficient_role.is_some() { 4 } else { 2 };
+        let format_version = match query.get_member() {
+            Some(member) if member.kind == ObjectKind::Group => 5,
+            _ if query.goals.sufficient_role.is_some() => 4,
+            _ => 2,
+        };
         let (reads, driver) = (query.list_first_reads(), CheckDriver::new(query));
         Self { reads, driver, format_version, listed_reads: None }
+    }
+
+    /// Selects the rules below version 5, before the first step.
+    pub(super) fn ignore_supergroups(&mut self) {
+        let mut query = self.driver.get_query().clone();
+        query.ignore_supergroups();
+        *self = Self::new(query);
     }
 
     /// Takes the results of `self.reads`. Returns `None` if another step is needed.
@@ -56,7 +67,7 @@ impl CheckSteps {
             self.reads = reads;
             return Ok(None);
         }
-        let (no_results, is_listed) = (ResultSet::default(), self.format_version == 4);
+        let (no_results, is_listed) = (ResultSet::default(), self.format_version >= 4);
         let adjust_reads = |evaluation: &mut Evaluation<'_, Certified>| {
             if !is_listed {
                 self.require_open_groups(evaluation);

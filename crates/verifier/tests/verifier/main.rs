@@ -1,6 +1,7 @@
 //! Tests of the verifier against responses from the real state machine and prover.
 
 mod account_filter;
+mod ancestry;
 mod calls;
 mod chain_interleavings;
 mod chains;
@@ -17,6 +18,7 @@ mod index_reads;
 mod interleavings;
 mod ledger;
 mod listings;
+mod page_changes;
 mod page_model;
 mod pages;
 mod quorum;

@@ -39,6 +39,8 @@ pub(crate) struct Model {
     write_count: usize,
     /// Whether a path ends at its grant, so that a move of the granting document does not change it.
     pub(crate) has_short_paths: bool,
+    /// Whether a granting document counts as a further path, whichever of its grants applies.
+    pub(crate) has_root_paths: bool,
 }
 
 /// Returns a script for [`Model::apply_write`] and the ledger. `is_setup` favors additions.
@@ -131,10 +133,7 @@ impl Model {
         if !query.under.as_ref().is_none_or(|folder| is_under(folder.as_str())) {
             return;
         }
-        let mut grantees = match query.principal.is_account() {
-            true => self.list_memberships(&principal, &Path::new()),
-            false => vec![(principal.clone(), Path::new())],
-        };
+        let mut grantees = self.list_memberships(&principal, &Path::new());
         grantees.push(("anyone".to_owned(), Path::new()));
         let (mut highest_role, mut paths) = (None, BTreeSet::new());
         for (depth, (_, ancestor)) in chain.iter().enumerate() {
@@ -146,6 +145,10 @@ impl Model {
                 let is_shared = depth == 0 && (grantee != "anyone" || principal == "anyone");
                 if role >= query.role && (is_shared || !query.is_shared) {
                     paths.insert([&links[..], edges, &[number]].concat());
+                    let rootward_links = chain.iter().map(|(_, it)| it.link_number);
+                    let root =
+                        Path::from_iter([usize::MAX, depth].into_iter().chain(rootward_links));
+                    paths.extend(self.has_root_paths.then_some(root));
                 }
             }
             if ancestor.is_restricted {

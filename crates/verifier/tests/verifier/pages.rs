@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use freshledger_listing::*;
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{ClusterId, EntryPosition, ObjectKey, Read, Role, ShardId, UnixTime};
+use freshledger_protocol::{
+    ClusterId, EntryPosition, ObjectKey, Read, Role, ShardId, UnixTime, decode, encode,
+};
 use freshledger_verifier::{HeadTracker, InvalidProof, ProvenRead, ResultSet};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -16,30 +18,35 @@ use crate::page_model::{DOCUMENT_COUNT, Items, Model, NOW_MS, generate_write};
 const NOW: UnixTime = UnixTime(NOW_MS);
 const SHARD_COUNT: u8 = 3;
 const PAGE_COUNT_MAX: usize = 200;
+/// The error of a listing that has asked its caller to begin again.
+pub(crate) const RESTART: &str = "restart";
 
 /// When random writes happen during a listing.
 #[derive(Clone, Copy, PartialEq)]
-enum Writes {
+pub(crate) enum Writes {
     Never,
     BetweenPages,
     BetweenReads,
 }
 
 /// A ledger with its model, and a client that lists.
-struct Run {
-    ledger: TestLedger,
+pub(crate) struct Run {
+    pub(crate) ledger: TestLedger,
     tracker: HeadTracker,
-    rng: SmallRng,
+    pub(crate) rng: SmallRng,
     writes: Writes,
     now: UnixTime,
     /// Each state since the present listing began.
-    states: Vec<Model>,
+    pub(crate) states: Vec<Model>,
+    /// If set, a listing begins with room for only this many documents in its cursor.
+    pub(crate) free_document_count: Option<usize>,
+    pub(crate) page_count_max: usize,
     step_count: usize,
     read_count: usize,
 }
 
 impl Run {
-    fn new(script: &str) -> Self {
+    pub(crate) fn new(script: &str) -> Self {
         let mut ledger = TestLedger::new(SHARD_COUNT, script);
         (ledger.is_always_timed, ledger.signer_clocks) = (true, [NOW_MS; 3]);
         let (tracker, rng) = (ledger.create_tracker(), SmallRng::seed_from_u64(0));
@@ -51,18 +58,20 @@ impl Run {
             writes: Writes::Never,
             now: NOW,
             states,
+            free_document_count: None,
+            page_count_max: PAGE_COUNT_MAX,
             step_count: 0,
             read_count: 0,
         }
     }
 
-    fn generate(seed: u64, writes: Writes) -> Self {
+    pub(crate) fn generate(seed: u64, writes: Writes) -> Self {
         let mut run = Self { rng: SmallRng::seed_from_u64(seed), writes, ..Self::new("") };
         (0..70).for_each(|_| run.apply_random_write(true));
         run
     }
 
-    fn apply_random_write(&mut self, is_setup: bool) {
+    pub(crate) fn apply_random_write(&mut self, is_setup: bool) {
         let (script, mut model) =
             (generate_write(&mut self.rng, is_setup), self.get_model().clone());
         self.ledger.apply_script(&script);
@@ -94,16 +103,28 @@ impl Run {
 
     fn begin_listing(&mut self) -> Result<Position, ListingError> {
         self.states.drain(..self.states.len() - 1);
-        Position::new(&self.run_reads(&list_start_reads(SHARD_COUNT)), NOW)
+        let position = Position::new(&self.run_reads(&list_start_reads(SHARD_COUNT)), NOW)?;
+        let Some(free_count) = self.free_document_count else { return Ok(position) };
+        // The encoding ends with the empty set of the listed documents.
+        let mut bytes = encode(&position);
+        bytes.truncate(bytes.len() - size_of::<u32>());
+        bytes.extend(encode(&Vec::from_iter(0..(TOKEN_DOCUMENT_COUNT_MAX - free_count) as u64)));
+        Ok(decode(&bytes).unwrap())
     }
 
-    fn read_page(&mut self, request: &PageRequest) -> (Vec<Candidate>, Option<Position>) {
+    fn read_page(
+        &mut self,
+        request: &PageRequest,
+    ) -> Result<(Vec<Candidate>, Option<Position>), String> {
         let mut results = ResultSet::default();
         loop {
-            match evaluate_listing(request, self.now, |it| results.find_result(it).map(|it| &**it))
-                .unwrap()
-            {
-                PageStep::Finished(candidates, next) => return (candidates, next),
+            let step =
+                evaluate_listing(request, self.now, |it| results.find_result(it).map(|it| &**it));
+            if let Err(ListingError::ConcurrentWrites) = step {
+                return Err(RESTART.to_owned());
+            }
+            match step.unwrap() {
+                PageStep::Finished(candidates, next) => return Ok((candidates, next)),
                 PageStep::Missing(reads) => {
                     self.step_count += 1;
                     self.read_count += reads.len();
@@ -114,16 +135,16 @@ impl Run {
     }
 
     /// Lists all pages through their tokens, and calls `between_pages` after each but the last.
-    fn list_items(
+    pub(crate) fn list_items(
         &mut self,
         (query, limit): (&ListingQuery, u32),
         mut between_pages: impl FnMut(&mut Self),
     ) -> Result<BTreeMap<String, Option<Role>>, String> {
         let (cluster_id, mut items) = (self.ledger.manifest.cluster_id, BTreeMap::new());
         let mut position = self.begin_listing().unwrap();
-        for _ in 0..PAGE_COUNT_MAX {
+        for _ in 0..self.page_count_max {
             let (candidates, next) =
-                self.read_page(&PageRequest { query: query.clone(), position, limit });
+                self.read_page(&PageRequest { query: query.clone(), position, limit })?;
             assert!(candidates.len() <= limit as usize);
             for (item, role) in candidates.into_iter().map(describe_candidate) {
                 // Only its check shows that a principal is blocked or suspended.
@@ -140,11 +161,13 @@ impl Run {
             let token = next.format_token(cluster_id, query).unwrap();
             position = Position::parse_token(&token, (cluster_id, SHARD_COUNT), query).unwrap();
             between_pages(self);
+            let states = self.run_reads(&list_start_reads(SHARD_COUNT));
+            position = position.resume_listing(&states).unwrap();
         }
-        Err(format!("the listing has over {PAGE_COUNT_MAX} pages"))
+        Err(format!("the listing has over {} pages", self.page_count_max))
     }
 
-    fn generate_query(&mut self) -> ListingQuery {
+    pub(crate) fn generate_query(&mut self) -> ListingQuery {
         let rng = &mut self.rng;
         let role = [Role::Viewer, Role::Viewer, Role::Editor][rng.random_range(0..3)];
         let [folder, document] =
@@ -164,7 +187,7 @@ impl Run {
     }
 
     /// Lists under random writes. Returns the number of items that had to be listed.
-    fn verify_listing(&mut self) -> Result<usize, String> {
+    pub(crate) fn verify_listing(&mut self) -> Result<usize, String> {
         let (query, limit) = (self.generate_query(), self.rng.random_range(1..4));
         let items = self.list_items((&query, limit), |run| {
             (0..3).for_each(|_| run.apply_random_write(false))
@@ -172,7 +195,10 @@ impl Run {
         // Reads of different states can show a moved document below a denying folder that it never had.
         let has_short_paths = self.writes == Writes::BetweenPages
             && matches!(&query, ListingQuery::Documents(query) if query.under.is_none());
-        self.states.iter_mut().for_each(|state| state.has_short_paths = has_short_paths);
+        for state in &mut self.states {
+            state.has_short_paths = has_short_paths;
+            state.has_root_paths = self.writes == Writes::BetweenPages;
+        }
         let states = Vec::from_iter(self.states.iter().map(|state| state.list_items(&query)));
         let is_unchanged = |item: &String, path| {
             states.iter().all(|state| state.get(item).is_some_and(|(_, it)| it.contains(path)))
@@ -205,11 +231,13 @@ fn describe_candidate(candidate: Candidate) -> (String, Option<Role>) {
         Candidate::Document(document, role) => (document.to_string(), Some(role)),
         Candidate::Principal(principal, role) => (principal.to_string(), Some(role)),
         Candidate::Child(child) => (child.document.to_string(), None),
-        Candidate::Group(group) => (format!("group:{}", group.group), None),
+        Candidate::Group(group) | Candidate::UnprovenGroup(group) => {
+            (format!("group:{}", group.group), None)
+        }
     }
 }
 
-fn build_query(principal: &str) -> ListingQuery {
+pub(crate) fn build_query(principal: &str) -> ListingQuery {
     ListingQuery::Documents(DocumentQuery::new(principal.parse().unwrap()))
 }
 
@@ -218,7 +246,7 @@ fn remove_paths(items: Items) -> BTreeMap<String, Option<Role>> {
 }
 
 /// Joins the scripts that `build_script` returns for each index below `count`.
-fn repeat_script(count: usize, build_script: impl Fn(usize) -> String) -> String {
+pub(crate) fn repeat_script(count: usize, build_script: impl Fn(usize) -> String) -> String {
     Vec::from_iter((0..count).map(build_script)).join(";")
 }
 

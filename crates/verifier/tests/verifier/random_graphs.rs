@@ -220,6 +220,39 @@ fn checks_without_concurrent_writes_equal_the_model() {
 }
 
 #[test]
+fn group_has_the_access_of_the_groups_above_it_on_both_routes() {
+    let mut nested_count = 0;
+    for seed in 0..60 {
+        let mut run = Run::for_random_graph(seed, 0);
+        run.ledger.refresh_heads(&mut run.tracker).unwrap();
+        run.ledger.is_always_timed = true;
+        let model = run.states[0].clone();
+        for member in GROUPS.map(|group| format!("group:{group}")) {
+            for (document, goals) in
+                DOCUMENTS.into_iter().flat_map(|it| list_goals().map(|goals| (it, goals)))
+            {
+                let object = ObjectKey::for_document(&build_id(document));
+                let query = Query::for_document(object, member.parse().unwrap(), goals);
+                for result in
+                    [run.run_check(PlannedCheck::for_query(query.clone())), run.prove_query(query)]
+                {
+                    assert_model_result(&model, (document, &member), goals, &result);
+                    nested_count +=
+                        result.grant.iter().filter(|it| !it.via_groups.is_empty()).count();
+                }
+            }
+            for group in GROUPS {
+                let check = PlannedCheck::for_membership(&build_id(group), member.parse().unwrap());
+                let expected = model.is_member(&format!("group:{group}"), &member);
+                let is_member = run.run_check(check).decision.role().is_some();
+                assert_eq!(is_member, expected, "seed {seed}, {group}, {member}");
+            }
+        }
+    }
+    assert!(nested_count > 10, "{nested_count}");
+}
+
+#[test]
 fn evaluation_of_unproven_records_finds_reads_that_prove_the_check_in_one_step() {
     for seed in 0..100 {
         let mut run = Run::for_random_graph(seed, 0);

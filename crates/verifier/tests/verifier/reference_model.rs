@@ -151,7 +151,9 @@ impl Model {
                 &principals[0],
                 grant.role,
             ))
-            && (!principals[0].starts_with("group:") || principals.windows(2).all(has_edge))
+            && (!principals[0].starts_with("group:")
+                || principals[0] == user
+                || principals.windows(2).all(has_edge))
     }
 
     pub(crate) fn compute_decision(&self, document: &str, user: &str) -> Decision {

@@ -57,7 +57,10 @@ pub(super) fn build_child(
 
 pub(super) fn build_group(
     candidate: Candidate,
-    _: Option<Box<DecidingGrant>>,
+    path: Option<Box<DecidingGrant>>,
 ) -> Option<ListedGroup> {
-    if let Candidate::Group(group) = candidate { Some(group) } else { None }
+    match (candidate, path) {
+        (Candidate::Group(group), _) | (Candidate::UnprovenGroup(group), Some(_)) => Some(group),
+        _ => None,
+    }
 }

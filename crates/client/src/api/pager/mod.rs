@@ -34,8 +34,9 @@ pub struct Page<Item> {
 /// One listing. It reads nothing before its first page, and needs a reader's credential.
 ///
 /// Each page is fresh, and has its own timeout. No item repeats, the listing ends, and it has every item
-/// whose access path is unchanged from the first page to the last. After an error or a cancellation, the
-/// next call continues without a gap.
+/// that qualifies from the first page to the last. If writes in between prevent that, a page fails with
+/// an invalid `page_token`, and the caller begins again. After any other error or a cancellation, the next
+/// call continues without a gap.
 pub struct Pager<Item> {
     client: Client,
     query: ListingQuery,

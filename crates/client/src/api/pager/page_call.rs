@@ -9,11 +9,10 @@ use freshledger_listing::{
 };
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::{
-    CredentialRole, Identifier, ObjectKey, Principal, Read, Role, ShardId, UnixTime, encode,
+    CredentialRole, ObjectKey, ObjectStatus, Principal, Read, Role, ShardId, UnixTime, encode,
 };
 use freshledger_verifier::{
-    CheckDriver, CheckResult, CheckStep, DecidingGrant, Decision, DenialReason, Goals, Query,
-    ResultSet,
+    CheckDriver, CheckResult, CheckStep, DecidingGrant, Goals, Query, ResultSet,
 };
 use freshledger_wire::schedule::Class;
 
@@ -87,12 +86,9 @@ impl<'a> PageCall<'a> {
     /// Fails if the query lists the children of a deleted folder, which an application would purge.
     async fn refuse_deleted_parent(&self) -> Result<(), Error> {
         let ListingQuery::Children(parent) = self.query else { return Ok(()) };
-        let check = PlannedCheck::for_status(ObjectKey::for_document(parent));
-        let result = unwrap_single(CheckCall::new(self.context, [check]).run_steps().await)?;
-        match (result.decision, result.reason) {
-            (Decision::Deleted, _) | (_, Some(DenialReason::UnconfirmedDeletion)) => {
-                Err(Unavailable::UnconfirmedDeletion.into())
-            }
+        let summaries = self.context.read_summaries(&[ObjectKey::for_document(parent)]).await;
+        match unwrap_single(summaries)?.status {
+            ObjectStatus::Deleted => Err(Unavailable::UnconfirmedDeletion.into()),
             _ => Ok(()),
         }
     }
@@ -111,9 +107,7 @@ impl<'a> PageCall<'a> {
         let now = times.fold(runtime.get_unix_time(), Ord::max);
         let states = &results[..state.shard_count.into()];
         match position {
-            Some(position) => {
-                Ok((position.validate_states(states).map(|()| position.clone())?, now))
-            }
+            Some(position) => Ok((position.resume_listing(states)?, now)),
             None => Ok((Position::new(states, now)?, now)),
         }
     }
@@ -157,15 +151,18 @@ impl<'a> PageCall<'a> {
                 (self.decide_from_results(&query.principal, candidates, results), query.role)
             }
             ListingQuery::Principals(query) => (vec![None; candidates.len()], query.role),
-            _ => return Ok(vec![None; candidates.len()]),
+            ListingQuery::Groups(_) => (vec![None; candidates.len()], Role::Viewer),
+            ListingQuery::Children(_) => return Ok(vec![None; candidates.len()]),
         };
         for is_decision in [true, false] {
             let open = candidates.iter().enumerate().filter(|(index, _)| grants[*index].is_none());
             let checks = open.filter_map(|(index, candidate)| {
-                let (document, principal, role) = self.find_access(candidate)?;
-                let goals = if is_decision { Goals::for_decision(role) } else { Goals::RESTORE };
-                (is_decision || role > required_role)
-                    .then(|| (index, PlannedCheck::with_goals(document, principal.clone(), goals)))
+                let (query, role) = self.build_decision_query(candidate)?;
+                let query = match is_decision {
+                    true => query,
+                    false => (role > required_role).then(|| query.with_goals(Goals::RESTORE))?,
+                };
+                Some((index, PlannedCheck::for_query(query)))
             });
             let (indexes, checks): (Vec<_>, Vec<_>) = checks.unzip();
             if !checks.is_empty() {
@@ -179,19 +176,23 @@ impl<'a> PageCall<'a> {
         Ok(grants)
     }
 
-    fn find_access<'b>(
-        &'b self,
-        candidate: &'b Candidate,
-    ) -> Option<(&'b Identifier, &'b Principal, Role)> {
-        match (self.query, candidate) {
+    /// Returns the query for the predicted role of `candidate`, with that role, unless it is proven.
+    fn build_decision_query(&self, candidate: &Candidate) -> Option<(Query, Role)> {
+        let (document, principal, role) = match (self.query, candidate) {
             (ListingQuery::Documents(query), Candidate::Document(document, role)) => {
-                Some((document, &query.principal, *role))
+                (document, &query.principal, *role)
             }
             (ListingQuery::Principals(query), Candidate::Principal(principal, role)) => {
-                Some((&query.document, principal, *role))
+                (&query.document, principal, *role)
             }
-            _ => None,
-        }
+            (ListingQuery::Groups(member), Candidate::UnprovenGroup(item)) => {
+                let query = Query::for_group(ObjectKey::for_group(&item.group), member.clone());
+                return Some((query.without_account(), Role::Viewer));
+            }
+            _ => return None,
+        };
+        let (object, goals) = (ObjectKey::for_document(document), Goals::for_decision(role));
+        Some((Query::for_document(object, principal.clone(), goals), role))
     }
 
     /// Checks each candidate with the page's own `results`, which nearly always suffice.

@@ -1,0 +1,52 @@
+# Listings omitted items whose records changed between two pages
+
+Found by an independent model. After one renewed membership, a "proven complete" listing had 10 of 200 documents. A promotion, a later expiry or a move did the same.
+
+## Cause
+
+Only records from before the first page produced candidates, so that a listing ends and repeats nothing. Every rewrite makes a record new, and nothing in the state says what it has replaced.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A second index in each entry, "present since" | It changes the state's format and works only after an upgrade. It misses a member who changes between two granted groups, and a raised role still creates a root. |
+| Read the history of each new record | A grant that is really new needs its object's whole history to prove that, which may be archived. |
+| Fail the token at any new record | A user in a busy folder or a growing group could never finish. |
+| Read the log between two pages | At 30,000 writes/s, a pause of 10 s is 300,000 leaves. |
+| Keep a moved child's reverse record as a tombstone | It covers moves but not revocations, and tokens would need a lifetime. |
+| **New records are candidates, the token remembers the first documents, and a doubt fails the token** | Chosen. |
+
+## Fix
+
+Children, groups, principals and shared documents are listed in the order of their digests, so the age filter could simply go. A nested group with a new edge needs a check, which ignores the account's status.
+
+A descent has no such order. Its token now has the fingerprints of the first 2,048 documents, instead of 64 nested roots:
+
+- While it has all of them, nothing can repeat. If any shard has grown, a final pass over the newer forest finds the documents that have moved behind the cursor.
+- Beyond that, new grants and memberships still make roots. A document below a new root or a new link is listed or skipped if its own records show whether an earlier page had it. Otherwise the page fails, and the caller begins again.
+- A new root with a new link is skipped there. That is every document that is created in a folder, and must not fail a long listing.
+
+## Wrong guess
+
+I expected the order of digests to end a listing by itself. It does, but after e^r times as many pages if items are added r times as fast as they are read: the existing test with r = 5 had not ended after 200 pages.
+With a bound of 8,192 new items it had not ended after as many pages either, because the final pass took all that had been added for old ones.
+So a listing now fails once its new items outnumber the others by 2,048. That test used to end with exactly the old items. No rule can keep that result, because a new record and a rewritten one have the same bytes.
+
+## What remains
+
+A document can pass from a granting document ahead of the cursor to one behind it, and leaves no record in the place that is read later. A listing can notice that only by another pass, and can drop that pass's repetitions only if it remembers every item.
+Without a snapshot or the log, a bounded token therefore cannot tell such a document from one that was newly shared. It would have to fail for both.
+
+So such a document can still be omitted beyond 2,048 documents, if it moves again during the final pass, or if it moves while the last page is read. `long_listing_has_the_documents_that_move_between_its_folders` is expected to fail.
+
+## Tests
+
+`page_changes.rs` requires every item that all states have, under 24 random writes. With a full token it requires no repetition, and each document of an unchanged chain with a granting document, or else a failure. The three broken variants of
+the old rules need a full token now, so they moved there, and the simulator detects the new `ForgottenDocument`. `test_listing_changes.py` uses real agents.
+
+## Cost
+
+- A token of `list-documents` grows by 11 characters for each document, up to 22 KB. Tokens of 0.4.0 are refused.
+- A listing of several pages and under 2,048 documents reads them twice if the ledger was written meanwhile. Its last page may be empty.
+- A listing can fail: after a renewal that affects over 2,048 more items than it has listed, under constant growth, or if a directly shared document moves beyond the first 2,048.
