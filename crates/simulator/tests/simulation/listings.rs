@@ -130,8 +130,7 @@ fn upgrade_beside_writes(crash_step: u32) -> ScriptResult {
 fn broken_variants_omit_or_repeat_an_item() {
     use freshledger_simulator::Property::{CompleteListing, UniqueItem};
     use freshledger_verifier::BrokenVariant::{
-        ForgottenExpansion, ListingBeforeBackfill, NewRecordAsCandidate, RelistedMovedRoot,
-        TruncatedRange,
+        ForgottenDocument, ListingBeforeBackfill, TruncatedRange,
     };
 
     use crate::broken_variants::assert_violation;
@@ -139,7 +138,5 @@ fn broken_variants_omit_or_repeat_an_item() {
     let run_all_races = || (0..10 * RACE_SEED_COUNT).try_for_each(|it| run_races(it).map(drop));
     assert_violation(ListingBeforeBackfill, CompleteListing, list_before_backfill);
     assert_violation(TruncatedRange, CompleteListing, run_all_races);
-    for variant in [NewRecordAsCandidate, ForgottenExpansion, RelistedMovedRoot] {
-        assert_violation(variant, UniqueItem, run_all_races);
-    }
+    assert_violation(ForgottenDocument, UniqueItem, run_all_races);
 }

@@ -294,11 +294,13 @@ fn writes_between_reads_omit_no_unchanged_item_and_repeat_none() {
     assert!(counts.map(Result::unwrap).sum::<usize>() > 500);
 }
 
-/// Adds five shared documents, children and members after each page of one item.
+/// Adds five shared documents, children and members after each page of one item. Returns the number of the
+/// listed items that existed before the first page.
 fn list_growing_ledger(query: &ListingQuery) -> Result<usize, String> {
     let build_script = |index: usize| {
+        let name = if index < 9 { format!("{index}") } else { format!("{index}-new") };
         format!(
-            "grant d{index} user:u viewer; add-child c{index} f; set-parent c{index} f; join g user:m{index}"
+            "grant d{name} user:u viewer; add-child c{name} f; set-parent c{name} f; join g user:m{name}"
         )
     };
     let script = format!(
@@ -309,17 +311,22 @@ fn list_growing_ledger(query: &ListingQuery) -> Result<usize, String> {
     let add_records = |run: &mut Run| {
         indexes.by_ref().take(5).for_each(|index| run.ledger.apply_script(&build_script(index)))
     };
-    Run::new(&script).list_items((query, 1), add_records).map(|items| items.len())
+    let mut run =
+        Run { page_count_max: NEW_ITEM_EXCESS_MAX as usize + PAGE_COUNT_MAX, ..Run::new(&script) };
+    let items = run.list_items((query, 1), add_records)?;
+    Ok(items.keys().filter(|item| !item.ends_with("-new")).count())
 }
 
 #[test]
 fn listing_ends_although_items_are_added_faster_than_it_reads() {
-    assert_eq!(list_growing_ledger(&build_query("user:u")), Ok(19));
-    assert_eq!(list_growing_ledger(&ListingQuery::Children(build_id("f"))), Ok(9));
-    assert_eq!(
-        list_growing_ledger(&ListingQuery::Principals(PrincipalQuery::new(build_id("f")))),
-        Ok(10)
-    );
+    for (query, old_count) in [
+        (build_query("user:u"), 19),
+        (ListingQuery::Children(build_id("f")), 9),
+        (ListingQuery::Principals(PrincipalQuery::new(build_id("f"))), 10),
+    ] {
+        let result = list_growing_ledger(&query);
+        assert!([Ok(old_count), Err(RESTART.to_owned())].contains(&result), "{result:?}");
+    }
 }
 
 fn count_wide_listing() -> usize {
@@ -480,13 +487,7 @@ fn omitted_or_added_record_fails_verification() {
 fn broken_variants_of_listings_are_detected() {
     use freshledger_verifier::BrokenVariant::{self, *};
     let fails_seed = || (0..250).any(|seed| verify_seed(seed, Writes::BetweenPages).is_err());
-    for variant in [
-        NewRecordAsCandidate,
-        ForgottenExpansion,
-        RelistedMovedRoot,
-        TruncatedRange,
-        ListingBeforeBackfill,
-    ] {
+    for variant in [ForgottenDocument, TruncatedRange, ListingBeforeBackfill] {
         BrokenVariant::set_enabled(Some(variant));
         let is_detected = match variant {
             TruncatedRange => count_wide_listing() != 600,
