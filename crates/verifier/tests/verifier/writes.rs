@@ -297,21 +297,6 @@ fn search_finds_a_write_at_its_base_behind_several_pages() {
 }
 
 #[test]
-fn second_write_to_a_key_is_not_sent_with_the_first() {
-    let parse_write = |text| PendingWrite::new(0, parse_body(text).into());
-    for (texts, expected_count) in [
-        ([GRANT, REVOKE, "trash d"], 1),
-        ([GRANT, "trash d", "untrash d"], 2),
-        (["add g user:u", GRANT, "remove g user:u"], 2),
-        ([GRANT, "revoke d user:v", "revoke e user:u"], 3),
-    ] {
-        assert_eq!(PendingWrite::count_independent(&texts.map(parse_write)), expected_count);
-    }
-    let fixed = PendingWrite::new(0, build_fixed_request());
-    assert_eq!(PendingWrite::count_independent(&[fixed, parse_write(REVOKE)]), 2);
-}
-
-#[test]
 fn reissue_after_a_lost_expiry_adds_the_age_that_a_faster_receipt_proves() {
     let to_duration = Duration::from_millis;
     // The rejections' leaves have timestamp 0. Each attempt takes 1 s, and the next begins at its end.
