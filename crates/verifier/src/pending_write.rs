@@ -15,16 +15,13 @@
 //!
 //! Each attempt consumes a new proof of the write's conditions, which also limits its base.
 
-use std::collections::{HashSet, VecDeque};
-use std::hash::Hash;
-use std::mem::discriminant;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{ATTEMPT_LIFETIME_MAX, CLOCK_ERROR_MAX, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{
-    Assignment, Head, InputError, ObjectStatus, Outcome, Principal, Read, Rejection, RequestId,
-    Role, RoleCondition, UnixTime, Write, WriteBody, compute_expiry,
+    Head, InputError, Outcome, Principal, Read, Rejection, RequestId, Role, RoleCondition,
+    UnixTime, Write, WriteBody, compute_expiry,
 };
 
 use crate::write_conditions::ConditionProof;
@@ -306,49 +303,6 @@ impl PendingWrite {
         self.has_expiry
     }
 
-    /// Returns how many leading `writes` may be sent together: those before a second write to any
-    /// key. They are applied and reissued in any order, so a grant could undo a later revocation.
-    pub fn count_independent<'a>(writes: impl IntoIterator<Item = &'a Self>) -> usize {
-        let (mut written_keys, mut last_write) = (HashSet::new(), None);
-        let independent = writes.into_iter().take_while(|&write| {
-            // A caller that chooses the base decides the order itself.
-            if let Some(previous) = last_write.replace(write).filter(|last| last.needs_base()) {
-                written_keys.extend(list_written_keys(previous.body()));
-            }
-            !list_written_keys(write.body()).any(|key| written_keys.contains(&key))
-        });
-        independent.count()
-    }
-
-    /// Moves each pure narrowing of `writes` ahead of the other writes, unless its outcome depends on
-    /// their order. A full disk refuses only the others, and they are retried until the deadline.
-    pub fn order_narrowings_first(writes: &mut VecDeque<Self>) {
-        let (mut keys, mut objects, mut ordered_objects) =
-            (HashSet::new(), HashSet::new(), HashSet::new());
-        let is_first = Vec::from_iter(writes.iter().map(|write| {
-            let (body, object) = (write.body(), write.body().compute_object_key());
-            let is_deletion = body
-                .list_assignments()
-                .any(|it| matches!(it, Assignment::Status(ObjectStatus::Deleted)));
-            let is_ordered =
-                is_deletion || write.request.if_version.is_some() || !write.needs_base();
-            let is_first = body.is_only_narrowing()
-                && !(if is_ordered { &objects } else { &ordered_objects }).contains(&object)
-                && !list_written_keys(body).any(|key| keys.contains(&key));
-            if !is_first {
-                keys.extend(list_written_keys(body));
-                objects.insert(object);
-                ordered_objects.extend(is_ordered.then_some(object));
-            }
-            is_first
-        }));
-        drop(keys);
-        let mut is_first = is_first.into_iter();
-        let (first, mut others) = writes.drain(..).partition(|_| is_first.next() == Some(true));
-        *writes = first;
-        writes.append(&mut others);
-    }
-
     /// Gives each of `writes` its next identity: the caller's, or else a generated id and `base.size`.
     /// No base is after the head at which the write's conditions were proven.
     ///
@@ -510,23 +464,4 @@ fn limit_expiry(
     let expired_at = deadline.min(stamped_by + lifetime.min(LIFETIME_MAX) + CLOCK_ERROR_MAX);
     let timeout = expired_at.saturating_duration_since(stamped_by);
     Some((compute_expiry(timestamp_ms, timeout)?, expired_at))
-}
-
-/// Lists the object's id with the kind of each change, and any principal that it names.
-fn list_written_keys(body: &WriteBody) -> impl Iterator<Item = impl Hash + Eq> {
-    let (id, account) = match body {
-        WriteBody::Document { document: id, .. } | WriteBody::Group { group: id, .. } => {
-            (Some(id), None)
-        }
-        WriteBody::ResumeAccount(account) => (None, Some(account)),
-        _ => (None, body.find_disabled_account()),
-    };
-    // A credential has only one possible change, so the order of its writes does not matter.
-    let assignments = body.list_assignments().filter(move |_| id.is_some() || account.is_some());
-    assignments.map(move |assignment| match assignment {
-        Assignment::Entry(principal, _) | Assignment::Block(principal, _) => {
-            (id, discriminant(&assignment), Some(principal))
-        }
-        _ => (id, discriminant(&assignment), account),
-    })
 }
