@@ -6,10 +6,11 @@ use freshledger_protocol::limits::OLD_ANCESTORS_MAX;
 use freshledger_protocol::{Identifier, ShardId, UnixTime, WriteBody};
 use freshledger_verifier::WriteRequest;
 use futures_util::future::{join, select_ok};
+use itertools::Itertools;
 
 use super::chain_reads::{ChainReader, KnownChains};
 use super::group_reads::{Direction, Graph};
-use super::object_order::ObjectOrder;
+use super::object_order::{ObjectOrder, list_actors, names_actor};
 use super::parents::{MoveOrder, MoveRules};
 use super::subgroups::{SubgroupOrder, list_subgroup_changes};
 use super::write_batches::{Batch, Event};
@@ -20,9 +21,12 @@ use crate::{DeletionPolicy, Error};
 /// The moves and deletions of a batch.
 #[derive(Default)]
 pub(super) struct MoveWrites {
-    /// Those before the first move depend on no read, and so have no hold.
+    /// Those before all others depend on no read, and so have no hold.
     early_deletions: Vec<(usize, Identifier)>,
-    held_indexes: Vec<usize>,
+    /// The index of each other, and whether it changes an actor's grant or block.
+    held_writes: Vec<(usize, bool)>,
+    /// Whether they include the writes that require a role, and those that change one.
+    orders_roles: bool,
     has_old_limit: bool,
 }
 
@@ -67,26 +71,33 @@ impl<'a> Batch<'a> {
 
     async fn begin_chain_reads(&mut self) {
         let (mut writes, mut documents) = (MoveWrites::default(), Vec::new());
-        for (index, request) in self.requests.iter().flatten().enumerate() {
-            self.pacer.count_item(request.body().list_assignments().count()).await;
-            match (find_guarded_move(request.body()), find_deleted_document(request.body())) {
-                (Some((id, parent)), _) => {
-                    documents.extend(parent.into_iter().chain([id]).cloned());
-                }
-                (None, Some(id)) if documents.is_empty() => {
+        let requests = || self.requests.iter().flatten();
+        let actors = list_actors(requests());
+        writes.orders_roles = requests().any(|it| names_actor(it.body(), &actors))
+            && !requests().filter_map(|it| it.body().find_document()).all_equal();
+        for (index, request) in requests().enumerate() {
+            let body = request.body();
+            self.pacer.count_item(body.list_assignments().count()).await;
+            let is_actor_named = writes.orders_roles && names_actor(body, &actors);
+            let uses_role = writes.orders_roles && request.get_required_role().is_some();
+            if let Some((id, parent)) = find_guarded_move(body) {
+                documents.extend(parent.into_iter().chain([id]).cloned());
+            } else if is_actor_named || uses_role {
+                documents.extend(body.find_document().cloned());
+            } else {
+                let Some(id) = find_deleted_document(body) else { continue };
+                if documents.is_empty() {
                     writes.early_deletions.push((index, id.clone()));
                     continue;
                 }
-                (None, Some(_)) => {}
-                (None, None) => continue,
             }
             self.plan.add_hold(index);
-            writes.held_indexes.push(index);
+            writes.held_writes.push((index, is_actor_named));
         }
         if documents.is_empty() {
             return;
         }
-        let shards = BTreeSet::from_iter(writes.held_indexes.iter().map(|it| self.shards[*it]));
+        let shards = BTreeSet::from_iter(writes.held_writes.iter().map(|it| self.shards[it.0]));
         let (pipeline, context) = (self.pipeline, self.build_reader().context);
         self.tasks.push(Box::pin(async move {
             let started_at = context.runtime.get_time();
@@ -139,9 +150,12 @@ impl<'a> Batch<'a> {
         };
         let mut order = MoveOrder::new(&chains.headers, rules);
         writes.early_deletions.iter().for_each(|(index, id)| order.record_deletion(*index, id));
-        for index in writes.held_indexes {
+        for (index, is_actor_named) in writes.held_writes {
             let request = self.requests[index].as_mut().expect("a write with a hold is unsent");
             let result = self.pacer.check_deadline().and_then(|()| {
+                if writes.orders_roles {
+                    order.plan_roles(&mut self.plan, index, request, is_actor_named);
+                }
                 order.plan_write(&mut self.plan, index, request, self.results[index].is_some())
             });
             self.release_write(index, result);

@@ -32,7 +32,6 @@ struct ObjectWrites<'r> {
 
 pub(super) struct ObjectOrder<'r> {
     requests: &'r [WriteRequest],
-    /// The actors whose roles are required.
     actors: HashSet<&'r Principal>,
     /// The index of each object's first write. Most have no other, and so need no [`ObjectWrites`].
     first_indexes: HashMap<Object<'r>, usize>,
@@ -43,7 +42,7 @@ impl<'r> ObjectOrder<'r> {
     pub(super) fn new(requests: &'r [WriteRequest]) -> Self {
         Self {
             requests,
-            actors: requests.iter().filter_map(|it| Some(it.get_required_role()?.0)).collect(),
+            actors: list_actors(requests),
             first_indexes: HashMap::with_capacity(requests.len()),
             repeated_objects: HashMap::new(),
         }
@@ -98,6 +97,24 @@ impl<'r> ObjectWrites<'r> {
             self.actor_roles.add_reader(plan, index, Dependency::Order);
         }
     }
+}
+
+/// Lists the actors whose roles `requests` require.
+pub(super) fn list_actors<'r>(
+    requests: impl IntoIterator<Item = &'r WriteRequest>,
+) -> HashSet<&'r Principal> {
+    requests.into_iter().filter_map(|it| Some(it.get_required_role()?.0)).collect()
+}
+
+/// Returns whether `body` changes a document's grant or block of one of `actors`.
+pub(super) fn names_actor(body: &WriteBody, actors: &HashSet<&Principal>) -> bool {
+    let is_named = |assignment| match assignment {
+        Assignment::Entry(principal, _) | Assignment::Block(principal, _) => {
+            actors.contains(principal)
+        }
+        _ => false,
+    };
+    !actors.is_empty() && body.find_document().is_some() && body.list_assignments().any(is_named)
 }
 
 /// Returns whether `body` deletes a document or an account.

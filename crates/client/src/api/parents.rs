@@ -6,6 +6,9 @@
 //! as planned. A move or a deletion of a folder follows the earlier moves through it, and depends on
 //! the success of those that leave it.
 //!
+//! If a batch changes an actor's own grant or block, the writes that require its role keep their order
+//! with those changes, and with the moves and deletions, on their ancestors.
+//!
 //! No safety rule depends on the refusal. Concurrent moves can pass it, and checks then deny.
 
 use std::collections::HashMap;
@@ -26,6 +29,7 @@ struct Document<'h> {
     /// What follows it in a chain, after the writes so far.
     link: Link<'h>,
     order: AccessOrder,
+    actor_roles: AccessOrder,
     /// The moves that take a document out of its subtree.
     leaving_moves: Vec<usize>,
     /// The number of the last chain that has had it.
@@ -89,6 +93,7 @@ impl<'h> MoveOrder<'h> {
                 Err(error) => Link::Unknown(error),
             },
             order: AccessOrder::default(),
+            actor_roles: AccessOrder::default(),
             leaving_moves: Vec::new(),
             chain_number: 0,
         });
@@ -158,7 +163,30 @@ impl<'h> MoveOrder<'h> {
         result
     }
 
-    /// Takes a deletion that precedes all moves, and may have been sent.
+    /// Orders `request`, which has `index`, by the roles that it requires, and by those that it changes
+    /// if it `names_actor`. It must precede [`Self::plan_write`].
+    pub(super) fn plan_roles(
+        &mut self,
+        plan: &mut BatchPlan,
+        index: usize,
+        request: &WriteRequest,
+        names_actor: bool,
+    ) {
+        let document = request.body().find_document().and_then(|id| self.indexes.get(id));
+        let Some(&document) = document else { return };
+        if request.get_required_role().is_some() {
+            for ancestor in self.list_chain(Some(document)).documents.into_iter().skip(1) {
+                let Document { order, actor_roles, .. } = &mut self.documents[ancestor];
+                order.add_reader(plan, index, Dependency::Order);
+                actor_roles.add_reader(plan, index, Dependency::Order);
+            }
+        }
+        if names_actor {
+            self.documents[document].actor_roles.add_writer(plan, index, Dependency::Order);
+        }
+    }
+
+    /// Takes a deletion that precedes all other writes, and may have been sent.
     pub(super) fn record_deletion(&mut self, index: usize, id: &Identifier) {
         if let Some(document) = self.indexes.get(id).map(|it| &mut self.documents[*it]) {
             document.order.set_first_writer(index);
