@@ -101,6 +101,7 @@ fn move_is_not_refused_for_a_cycle_with_a_move_that_has_failed() {
     let requests = vec![
         WriteRequest::from(build_move(0, Some(1))).if_version(Some(9)),
         build_move(1, Some(0)).into(),
+        build_move(2, Some(1)).into(),
     ];
     let results = run_requests(&mut Harness::new(0), requests);
     assert_eq!(results[0], Err(Error::Rejected(Rejection::VersionMismatch)));
