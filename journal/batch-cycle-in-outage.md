@@ -1,5 +1,7 @@
 # With a cell down, one batch still formed a cycle
 
+[batch-plan.md](batch-plan.md) has replaced its deferred moves.
+
 Found by an independent model. Release 0.2.0 has it too. This continues [batch-move-cycle.md](batch-move-cycle.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # One batch formed a cycle, and the example hid its effect
 
+[batch-plan.md](batch-plan.md) has replaced its deferred moves.
+
 Found by an independent model, without any fault.
 
 ## The cycle

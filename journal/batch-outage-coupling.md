@@ -1,5 +1,7 @@
 # One stopped cell failed items that did not need it
 
+[batch-plan.md](batch-plan.md) has replaced the halved timeout of the reads for ids and expiries: each write now waits only for its own.
+
 [stalled-account-reads.md](stalled-account-reads.md) and [acls-outage.md](acls-outage.md) remove two of its limits.
 
 Found by an independent model. Each case had two cells, one of them down.

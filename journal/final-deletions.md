@@ -1,6 +1,6 @@
 # A move revived a document whose folder was deleted
 
-[Departure records](hierarchy-records.md) have since closed the race that remains below.
+[Departure records](hierarchy-records.md) have since closed the race that remains below, and [one plan](batch-plan.md) now orders a batch.
 
 Found by an independent model, on real processes without a fault.
 

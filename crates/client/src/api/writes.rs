@@ -14,12 +14,12 @@ impl Client {
         WritePipeline::new(self).write_one(request.into()).await
     }
 
-    /// Performs any number of independent writes, and returns a result for each, in order.
+    /// Performs any number of writes, and returns a result for each, in order.
     ///
-    /// Writes to one grant, membership, parent or status take effect in the given order, unless they are
-    /// made by [`WriteRequest::from_write`]. So do a folder's deletion and the moves out of it or
-    /// into it; others in any order. For a bulk load, use [`Self::with_bulk_priority`]
-    /// and keep two or more calls of tens of thousands of writes in progress.
+    /// They keep their order where one depends on another, and a deletion or a widening is not sent if
+    /// it depends on a write that has failed. `docs/reference/agent.md` lists the dependencies. For a bulk
+    /// load, use [`Self::with_bulk_priority`] and keep two or more calls of tens of thousands of writes
+    /// in progress.
     pub async fn write_many(&self, requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {
         WritePipeline::new(self).write_many(requests).await
     }
