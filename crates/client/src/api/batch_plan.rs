@@ -40,6 +40,8 @@ struct Node {
     successors: Vec<(usize, Dependency)>,
     /// A predecessor's until it has ended, and then its own.
     failure: Option<Failure>,
+    /// Whether a predecessor has failed, other than the write of `failure`.
+    has_further_failure: bool,
     has_ended: bool,
 }
 
@@ -103,6 +105,19 @@ impl BatchPlan {
         self.nodes[index].failure
     }
 
+    /// Returns whether the ready write at `index` can be planned again by itself: one write that it
+    /// follows has failed for good, and no other write's plan rests on its own.
+    pub(super) fn may_plan_again(&self, index: usize) -> bool {
+        let Node { failure, has_further_failure, .. } = self.nodes[index];
+        failure.is_some_and(|it| it.kind == FailureKind::Final)
+            && !has_further_failure
+            && !self.has_successors(index)
+    }
+
+    pub(super) fn has_successors(&self, index: usize) -> bool {
+        !self.nodes[index].successors.is_empty()
+    }
+
     /// Ends the write at `index`, which was ready.
     pub(super) fn finish_write(&mut self, index: usize, failure: Option<Failure>) {
         self.nodes[index].failure = failure;
@@ -123,8 +138,12 @@ impl BatchPlan {
     }
 
     fn inherit_failure(&mut self, earlier: usize, later: usize, kind: Dependency) {
-        let failure = self.nodes[earlier].failure.filter(|_| kind == Dependency::Success);
-        self.nodes[later].failure = self.nodes[later].failure.into_iter().chain(failure).min();
+        if let (Some(failure), Dependency::Success) = (self.nodes[earlier].failure, kind) {
+            let node = &mut self.nodes[later];
+            let known = node.failure.unwrap_or(failure);
+            node.has_further_failure |= failure.index != earlier || known != failure;
+            node.failure = Some(known.min(failure));
+        }
     }
 }
 

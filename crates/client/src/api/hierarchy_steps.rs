@@ -295,7 +295,7 @@ impl<'s> HierarchySteps<'s> {
         if !blocked_writes.is_empty() && blocked_writes.iter().all(|it| it.is_move) {
             self.wait_after_conflict(sender).await;
         }
-        let is_only_work = queue.len() <= blocked_writes.len();
+        let is_only_work = queue.len() <= blocked_writes.len() && !sender.has_successors;
         let pruner =
             if is_only_work { sender } else { sender.with_context(sender.halve_timeout()) };
         let clearings = blocked_writes.iter().map(|write| async move {

@@ -186,7 +186,10 @@ impl<'a> Batch<'a> {
             for index in indexes {
                 let request = self.requests[index].take().expect("a write is ready once");
                 self.pacer.count_item(4 + request.body().list_assignments().count()).await;
-                if let Some((error, cause)) = self.find_refusal(index, request.body()) {
+                if self.is_refusal_outdated(index, request.body()) {
+                    let task = self.pipeline.write_alone(request);
+                    self.tasks.push(task.map(move |it| Event::Ended(vec![(index, it)])).boxed());
+                } else if let Some((error, cause)) = self.find_refusal(index, request.body()) {
                     self.end_write(index, Err(error), cause);
                 } else if self.pipeline.needs_preparation(&request) {
                     let shard = self.shards[index];
@@ -198,6 +201,15 @@ impl<'a> Batch<'a> {
             }
         }
         self.send_prepared_writes();
+    }
+
+    /// Returns whether the plan may have refused a move only because it assumed a write that has failed.
+    /// The move then does not depend on that write's success.
+    fn is_refusal_outdated(&self, index: usize, body: &WriteBody) -> bool {
+        matches!(self.refusals.get(&index), Some(Error::InvalidInput(_)))
+            && find_guarded_move(body).is_some()
+            && self.results[index].is_none()
+            && self.plan.may_plan_again(index)
     }
 
     /// Returns the error of a write that must not be sent, and the failure for its successors if the
@@ -227,7 +239,7 @@ impl<'a> Batch<'a> {
     fn send_prepared_writes(&mut self) {
         let TaskState { records, known_chains, results } = self.state;
         let known_chains = known_chains.get().filter(|_| !self.has_changed_chains);
-        let sender = self.pipeline.with_known_chains(known_chains);
+        let mut sender = self.pipeline.with_known_chains(known_chains);
         let (mut queues, mut account_writes) = (BTreeMap::new(), BTreeMap::new());
         self.prepared_writes.sort_by_key(|(index, _)| *index);
         for (index, request) in std::mem::take(&mut self.prepared_writes) {
@@ -242,6 +254,7 @@ impl<'a> Batch<'a> {
             }
         }
         for (shard, queue) in queues {
+            sender.has_successors = queue.iter().any(|it| self.plan.has_successors(it.index()));
             let report = |ended: &mut Vec<_>| results.lock().append(ended);
             let task = sender.write_queue(shard, queue.into(), records, report);
             self.tasks.push(task.map(Event::Ended).boxed());

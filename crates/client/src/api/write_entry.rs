@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use freshledger_verifier::{PendingWrite, WriteRequest};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 
 use super::role_barrier::find_blocked_document;
 use super::write_bodies::{adds_subgroup, find_move, is_account_write};
@@ -22,7 +24,7 @@ impl Client {
     }
 }
 
-impl WritePipeline<'_> {
+impl<'a> WritePipeline<'a> {
     pub(super) async fn write_one(self, mut request: WriteRequest) -> Result<Receipt, Error> {
         self.apply_defaults(&mut request);
         let (shard, body) = (self.validate_write(&request)?, request.body());
@@ -33,10 +35,18 @@ impl WritePipeline<'_> {
             || find_blocked_document(&request).is_some()
             || self.needs_preparation(&request)
         {
-            // Boxed, so that this rare path does not enlarge the future of every write.
-            return unwrap_single(Box::pin(self.write_many(vec![request])).await);
+            return self.write_alone(request).await;
         }
         unwrap_single(self.write_to_shard(shard, [PendingWrite::new(0, request)].into()).await).1
+    }
+
+    /// Sends `request` as a batch, in which it depends on nothing. Boxed, so that this rare path does not
+    /// enlarge the future of every write.
+    pub(super) fn write_alone(
+        self,
+        request: WriteRequest,
+    ) -> BoxFuture<'a, Result<Receipt, Error>> {
+        self.write_many(vec![request]).map(unwrap_single).boxed()
     }
 
     pub(super) fn apply_defaults(self, request: &mut WriteRequest) {

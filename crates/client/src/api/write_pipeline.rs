@@ -28,6 +28,8 @@ pub(super) struct WritePipeline<'a> {
     pub(super) wall_deadline: Option<SystemTime>,
     pub(super) has_exact_ids: bool,
     pub(super) known_chains: Option<&'a KnownChains>,
+    /// Whether later writes of the batch wait for these, and so need a part of the timeout.
+    pub(super) has_successors: bool,
 }
 
 impl<'a> WritePipeline<'a> {
@@ -41,6 +43,7 @@ impl<'a> WritePipeline<'a> {
             wall_deadline,
             has_exact_ids: client.has_exact_ids(),
             known_chains: None,
+            has_successors: false,
         }
     }
 

@@ -83,6 +83,15 @@ fn second_write_to_a_record_is_not_sent_with_the_first() {
 }
 
 #[test]
+fn each_write_to_one_record_takes_one_request() {
+    let mut harness = Harness::new(0);
+    run_writes(&mut harness, vec![build_grant(0, 0)]).remove(0).unwrap();
+    let results = start_writes(&mut harness, vec![build_grant(0, 0); 100]);
+    assert_eq!(harness.answer_requests().len(), 100);
+    assert!(results.take().unwrap().iter().all(Result::is_ok));
+}
+
+#[test]
 fn deletion_is_withheld_after_a_move_of_a_mistyped_id() {
     let mut harness = Harness::new(0);
     harness.ledger.write(build_move(0, Some(1)));
@@ -106,6 +115,13 @@ fn move_is_not_refused_for_a_cycle_with_a_move_that_has_failed() {
     let results = run_requests(&mut Harness::new(0), requests);
     assert_eq!(results[0], Err(Error::Rejected(Rejection::VersionMismatch)));
     assert!(get_message(&results[1]).contains("write at index 0"), "{results:?}");
+}
+
+#[test]
+fn move_applies_if_only_a_rejected_one_would_have_made_it_a_cycle() {
+    let rejected = WriteRequest::from(build_move(0, Some(1))).if_version(Some(9));
+    let results = run_requests(&mut Harness::new(0), vec![rejected, build_move(1, Some(0)).into()]);
+    assert!(matches!(results[..], [Err(Error::Rejected(_)), Ok(_)]), "{results:?}");
 }
 
 #[test]
