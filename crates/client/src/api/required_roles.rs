@@ -40,8 +40,9 @@ impl WritePipeline<'_> {
     ) -> Vec<(usize, Error)> {
         let mut errors = Vec::new();
         while chunk.iter().any(|it| it.get_required_role().is_some()) {
-            let is_only_work =
-                queue.is_empty() && chunk.iter().all(|it| it.get_required_role().is_some());
+            let is_only_work = queue.is_empty()
+                && !self.has_successors
+                && chunk.iter().all(|it| it.get_required_role().is_some());
             let checker = if is_only_work { self } else { self.with_context(self.halve_timeout()) };
             let start = checker.read_check_start(shard, chunk).await;
             let detects_outage = chunk.len() + queue.len() > 1 && !pacing.has_seen_outage;

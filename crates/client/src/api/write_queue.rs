@@ -184,7 +184,7 @@ impl WritePipeline<'_> {
             errors.extend(Box::pin(self.prove_roles(shard, chunk, queue, pacing)).await);
         }
         let base = if steps.is_needed(chunk) {
-            let is_only_write = chunk.len() + queue.len() == 1;
+            let is_only_write = chunk.len() + queue.len() == 1 && !self.has_successors;
             let build_sender =
                 || if is_only_write { self } else { self.with_context(self.halve_timeout()) };
             let preparation = steps.prepare_attempt(build_sender, chunk, fresh_size, base_age_max);

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use freshledger_client::{Error, Receipt, WriteRequest};
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, Principal, Rejection, Role, UnixTime, WriteBody,
+    DocumentChange, Edge, GroupChange, Identifier, Principal, Rejection, Role, UnixTime, WriteBody,
 };
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -154,6 +154,25 @@ fn block_and_revocation_wait_for_no_write_to_a_stopped_cell() {
     answer_first_cell(&mut harness);
     let results = results.take().unwrap();
     assert!(matches!(results[..], [Err(_), Err(_), Err(_), Ok(_), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn removal_follows_an_addition_whose_record_needs_a_stopped_cell() {
+    let mut harness = Harness::new(0);
+    let mut pairs = (0..100).flat_map(|group| (0..10).map(move |user| (group, user)));
+    let is_split = |&(group, user): &(usize, usize)| {
+        let edge = Edge::Member { group: build_id(group), member: build_user(user) };
+        edge.compute_object_key().compute_shard(3).0 != 2 && edge.compute_reverse_shard(3).0 == 2
+    };
+    let (group, user) = pairs.find(is_split).unwrap();
+    let bodies = [GroupChange::Add, GroupChange::Remove].map(|change| WriteBody::Group {
+        group: build_id(group),
+        changes: vec![change(build_user(user))],
+    });
+    let results = start_writes(&mut harness, bodies.into());
+    answer_first_cell(&mut harness);
+    let results = results.take().unwrap();
+    assert!(matches!(results[..], [Err(Error::Unavailable(_)), Ok(_)]), "{results:?}");
 }
 
 fn get_first_size(harness: &Harness) -> u64 {
