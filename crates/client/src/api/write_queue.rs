@@ -21,6 +21,7 @@ use super::write_conditions::ConditionResults;
 use super::write_pipeline::{IndexedResult, ProofResult, WritePipeline, find_receipt};
 use crate::Error;
 use crate::backoff::Backoff;
+use crate::call::CallContext;
 use crate::shard_growth::RECENT_BASE_AGE;
 
 /// A first rejection usually means only that the cached base was old, so it causes no backoff.
@@ -74,13 +75,13 @@ impl WritePipeline<'_> {
         shared: &SharedRecords,
         take_results: impl Fn(&mut Vec<IndexedResult>),
     ) -> Vec<IndexedResult> {
-        let count_max = (self.context.state.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
-        let mut pacing = RolePacing::new(self.context.state.shard_count);
+        let CallContext { state, runtime, .. } = self.context;
+        let count_max = (state.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
+        let mut pacing = RolePacing::new(state.shard_count);
         order_chunks(&mut queue, count_max, &pacing);
-        let mut results = Vec::with_capacity(queue.len());
+        let (mut results, mut expired_at) = (Vec::with_capacity(queue.len()), None);
         // Consecutive chunks with a recent base of which every write must be reissued.
         let mut rejection_count = 0;
-        let mut expired_at = None;
         let mut base_age_max = self.context.compute_first_base_age_max(shard, queue.len());
         let ledger_deadline_ms = self.find_ledger_deadline(shard);
         let [first_reading, mut received_at] = [self.read_clocks(); 2];
@@ -88,11 +89,9 @@ impl WritePipeline<'_> {
         let mut steps = HierarchySteps::new(self.context, shard, move_guard, shared);
         while !queue.is_empty() {
             take_results(&mut results);
-            let mut chunk: Vec<_> =
-                queue.drain(..count_chunk_writes(&queue, count_max, &pacing)).collect();
+            let mut chunk = take_chunk(&mut queue, count_max, &pacing);
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
-            let (started_at, cell_index) =
-                (self.read_clocks(), self.context.state.get_cell_index(shard));
+            let (started_at, cell_index) = (self.read_clocks(), state.get_cell_index(shard));
             if chunk.iter().any(PendingWrite::is_fixed_reissue) {
                 results.extend(Box::pin(sender.remove_repeated_reissues(&mut chunk)).await);
             }
@@ -109,11 +108,7 @@ impl WritePipeline<'_> {
             self.record_receipt_time(shard, cell_index, &proofs, started_at..received_at);
             let resume_at =
                 pacing.record_attempt(self, &chunk, &proofs, attempt.end - attempt.start);
-            // Without an expiry, only attempts in quick succession get past an object's narrowings.
-            let counts_rejection = match rejection_count < IMMEDIATE_REISSUE_COUNT {
-                true => is_base_recent,
-                false => has_unexpired_attempt(&chunk, &proofs),
-            };
+            let increment = count_rejection(rejection_count, is_base_recent, &chunk, &proofs);
             for (mut pending, proof) in chunk.into_iter().zip(proofs).rev() {
                 if matches!(proof, Err(Error::OutcomeUnknown(_))) {
                     expired_at = expired_at.max(pending.expired_at());
@@ -130,25 +125,14 @@ impl WritePipeline<'_> {
             }
             let is_rejected = results.len() == result_count;
             let is_contended = is_rejected && !steps.has_blocked_writes();
+            rejection_count = if is_contended { rejection_count + increment } else { 0 };
             if steps.needs_finish() {
                 results.extend(Box::pin(steps.finish_attempt(sender, &mut queue)).await);
             }
-            rejection_count =
-                if is_contended { rejection_count + u32::from(counts_rejection) } else { 0 };
             self.context.has_started = is_rejected;
-            // However slow a rejection was, a fetch would take as long to return a newer head.
-            let rejection_latency = is_rejected.then(|| attempt.end - attempt.start);
-            base_age_max = RECENT_BASE_AGE + rejection_latency.unwrap_or_default();
-            if rejection_count > IMMEDIATE_REISSUE_COUNT {
-                // A head from before the backoff would be rejected for any write during it.
-                base_age_max = Duration::ZERO;
-                self.context
-                    .runtime
-                    .sleep_until(self.compute_reissue_time(attempt.start, rejection_count))
-                    .await;
-            }
+            base_age_max = self.wait_for_reissue(attempt, is_rejected, rejection_count).await;
             if let Some(resume_at) = resume_at {
-                self.context.runtime.sleep_until(resume_at).await;
+                runtime.sleep_until(resume_at).await;
             }
         }
         if steps.has_written_records() {
@@ -158,7 +142,6 @@ impl WritePipeline<'_> {
         // No write of this call may follow a narrowing that begins after the call has returned.
         if let Some(expired_at) = expired_at {
             take_results(&mut results);
-            let runtime = self.context.runtime;
             first_reading.sleep_until(runtime, expired_at, CANCELED_WRITE_VALIDITY_MAX).await;
         }
         results
@@ -202,6 +185,23 @@ impl WritePipeline<'_> {
         (base.ok().filter(|_| !chunk.is_empty()), errors)
     }
 
+    /// Backs off after repeated rejections. Returns the highest age of the next attempt's base.
+    async fn wait_for_reissue(
+        self,
+        attempt: Range<Instant>,
+        is_rejected: bool,
+        rejection_count: u32,
+    ) -> Duration {
+        if rejection_count > IMMEDIATE_REISSUE_COUNT {
+            let reissue_time = self.compute_reissue_time(attempt.start, rejection_count);
+            self.context.runtime.sleep_until(reissue_time).await;
+            // A head from before the backoff would be rejected for any write during it.
+            return Duration::ZERO;
+        }
+        // However slow a rejection was, a fetch would take as long to return a newer head.
+        RECENT_BASE_AGE + if is_rejected { attempt.end - attempt.start } else { Duration::ZERO }
+    }
+
     /// The delay starts at the latency of the attempt since `started_at`, because conflicts grow with
     /// it. It takes at most half of the remaining time, so that the write can still succeed.
     fn compute_reissue_time(self, started_at: Instant, rejection_count: u32) -> Instant {
@@ -238,6 +238,20 @@ fn decide_write(
     }
 }
 
+/// Returns what a rejection of `chunk` adds to `rejection_count`. Without an expiry, only attempts in
+/// quick succession get past an object's narrowings.
+fn count_rejection(
+    rejection_count: u32,
+    is_base_recent: bool,
+    chunk: &[PendingWrite],
+    proofs: &[ProofResult],
+) -> u32 {
+    u32::from(match rejection_count < IMMEDIATE_REISSUE_COUNT {
+        true => is_base_recent,
+        false => has_unexpired_attempt(chunk, proofs),
+    })
+}
+
 fn has_unexpired_attempt(chunk: &[PendingWrite], proofs: &[ProofResult]) -> bool {
     chunk.iter().any(PendingWrite::has_expiry) && !proofs.iter().all(has_expired)
 }
@@ -257,6 +271,14 @@ fn order_chunks(queue: &mut VecDeque<PendingWrite>, count_max: usize, pacing: &R
     {
         queue.make_contiguous().sort_by_cached_key(|pending| !pending.body().is_only_narrowing());
     }
+}
+
+fn take_chunk(
+    queue: &mut VecDeque<PendingWrite>,
+    count_max: usize,
+    pacing: &RolePacing,
+) -> Vec<PendingWrite> {
+    queue.drain(..count_chunk_writes(queue, count_max, pacing)).collect()
 }
 
 /// Returns the length of the next chunk.
