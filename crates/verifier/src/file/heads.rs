@@ -203,7 +203,7 @@ impl HeadTable {
     fn parse_file(text: &str) -> Result<Self, FileError> {
         let envelope = Envelope::parse(text)?;
         let version = envelope.format_version;
-        let table: Self = envelope.into_versioned_body(FORMAT, FORMAT_VERSIONS)?;
+        let table: Self = envelope.into_versioned_body(text, FORMAT, FORMAT_VERSIONS)?;
         if table.previous.is_some() != (version == PREVIOUS_CURSOR_VERSION) {
             return Err(FileError::Malformed(format!(
                 "format_version is {version}; exactly version {PREVIOUS_CURSOR_VERSION} has the \

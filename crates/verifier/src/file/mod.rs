@@ -80,20 +80,21 @@ pub fn verify_file(
 ) -> Result<VerifiedFile, FileError> {
     let envelope = Envelope::parse(text)?;
     if envelope.format == evidence::FORMAT {
-        let evidence = evidence::verify_evidence(envelope.into_body(evidence::FORMAT)?, root_key)?;
+        let evidence =
+            evidence::verify_evidence(envelope.into_body(text, evidence::FORMAT)?, root_key)?;
         return Ok(match evidence.kind() {
             ForkKind::Rollback => VerifiedFile::ReportedRollback(evidence),
             _ => VerifiedFile::Fork(evidence),
         });
     }
     if envelope.format == history::FORMAT {
-        let file = envelope.into_body(history::FORMAT)?;
+        let file = envelope.into_body(text, history::FORMAT)?;
         let saved =
             history::verify_history(&file, root_key, nonce.ok_or(FileError::MissingNonce)?)?;
         return Ok(VerifiedFile::History(Box::new(saved)));
     }
     let format_version = envelope.format_version;
-    let file = envelope.into_versioned_body(check::FORMAT, check::FORMAT_VERSIONS)?;
+    let file = envelope.into_versioned_body(text, check::FORMAT, check::FORMAT_VERSIONS)?;
     let nonce = nonce.ok_or(FileError::MissingNonce)?;
     let saved = check::verify_check(&file, format_version, root_key, nonce)?;
     Ok(VerifiedFile::Check(Box::new(saved)))
@@ -113,12 +114,18 @@ impl Envelope<serde_json::Value> {
         Ok(serde_json::from_str(text)?)
     }
 
-    fn into_body<T: DeserializeOwned>(self, expected_format: &str) -> Result<T, FileError> {
-        self.into_versioned_body(expected_format, &[FORMAT_VERSION])
+    fn into_body<T: DeserializeOwned>(
+        self,
+        text: &str,
+        expected_format: &str,
+    ) -> Result<T, FileError> {
+        self.into_versioned_body(text, expected_format, &[FORMAT_VERSION])
     }
 
+    /// Returns the body of this envelope, which was parsed from `text`.
     fn into_versioned_body<T: DeserializeOwned>(
         self,
+        text: &str,
         expected_format: &str,
         expected_versions: &[u32],
     ) -> Result<T, FileError> {
@@ -131,7 +138,9 @@ impl Envelope<serde_json::Value> {
                  expected {expected_format} version {versions}"
             )));
         }
-        Ok(serde_json::from_value(body)?)
+        // A `Value` hides a duplicate field, and a flattened struct an unknown one.
+        serde_json::from_value::<T>(body)?;
+        Ok(serde_json::from_str::<Envelope<T>>(text)?.body)
     }
 }
 

@@ -123,6 +123,16 @@ fn saved_check_verifies_only_for_its_nonce_and_root_key() {
 }
 
 #[test]
+fn false_claim_is_rejected_although_a_duplicate_field_follows_it() {
+    let text = record_check(GROUP_SCRIPT, "user:u").to_json();
+    for (field, value) in [("role", "\"owner\""), ("format_version", "1"), ("seed", "\"00\"")] {
+        let key = format!("\"{field}\":");
+        let result = verify_check(&text.replacen(&key, &format!("{key} {value}, {key}"), 1));
+        assert!(matches!(result, Err(FileError::Malformed(_))), "{field}: {result:?}");
+    }
+}
+
+#[test]
 fn every_corrupt_byte_of_a_saved_check_is_rejected() {
     for text in list_corruptions(&record_check(GROUP_SCRIPT, "user:u").to_json(), 2) {
         assert!(verify_file(&text, &get_root_key(), Some(NONCE)).is_err(), "{text}");
