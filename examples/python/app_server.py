@@ -46,6 +46,11 @@ def retry_until_answered(send_request: Callable[[], Any]) -> Any:
             time.sleep(1)
 
 
+def refuse_lockout(owner: str, removed: str) -> None:
+    if removed == owner:
+        raise InvalidInputError("an owner cannot remove their own access")
+
+
 def decode_header(value: str) -> str:
     """`http.server` decodes `value` as Latin-1, but curl sends UTF-8, as the path does."""
     try:
@@ -82,8 +87,9 @@ class DocumentStore:
         return purged_count
 
     def create_document(self, user: str, content: bytes) -> str:
+        # A restore would rewind a sequence, and a reused id has its old grants or is deleted.
         document = uuid.uuid4().hex
-        self._ledger.write("/v1/grant", document=document, principal=user, role="owner", actor=user)
+        self._write_acl("/v1/grant", user, document, principal=user, role="owner", if_version=None)
         # A deleted account can be granted a role, but must store no content.
         self._require_role(user, document, "owner")
         with self._database:
@@ -111,27 +117,28 @@ class DocumentStore:
     def describe_access(self, user: str, document: str) -> list[Any]:
         """Return the rows of a share dialog: who has which role, and through which grant."""
         self._require_role(user, document, "owner")
-        return list(self._ledger.list_items("/v1/list-principals", "principals", document=document))
+        return self._ledger.list_items("/v1/list-principals", "principals", document=document)
 
     def offboard_user(self, admin: str, user: str) -> None:
-        """Remove the memberships and grants of `user`, and suspend that account."""
+        """Suspend the account of `user`, and remove its memberships and grants."""
         if not self._ledger.post("/v1/group/check", group=ADMIN_GROUP, principal=admin)["member"]:
             raise AccessDeniedError("denied")
         removal = {"principal": user, "actor": admin}
+        self._ledger.write("/v1/suspend-account", **removal)
         for item in self._ledger.list_items("/v1/list-groups", "groups", principal=user):
             if item["is_direct"]:
                 self._ledger.write("/v1/group/remove", group=item["group"], **removal)
         # This also finds the documents that were created after a restored backup.
-        query = {"principal": user, "shared": True}
+        query = {"principal": user, "stored": True}
         for item in self._ledger.list_items("/v1/list-documents", "documents", **query):
             self._ledger.write("/v1/revoke", document=item["document"], **removal)
-        # It covers what no listing shows: grants in the trash, and those made during the listing.
-        # It comes last, because a suspended account has no documents.
-        self._ledger.write("/v1/suspend-account", **removal)
 
     def add_viewer(self, user: str, document: str, viewer: str, **fields: str) -> None:
         # Unlike the check, `require_role` also stops a user who loses the role meanwhile.
         self._require_role(user, document, "owner")
+        if viewer == user:
+            # A grant would replace the role of the owner.
+            return
         grant = {"principal": viewer, "role": "viewer", **fields}
         self._write_acl("/v1/grant", user, document, **grant, require_role="owner")
 
@@ -144,6 +151,7 @@ class DocumentStore:
 
     def block_user(self, user: str, document: str, blocked: str) -> None:
         self._require_role(user, document, "owner")
+        refuse_lockout(user, blocked)
         self._ledger.write("/v1/block", document=document, principal=blocked, actor=user)
 
     def unblock_user(self, user: str, document: str, blocked: str) -> None:
@@ -153,6 +161,7 @@ class DocumentStore:
     def remove_viewer(self, user: str, document: str, viewer: str) -> None:
         # A narrowing has no `if_version`, so that no other write to the document can make it fail.
         self._require_role(user, document, "owner")
+        refuse_lockout(user, viewer)
         self._write_acl("/v1/revoke", user, document, principal=viewer)
 
     def make_private(self, user: str, document: str) -> None:

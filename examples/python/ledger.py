@@ -5,8 +5,9 @@ import http.client
 import json
 import socket
 import time
-from collections.abc import Iterator
 from typing import Any
+
+LISTING_RESTART_COUNT_MAX = 2
 
 
 class LedgerError(Exception):
@@ -42,14 +43,21 @@ class Ledger:
         deadline_ms = int((time.time() + self._timeout_seconds) * 1000)
         return self.post(path, **fields, deadline_ms=deadline_ms)
 
-    def list_items(self, path: str, items_field: str, **fields: object) -> Iterator[Any]:
-        """Yield the items in `items_field` of every page of the listing `path`."""
-        while True:
-            page = self.post(path, **fields)
-            yield from page[items_field]
-            if "next_page_token" not in page:
-                return
-            fields["page_token"] = page["next_page_token"]
+    def list_items(self, path: str, items_field: str, **fields: object) -> list[Any]:
+        """Return the items in `items_field` of every page of the listing `path`."""
+        # Writes between two pages can outdate a token, and the listing then begins again.
+        for _ in range(LISTING_RESTART_COUNT_MAX):
+            with contextlib.suppress(InvalidInputError):
+                return self._read_pages(path, items_field, fields)
+        return self._read_pages(path, items_field, fields)
+
+    def _read_pages(self, path: str, items_field: str, fields: dict[str, object]) -> list[Any]:
+        page = self.post(path, **fields)
+        items: list[Any] = page[items_field]
+        while "next_page_token" in page:
+            page = self.post(path, **fields, page_token=page["next_page_token"])
+            items += page[items_field]
+        return items
 
     def _send_request(self, path: str, fields: dict[str, object]) -> bytes:
         try:

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import importlib
 import json
 import os
 import shutil
@@ -364,3 +365,42 @@ def test_app_server_lists_shares_and_offboards_beyond_its_backup(
     assert agent.post("/v1/account-status", principal="user:guest")["status"] == "suspended"
     agent.post("/v1/resume-account", principal="user:guest")
     assert {agent.get_decision(it, "user:guest") for it in (team, plan, menu, later)} == {"denied"}
+
+
+def test_app_server_offboards_grants_that_give_no_access_now(agent: Agent, tmp_path: Path) -> None:
+    agent.post("/v1/group/add", group="group:admins", principal="user:root")
+    with start_app_server(tmp_path / "app.db", agent) as app:
+        documents = trashed, blocked = list(map(app.create_shared_document, ["plan", "menu"]))
+        for document in documents:
+            assert app.send_request("alice", "PUT", f"{document}/viewers/leaver") == (200, "")
+        agent.post("/v1/trash", document=trashed)
+        agent.post("/v1/block", document=blocked, principal="user:leaver")
+        assert app.send_request("root", "DELETE", "/users/leaver") == (200, "")
+    agent.post("/v1/untrash", document=trashed)
+    agent.post("/v1/unblock", document=blocked, principal="user:leaver")
+    agent.post("/v1/resume-account", principal="user:leaver")
+    assert {agent.get_decision(it, "user:leaver") for it in documents} == {"denied"}
+
+
+def test_app_server_never_locks_out_an_owner(agent: Agent, tmp_path: Path) -> None:
+    with start_app_server(tmp_path / "app.db", agent) as app:
+        document = app.create_shared_document("plan")
+        assert app.send_request("alice", "PUT", f"{document}/viewers/alice") == (200, "")
+        assert app.send_request("alice", "PUT", f"{document}/blocked/alice")[0] == 400
+        assert app.send_request("alice", "DELETE", f"{document}/viewers/alice")[0] == 400
+        assert app.send_request("alice", "DELETE", document) == (200, "")
+
+
+def test_app_server_refuses_to_create_a_document_with_a_used_id(
+    agent: Agent, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.syspath_prepend(REPOSITORY / "examples/python")
+    app_server = importlib.import_module("app_server")
+    used_id = uuid.uuid4()
+    agent.post("/v1/grant", document=used_id.hex, principal="anyone", role="viewer")
+    monkeypatch.setattr(uuid, "uuid4", lambda: used_id)
+    ledger = app_server.Ledger(str(agent.socket_path))
+    store = app_server.DocumentStore(str(tmp_path / "app.db"), ledger)
+    with pytest.raises(app_server.RejectedError):
+        store.create_document("user:alice", b"salaries")
+    assert query_column(tmp_path / "app.db", "SELECT id FROM documents") == set()

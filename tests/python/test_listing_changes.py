@@ -55,6 +55,14 @@ def test_groups_of_a_suspended_account_are_listed_after_a_renewal(agent: Agent) 
     assert listed == [*groups, "group:team"]
 
 
+def test_stored_grants_take_no_filter(agent: Agent) -> None:
+    agent.post("/v1/grant", document="old", principal="user:cay", role="editor", expires_at="0s")
+    query = {"principal": "user:cay", "stored": True}
+    page = agent.post("/v1/list-documents", **query)
+    assert page == {"documents": [{"document": "old", "role": "editor"}]}
+    assert agent.post("/v1/list-documents", 400, **query, under="old")["error"] == "bad_input"
+
+
 def test_members_that_change_their_granted_group_are_listed(agent: Agent) -> None:
     def change_groups() -> None:
         for user in users:

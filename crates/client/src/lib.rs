@@ -55,7 +55,7 @@ pub use error::{ConnectionFailure, Error, Unavailable};
 pub use expiry_text::{ParsedExpiry, parse_expiry};
 pub use fork_report_state::ForkReport;
 pub use freshledger_listing::{
-    DocumentQuery, ListedChild, ListedGroup, PAGE_ITEM_COUNT_MAX, PrincipalQuery,
+    DocumentQuery, ListedChild, ListedGrant, ListedGroup, PAGE_ITEM_COUNT_MAX, PrincipalQuery,
 };
 pub use freshledger_planner::Explanation;
 pub use freshledger_proof::log::Frontier;

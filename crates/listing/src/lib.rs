@@ -8,7 +8,7 @@
 //!
 //! A listing's [`Position`] holds a certified size of each shard from before its first page. A grant, a
 //! membership or a parent link is *old* if it began below that size. A new record may have replaced one
-//! that gave the same access, so it produces candidates too. Children, groups, principals and shared
+//! that gave the same access, so it produces candidates too. Children, groups, grants, principals and shared
 //! documents are listed in the order of their digests, which no write changes. So none repeats, and none
 //! that qualifies throughout is omitted. [`documents`] has the rules for a descent through folders.
 //!
@@ -19,6 +19,7 @@
 
 mod children;
 mod documents;
+mod grants;
 mod groups;
 mod merge;
 mod page;
@@ -32,7 +33,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{Read, UnixTime};
 use freshledger_verifier::ReadResult;
 
-pub use self::page::{Candidate, ListedChild, ListedGroup};
+pub use self::page::{Candidate, ListedChild, ListedGrant, ListedGroup};
 use self::page::{Flow, PageBuilder};
 use self::position::Progress;
 pub use self::position::{Position, list_start_reads};
@@ -89,6 +90,7 @@ pub fn evaluate_listing<'a, Proof: 'a>(
         }
         ListingQuery::Principals(query) => principals::list_principals(&records, query, &mut page)?,
         ListingQuery::Children(parent) => children::list_children(&records, parent, &mut page),
+        ListingQuery::Grants(principal) => grants::list_grants(&records, principal, &mut page),
         ListingQuery::Groups(member) => groups::list_groups(&records, member, now, &mut page)?,
     };
     let missing_reads = records.into_missing_reads();

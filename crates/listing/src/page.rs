@@ -28,6 +28,18 @@ pub enum Candidate {
     Group(ListedGroup),
     /// A group whose memberships are not proven to have held at one instant.
     UnprovenGroup(ListedGroup),
+    /// A proven grant.
+    Grant(ListedGrant),
+}
+
+/// A stored grant. It may have expired, or give no access for another reason, and proves none.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct ListedGrant {
+    /// The document that holds it.
+    pub document: Identifier,
+    /// The granted role.
+    pub role: Role,
 }
 
 /// A document with the listed one as its parent.

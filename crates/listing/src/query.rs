@@ -16,6 +16,8 @@ pub enum ListingQuery {
     Children(Identifier),
     /// The groups that have this account or group as a member, directly or through subgroups.
     Groups(Principal),
+    /// The grants that name this principal, whether or not they give it access now.
+    Grants(Principal),
 }
 
 /// Asks for the documents on which `principal` has at least `role`.

@@ -1,7 +1,7 @@
 //! `/v1/list-documents`, `/v1/list-principals`, `/v1/list-children` and `/v1/list-groups`.
 
 use freshledger_client::{DocumentQuery, PAGE_ITEM_COUNT_MAX, Page, Pager, PrincipalQuery};
-use freshledger_protocol::Role;
+use freshledger_protocol::{InputError, Role};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize, Serializer};
 use tokio::sync::OwnedSemaphorePermit;
@@ -40,6 +40,8 @@ define_input!(DocumentsInput {
     under: Optional<Document>,
     #[serde(default)]
     shared: bool,
+    #[serde(default)]
+    stored: bool,
 });
 define_input!(PrincipalsInput {
     document: Document,
@@ -92,6 +94,13 @@ fn get_required_role(role: Optional<RoleName>) -> Role {
 }
 
 pub(crate) async fn handle_list_documents(state: &State, input: DocumentsInput) -> ApiResult {
+    if input.stored {
+        if input.role.0.is_some() || input.under.0.is_some() || input.shared {
+            return Err(InputError::new("stored", "it excludes role, under and shared").into());
+        }
+        let pager = state.client.list_stored_grants(&input.principal.0);
+        return send_page(state, ("documents", pager), input.limit, input.page_token).await;
+    }
     let pager = state.client.list_documents(DocumentQuery {
         principal: input.principal.0,
         role: get_required_role(input.role),

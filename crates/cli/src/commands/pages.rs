@@ -2,7 +2,7 @@
 
 use clap::Args;
 use freshledger_client::{
-    Client, DecidingGrant, DocumentQuery, ListedChild, ListedDocument, ListedGroup,
+    Client, DecidingGrant, DocumentQuery, ListedChild, ListedDocument, ListedGrant, ListedGroup,
     ListedPrincipal, Page, Pager, PrincipalQuery,
 };
 use freshledger_protocol::Principal;
@@ -40,6 +40,9 @@ pub(crate) struct DocumentsArguments {
     /// List only the documents with their own grant to the principal or its groups, without their descendants
     #[arg(long)]
     shared: bool,
+    /// Instead list every grant that names the principal itself, also those that give no access now
+    #[arg(long, conflicts_with_all = ["role", "under", "shared"])]
+    stored: bool,
     #[command(flatten)]
     page: PageArguments,
 }
@@ -75,8 +78,15 @@ pub(crate) fn run_list_documents(
     arguments: &DocumentsArguments,
     is_json: bool,
 ) -> anyhow::Result<Report> {
+    let principal = arguments.principal.parse()?;
+    if arguments.stored {
+        let output = PageOutput::new("documents", is_json, |item: &ListedGrant| {
+            format!("{}\t{}", quote_id(&item.document), item.role)
+        });
+        return output.print_items(&arguments.page, |client| client.list_stored_grants(&principal));
+    }
     let query = DocumentQuery {
-        principal: arguments.principal.parse()?,
+        principal,
         role: arguments.role.parse()?,
         under: arguments.under.as_deref().map(parse_document).transpose()?,
         is_shared: arguments.shared,

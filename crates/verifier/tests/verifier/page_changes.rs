@@ -45,6 +45,25 @@ fn item_that_qualifies_throughout_is_listed_whichever_records_replace_its_own() 
     assert!(changed_count > 150, "{changed_count}");
 }
 
+#[test]
+fn stored_grants_are_listed_whatever_denies_their_access() {
+    let mut inactive_count = 0;
+    for seed in 0..SEED_COUNT {
+        let mut run = Run::generate(seed, Writes::BetweenPages);
+        (0..30).for_each(|_| run.apply_random_write(false));
+        for principal in ["user:u", "user:v", "group:g0"] {
+            let query = ListingQuery::Grants(principal.parse().unwrap());
+            let items = run.list_items((&query, 2), |_| {}).unwrap();
+            let expected = run.states[0].list_items(&query).into_iter();
+            assert_eq!(items, expected.map(|(id, (role, _))| (id, role)).collect(), "seed {seed}");
+            let accessible = run.states[0].list_items(&build_query(principal));
+            inactive_count += items.keys().filter(|it| !accessible.contains_key(*it)).count();
+        }
+        verify_continuous_items(&mut run, &ListingQuery::Grants("user:u".parse().unwrap()), 6);
+    }
+    assert!(inactive_count > 100, "{inactive_count}");
+}
+
 /// Returns the listings that have ended, and those that have asked for a restart.
 fn verify_full_cursors(writes: Writes) -> Result<(usize, usize), String> {
     let (mut ended_count, mut restart_count) = (0, 0);

@@ -27,6 +27,8 @@ struct Document {
     is_deleted: bool,
     link_number: usize,
     grants: BTreeMap<String, (Role, usize)>,
+    /// Also the expired ones.
+    stored_grants: BTreeMap<String, Role>,
     blocked: BTreeSet<String>,
 }
 
@@ -188,6 +190,12 @@ impl Model {
                     children.map(|(id, it)| (id.clone(), (None, [vec![it.link_number]].into()))),
                 );
             }
+            ListingQuery::Grants(principal) => {
+                for (id, document) in &self.documents {
+                    let grant = document.stored_grants.get(&principal.to_string());
+                    items.extend(grant.map(|role| (id.clone(), (Some(*role), BTreeSet::new()))));
+                }
+            }
             ListingQuery::Groups(member) => {
                 for (group, path) in
                     self.list_memberships(&member.to_string(), &Path::new()).split_off(1)
@@ -202,6 +210,13 @@ impl Model {
 
 impl Document {
     fn apply_write(&mut self, words: &[&str], number: usize) {
+        match words[0] {
+            "grant" if !self.is_deleted => {
+                self.stored_grants.insert(words[2].to_owned(), words[3].parse().unwrap());
+            }
+            "revoke" => _ = self.stored_grants.remove(words[2]),
+            _ => {}
+        }
         match words[0] {
             _ if self.is_deleted => {}
             "grant" if words.last() != Some(&"500") => {

@@ -230,6 +230,7 @@ fn describe_candidate(candidate: Candidate) -> (String, Option<Role>) {
     match candidate {
         Candidate::Document(document, role) => (document.to_string(), Some(role)),
         Candidate::Principal(principal, role) => (principal.to_string(), Some(role)),
+        Candidate::Grant(grant) => (grant.document.to_string(), Some(grant.role)),
         Candidate::Child(child) => (child.document.to_string(), None),
         Candidate::Group(group) | Candidate::UnprovenGroup(group) => {
             (format!("group:{}", group.group), None)

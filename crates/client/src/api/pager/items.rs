@@ -1,6 +1,6 @@
 //! The items of each listing, from its candidates and their checks.
 
-use freshledger_listing::{Candidate, ListedChild, ListedGroup};
+use freshledger_listing::{Candidate, ListedChild, ListedGrant, ListedGroup};
 use freshledger_protocol::{Identifier, Principal, Role};
 use freshledger_verifier::DecidingGrant;
 use serde::Serialize;
@@ -53,6 +53,13 @@ pub(super) fn build_child(
     _: Option<Box<DecidingGrant>>,
 ) -> Option<ListedChild> {
     if let Candidate::Child(child) = candidate { Some(child) } else { None }
+}
+
+pub(super) fn build_grant(
+    candidate: Candidate,
+    _: Option<Box<DecidingGrant>>,
+) -> Option<ListedGrant> {
+    if let Candidate::Grant(grant) = candidate { Some(grant) } else { None }
 }
 
 pub(super) fn build_group(

@@ -7,7 +7,7 @@ mod page_call;
 use std::ops::RangeInclusive;
 
 use freshledger_listing::{
-    DocumentQuery, GATEWAY_ITEM_COUNT_MAX, ListedChild, ListedGroup, ListingQuery,
+    DocumentQuery, GATEWAY_ITEM_COUNT_MAX, ListedChild, ListedGrant, ListedGroup, ListingQuery,
     PAGE_ITEM_COUNT_MAX, Position, PrincipalQuery,
 };
 use freshledger_protocol::{Identifier, InputError, Principal};
@@ -117,6 +117,12 @@ impl Client {
     /// Lists the documents that a principal may access. Each has passed its [check](Self::check).
     pub fn list_documents(&self, query: DocumentQuery) -> Pager<ListedDocument> {
         Pager::new(self, ListingQuery::Documents(query), items::build_document)
+    }
+
+    /// Lists the grants that name `principal` itself, also those that give no access now, as in the trash,
+    /// below a block or to a suspended account. Use it to remove them, and never to decide on access.
+    pub fn list_stored_grants(&self, principal: &Principal) -> Pager<ListedGrant> {
+        Pager::new(self, ListingQuery::Grants(principal.clone()), items::build_grant)
     }
 
     /// Lists the accounts and links that may access a document through a grant to them or to their

@@ -152,7 +152,9 @@ impl<'a> PageCall<'a> {
             }
             ListingQuery::Principals(query) => (vec![None; candidates.len()], query.role),
             ListingQuery::Groups(_) => (vec![None; candidates.len()], Role::Viewer),
-            ListingQuery::Children(_) => return Ok(vec![None; candidates.len()]),
+            ListingQuery::Children(_) | ListingQuery::Grants(_) => {
+                return Ok(vec![None; candidates.len()]);
+            }
         };
         for is_decision in [true, false] {
             let open = candidates.iter().enumerate().filter(|(index, _)| grants[*index].is_none());
