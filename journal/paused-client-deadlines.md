@@ -44,7 +44,7 @@ the two further ways, and the number of requests.
 - **A host whose clock is behind by more than a deadline's distance cannot widen with that deadline.** It fails as `unavailable`, with the lag in the message. That is the price for which the earlier patch was withdrawn, and
   [no rule can avoid it](client-clock-faults.md#what-remains): a resumed machine is such a host, and sends the same bytes. Checks and narrowings work, and so does a deadline from a right clock.
 - The first such write through a node takes one more round trip. That node's certificates then have 4 to 10 more bytes, as after any expiry or with gateways.
-- While two of three signers are fast by that distance, each attempt costs a round trip and a rejected leaf.
+- While two of three signers are fast by that distance, each attempt costs two round trips and a rejected leaf.
 
 ## What remains
 

@@ -8,7 +8,7 @@
 //! Two of the three signers decide, so one wrong clock neither permits nor refuses a write. If only one
 //! is before the deadline, the other two may be fast, and the median of the cell's clocks decides.
 
-use freshledger_protocol::limits::WRITE_LIFETIME_MS_MAX;
+use freshledger_protocol::limits::{CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
     DocumentChange, FormatVersion, ObjectKey, Read, RequestId, ShardId, UnixTime, Write, WriteBody,
@@ -56,30 +56,31 @@ impl WritePipeline<'_> {
         size: u64,
         deadline: UnixTime,
     ) -> Result<(), Error> {
-        let [earliest, median, _] = self.get_signer_times(shard, size).await?;
-        if median < deadline {
+        if self.find_cached_times(shard, size).is_some_and(|[_, median, _]| median < deadline) {
             return Ok(());
         }
-        // One of the signers is right, so the earliest is not ahead of the cell's time.
-        let expiry_ms = deadline.0.min(earliest.0.saturating_add(WRITE_LIFETIME_MS_MAX));
-        if earliest < deadline && self.probe_expiry(shard, size, expiry_ms).await? {
+        let reads = vec![Read::Time { object: ObjectKey::for_first_account(shard) }];
+        let request = ShardRequest { reads, ..ShardRequest::new(shard, 0) };
+        let head = self.context.certify_request(request).await?.head;
+        let [earliest, median, _] =
+            head.find_signer_times().expect("the verifier requires times for this read");
+        // An expiry counts only within a lifetime, and the cell's time may be slightly before `earliest`.
+        let lifetime_ms = WRITE_LIFETIME_MS_MAX - CLOCK_ERROR_MAX.as_millis() as u64;
+        let expiry_ms = deadline.0.min(earliest.0.saturating_add(lifetime_ms));
+        if median < deadline
+            || (earliest < deadline && self.probe_expiry(shard, head.size, expiry_ms).await?)
+        {
             return Ok(());
         }
         Err(Unavailable::LateByNodeClocks { elapsed_ms: median.0 - deadline.0 }.into())
     }
 
-    /// Returns three signers' times, in ascending order, for a head of `shard` of at least `size`. After one
-    /// read of the time, a node times all its rounds, so the client's newest head usually has them.
-    async fn get_signer_times(self, shard: ShardId, size: u64) -> Result<[UnixTime; 3], Error> {
-        let head = self.context.state.trust.lock().tracker.get_head(shard).cloned();
-        let head = head.as_ref().and_then(|it| it.as_certified()).filter(|it| it.size >= size);
-        if let Some(times) = head.and_then(|it| it.find_signer_times()) {
-            return Ok(times);
-        }
-        let reads = vec![Read::Time { object: ObjectKey::for_first_account(shard) }];
-        let request = ShardRequest { reads, ..ShardRequest::new(shard, 0) };
-        let head = self.context.certify_request(request).await?.head;
-        Ok(head.find_signer_times().expect("the verifier requires times for this read"))
+    /// Returns the signers' times of the newest head of `shard`, if that has at least `size` leaves. After one
+    /// read of the time, a node times all its rounds, so that head usually has them.
+    fn find_cached_times(self, shard: ShardId, size: u64) -> Option<[UnixTime; QUORUM]> {
+        let trust = self.context.state.trust.lock();
+        let head = trust.tracker.get_head(shard)?.as_certified()?;
+        head.find_signer_times().filter(|_| head.size >= size)
     }
 
     /// Returns whether the cell's time is before `expiry_ms`. It costs a rejected leaf. A leader orders an
