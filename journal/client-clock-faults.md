@@ -1,5 +1,7 @@
 # Late grants through a client's stopped or jumping clock
 
+The signers' clocks now enforce a deadline, which closes the late grant under "What remains": see [paused-client-deadlines](paused-client-deadlines.md).
+
 Found by independent models, on real processes whose clocks a preloaded library shifted.
 
 ## How it showed

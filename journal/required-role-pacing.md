@@ -32,6 +32,8 @@ I first designed one limit for the whole call. Its permits would stay with the s
 
 ## Cost
 
+The finder's batch took 11.8 s and added 198 expired leaves, against 11.3 s in requests of 64, in one run of a debug build on a saturated host.
+
 On 64 shards, a shard's 32 writes take five attempts instead of one. Where an attempt takes over 170 ms, chunks stay at two writes. Beside a stopped cell, the independent writes are checked twice.
 
 ## What remains

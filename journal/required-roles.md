@@ -1,5 +1,7 @@
 # Writes that require a role
 
+Chunks now [adapt](required-role-pacing.md), and `revoke-all` [lists again](revoke-all-last-grant.md) after the actor's grant.
+
 `--actor PRINCIPAL --require-role ROLE`. [The write rules](../docs/reference/write-rules.md#required-roles) state the result.
 
 ## Problem

@@ -12,10 +12,23 @@ import time
 import pytest
 
 from local_agent import JSON_HEADERS, OPENAPI, Agent, build_grant, build_write, start_agent
-from local_cluster import PROGRAM, start_process, wait_until
+from local_cluster import PROGRAM, start_cluster, start_process, wait_until
 
 CONNECTION_COUNT = 32
 DIRECT_TCP_OPTIONS = ("--listen", "127.0.0.1:0", "--direct-tcp-callers")
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """Run on a separate cluster, because a deadline makes all later certificates timed."""
+    with start_cluster(node_count=10) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def agent(cluster):
+    with start_agent(cluster.config_path, "--listen", "127.0.0.1:0") as running:
+        yield running
 
 
 @contextlib.contextmanager
