@@ -107,7 +107,9 @@ def delay_public_grant(
     """Leave a grant to `anyone` in the paused coordinator of `agent` until it has timed out."""
 
     def has_unknown_outcome() -> bool:
-        agent.post("/v1/grant", document=document, principal="user:ann", role="owner")
+        # With its deadline, this gives the agent the timed base that the next grant needs.
+        deadline = {"deadline_ms": time.time_ns() // 1_000_000 + 600_000}
+        agent.post("/v1/grant", document=document, principal="user:ann", role="owner", **deadline)
         with pause_nodes(list_coordinator(cluster)):
             fields = {"document": document, "principal": "anyone", "role": "viewer"}
             deadline = {"deadline_ms": time.time_ns() // 1_000_000 + 500}
