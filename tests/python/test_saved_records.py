@@ -164,6 +164,11 @@ def test_new_writes_and_records_arrive_under_timed_certificates(
         listing = messages.ListRead(client.object, records.Position(0, bytes(32)), 10)
         state, _ = client.fetch_answer(reads=[listing, messages.TimeRead(client.object)]).reads
         assert (state.parent.document, state.entries[0].expires_at) == (parent, 1000)
+        write = client.build_write([records.ClearRestrictedParent()])
+        assert client.fetch_answer(writes=[write]).writes[0].outcome == records.Changed()
+        (state,) = client.fetch_answer(reads=[listing]).reads
+        assert state.parent is None
+        assert state.has_flag(records.HeaderFlag.RESTRICTED)
 
 
 def test_cursor_with_times_has_version_2(cluster: Cluster, tmp_path: Path) -> None:

@@ -61,10 +61,10 @@ def get_object(write: Json) -> str:
     return str(write.get("document") or write.get("group") or write["account"])
 
 
-def list_assignments(write: Json, is_restricted: bool = False) -> dict[Key, Any]:
+def list_assignments(write: Json, was_restricted: bool = False) -> dict[Key, Any]:
     """Return the values that a write, or its leaf, assigns. None is a record's initial value.
 
-    A move without `no_inherit` assigns `is_restricted`.
+    A move without `no_inherit` assigns `was_restricted`.
     """
     name = get_object(write)
     if write["kind"] in ACCOUNT_STATUSES:
@@ -79,7 +79,7 @@ def list_assignments(write: Json, is_restricted: bool = False) -> dict[Key, Any]
             case "block" | "unblock":
                 assignments["block", name, change["principal"]] = action == "block" or None
             case "set_parent" | "clear_parent":
-                is_restricted = change.get("no_inherit", is_restricted)
+                is_restricted = change.get("no_inherit", was_restricted)
                 link = Link(change["parent"], is_restricted) if "parent" in change else None
                 assignments["parent", name] = link
                 assignments["restriction", name] = is_restricted or None
