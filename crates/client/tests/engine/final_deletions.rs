@@ -430,13 +430,13 @@ fn new_documents_share_their_records_and_an_import_needs_none() {
 fn deletion_is_not_starved_by_moves_into_its_folder() {
     let mut harness = Harness::new(0);
     let folder = build_id(0);
-    let mut first_indexes = (10_000..).step_by(400);
+    let mut first_indexes = (10_000..).step_by(1_000);
     let mut write_records = |harness: &mut Harness| {
-        let documents = first_indexes.next().into_iter().flat_map(|it| it..it + 400).map(build_id);
+        let documents = first_indexes.next().into_iter().flat_map(|it| it..it + 1_000).map(build_id);
         let (ancestor, documents) = (folder.clone(), documents.collect());
         harness.ledger.write(IndexWrite::Depart { ancestor, parent: None, documents }.into());
     };
-    (0..6).for_each(|_| write_records(&mut harness));
+    (0..3).for_each(|_| write_records(&mut harness));
     let results = start_writes(&mut harness, vec![build_deletion(&folder)]);
     let find_results = |_| {
         let requests = Vec::from_iter(harness.requests.drain(..));
