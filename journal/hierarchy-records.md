@@ -1,5 +1,7 @@
 # The records and writes of hierarchies
 
+A move has since got [records on its new chain](late-move-into-deleted-folder.md), [removes them when it fails](records-of-failed-moves.md), and [keeps a restriction](restriction-lost-in-move.md).
+
 How the write side of [the design](design-hierarchies.md) was built, where it differs, and what it costs.
 [The write rules](../docs/reference/write-rules.md#records-on-another-shard) state the result.
 

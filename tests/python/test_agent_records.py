@@ -129,7 +129,8 @@ def test_subgroups_restrictions_and_blocks_decide_checks(agent: Agent, document:
 def test_move_keeps_a_restriction_unless_it_lifts_it(agent, document):
     folder, user = f"{document}-folder", f"user:{document}"
     agent.post("/v1/grant", document=folder, principal=user, role="editor")
-    entry, exit_move = {"action": "set_parent", "parent": folder}, {"action": "clear_parent"}
+    entry: dict[str, object] = {"action": "set_parent", "parent": folder}
+    exit_move: dict[str, object] = {"action": "clear_parent"}
     agent.post("/v1/clear-parent", document=document, no_inherit=True)
     agent.post("/v1/set-parent", document=document, parent=folder)
     assert agent.get_decision(document, user) == "denied"
