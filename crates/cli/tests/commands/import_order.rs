@@ -84,15 +84,13 @@ async fn move_within_a_moved_folder_keeps_the_access_of_that_folder() {
 async fn repetition_finishes_the_move_of_a_detached_document() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_script(
-        "set-parent child team; set-parent new team; grant team user:eve viewer; heads --save cursor",
+        "set-parent child team; set-parent new team; grant team user:eve viewer; \
+         grant new user:bob viewer; grant bin user:bob viewer; heads --save cursor",
     );
     // `team` must move after `child`, and `child` must not inherit from `new` outside the trash.
     write_tree(&cluster, "team,bin, bin,,trashed child,new,");
     let client = InterceptingClient(cluster.open_client().await, |_, writes: Vec<Write>| {
-        let is_move = has_assignment(
-            &writes,
-            |it| matches!(it, Assignment::Parent(Some(parent), _) if parent.document.as_str() != "import-placeholder-1-1"),
-        );
+        let is_move = has_assignment(&writes, |it| matches!(it, Assignment::Parent(_, false)));
         std::future::ready(if is_move {
             Err(Error::Unauthorized("injected".into()))
         } else {

@@ -214,6 +214,9 @@ async fn move_expiry_and_removal_during_the_import_win() {
     let import = prepare_import(&client, &options, &Arc::default()).await.unwrap();
     assert_eq!(import.write_rows(&RacingClient(client)).await.unwrap().superseded_lines, [3, 4, 5]);
     let checks = ["plan user:bob", "memo anyone", "team user:ann", "team user:bob"];
+    assert_eq!(checks.map(|it| cluster.check_access(it)), ["denied"; 4]);
+    // Only the membership is withheld, because it could reach `plan` in its other folder.
+    cluster.run_successfully("group add group:staff user:bob");
     assert_eq!(checks.map(|it| cluster.check_access(it)), ["denied", "denied", "denied", "editor"]);
 }
 

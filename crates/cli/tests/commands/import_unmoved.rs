@@ -143,7 +143,9 @@ async fn unlisted_document_that_stays_overlong_is_not_allowed_during_a_swap() {
     cluster.run_successfully("grant page anyone viewer");
     let rows = "level0,shared, team,level0, level1,team,";
     assert!(!list_access_changes(&cluster, rows, "page anyone").await.contains(&"viewer".into()));
-    assert_eq!(cluster.run_successfully("acl level1")["parent"], "team");
+    // Any first move would take `level1` out of a folder that the file gives it too.
+    assert_eq!(cluster.run_json("import tree --since cursor").expect_json(1)["withheld_count"], 3);
+    assert_eq!(cluster.run_successfully("acl level1")["parent"], "level0");
 }
 
 #[tokio::test]
@@ -182,8 +184,5 @@ async fn placeholder_that_another_writer_has_changed_is_not_used() {
     );
     let rows = "team,bin, bin,,trashed new,team, child,new,";
     assert_eq!(list_access_changes(&cluster, rows, "child anyone").await, ["denied", "trashed"]);
-    assert_eq!(
-        cluster.run_successfully("acl import-placeholder-4-2")["parent"],
-        "import-placeholder-4-1"
-    );
+    assert_eq!(cluster.run_successfully("acl child")["parent"], "new");
 }
