@@ -17,13 +17,38 @@ use super::Receipt;
 use super::write_pipeline::WritePipeline;
 use crate::call::CallContext;
 use crate::clock_reading::ClockReading;
-use crate::{Error, Unavailable};
+use crate::{Client, Error, Unavailable};
 
 /// Returns the document on which `request` blocks an account, unless the caller chose its identity.
 pub(super) fn find_blocked_document(request: &WriteRequest) -> Option<Identifier> {
     let mut assignments = request.body().list_assignments();
     let is_block = assignments.any(|it| matches!(it, Assignment::Block(_, true)));
     request.body().find_document().filter(|_| is_block && !request.has_identity()).cloned()
+}
+
+impl Client {
+    /// Gives acknowledged blocks on `documents` the guarantee of [`Self::block`], which a request from
+    /// [`WriteRequest::from_write`] lacks: no write applies afterward that rests on a required role from before them.
+    ///
+    /// Returns whether one of `documents` may have a child. The call then takes 650 ms, needs every
+    /// cell, and covers the earlier blocks on all other documents too.
+    pub async fn commit_role_barrier(&self, documents: &[Identifier]) -> Result<bool, Error> {
+        let pipeline = WritePipeline::new(self);
+        let narrowed_at = pipeline.read_clocks();
+        let needs = join_all(documents.iter().map(|it| pipeline.needs_barrier(it))).await;
+        let is_needed = needs.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&true);
+        if is_needed {
+            pipeline.write_to_every_shard(narrowed_at).await.map_err(describe_barrier_error)?;
+        }
+        Ok(is_needed)
+    }
+}
+
+fn describe_barrier_error(error: Error) -> Error {
+    match error {
+        Error::Unavailable(cause) => Unavailable::MissingBarrier(Box::new(cause)).into(),
+        error => error,
+    }
 }
 
 impl WritePipeline<'_> {
@@ -60,11 +85,7 @@ impl WritePipeline<'_> {
         }
         let results =
             needs.into_iter().map(|is_needed| if is_needed? { barrier.clone() } else { Ok(()) });
-        let describe_error = |error| match error {
-            Error::Unavailable(cause) => Unavailable::MissingBarrier(Box::new(cause)).into(),
-            error => error,
-        };
-        results.map(|result| result.map_err(describe_error)).collect()
+        results.map(|result| result.map_err(describe_barrier_error)).collect()
     }
 
     /// Returns whether `document` may have a child, in a ledger whose writes can require a role.
