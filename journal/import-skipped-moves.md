@@ -1,5 +1,7 @@
 # A new grant reached a document whose move an import had skipped
 
+[import-unapplied-narrowings.md](import-unapplied-narrowings.md) ends the exemption for another writer's parent.
+
 Found by an independent model, on real processes. After `revoke-all secret`, an import skipped the move of `secret` out of `project`, granted `project` to
 another user, and exited with 0. That user could then read `secret`, which neither the earlier state nor the file allowed.
 

@@ -1,5 +1,7 @@
 # An import allowed an unlisted document whose chain was overlong
 
+[import-common-ancestors.md](import-common-ancestors.md) replaces the placeholders.
+
 Left open in [import-invalid-chains.md](import-invalid-chains.md), where an independent model's checker had led to it. The second and third case were found by reading, and then reproduced.
 
 ## How it showed, and why

@@ -1,5 +1,7 @@
 # An unfinished or partly rejected import gave access that no state gave
 
+[import-common-ancestors.md](import-common-ancestors.md) replaces the temporary parents.
+
 Skipped moves and invalid chains: see [import-skipped-moves.md](import-skipped-moves.md) and [import-invalid-chains.md](import-invalid-chains.md).
 
 Found by an independent model, on real processes. [import-intermediate-access.md](import-intermediate-access.md) has the cases and two failed attempts.

@@ -1,76 +1,104 @@
-//! Finds the rows that are unsafe because another row is rejected.
+//! Finds the widenings that are unsafe because a narrowing has not applied.
 //!
-//! A document whose move or deletion is rejected or skipped stays where the file does not put it. It and its
-//! descendants are *misplaced*, and would gain access that the file does not give them.
+//! A skipped or rejected row is an *unapplied narrowing* if the ledger's value may give more than the row's.
+//! Access that neither the earlier state nor the file gives needs a path with both such a value and a
+//! widening. So a widening is withheld if it [can lie on one path](crate::scope) with an unapplied narrowing.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use freshledger_client::Client;
-use freshledger_protocol::{EntryPosition, Identifier, ObjectKey, ObjectStatus, Read};
+use freshledger_protocol::{Identifier, ObjectStatus};
 
 use crate::ImportError;
 use crate::folders::{
-    Change, Effect, NodeIndex, find_ledger_parent, list_ancestors, list_chain, read_chains,
+    Change, NodeIndex, find_ledger_parent, list_ancestors, list_chain, read_chains,
 };
 use crate::hierarchy::READ_BATCH_DOCUMENT_COUNT;
+use crate::ledger_facts::find_shared_folders;
 use crate::move_plan::{MovePlan, combine_statuses};
-use crate::reads::read_all;
+use crate::record::RecordKey;
+use crate::scope::{Scope, ScopeSet};
 use crate::spill_queue::Run;
 
-#[derive(Debug)]
+/// The scopes of the unapplied narrowings, in the hierarchy after the accepted changes.
+#[derive(Debug, Default)]
 pub(crate) struct Exposure {
-    /// Whether each folder, and each document with a change, is misplaced.
-    misplaced_flags: HashMap<Identifier, bool>,
-    /// The ancestors of the documents whose change is rejected.
-    ancestors: HashSet<Identifier>,
-    /// Whether an accepted move could give access to a misplaced document.
+    /// The parent after the changes of each folder, and of each document with a change.
+    parents: HashMap<Identifier, Option<Identifier>>,
+    all_scopes: ScopeSet,
+    /// Those of groups and accounts, which concern every document.
+    global_scopes: ScopeSet,
+    /// Those of each document.
+    own_scopes: HashMap<Identifier, ScopeSet>,
+    /// Those of each document and of its descendants.
+    subtree_scopes: HashMap<Identifier, ScopeSet>,
+    /// Whether an accepted move is unsafe.
     pub(crate) has_unsafe_move: bool,
 }
 
 impl Exposure {
-    /// Returns `None` if `plan`, which is that of `rows`, leaves no document misplaced.
+    /// Returns `None` if every narrowing applies. `plan` is that of `rows`, and `unapplied_keys` are the
+    /// unapplied narrowings among all other rows.
     pub(crate) async fn from_plan(
         client: &Client,
         plan: &MovePlan,
         rows: &[Run],
+        unapplied_keys: &BTreeSet<RecordKey>,
     ) -> Result<Option<Self>, ImportError> {
-        let rejected = find_misplaced_roots(plan);
-        if rejected.is_empty() {
+        if unapplied_keys.is_empty() && !plan.list_nodes().any(|it| plan.is_rejected(it)) {
             return Ok(None);
         }
-        let is_misplaced =
-            |node| list_chain(&plan.parents, Some(node)).any(|it| rejected.contains(&it));
-        let ancestors: HashSet<_> =
-            rejected.iter().flat_map(|node| list_ancestors(&plan.parents, *node)).collect();
         let ids = &plan.folders.ids.values;
-        let mut misplaced_flags: HashMap<_, _> =
-            ids.iter().enumerate().map(|(node, id)| (id.clone(), is_misplaced(node))).collect();
-        for (run, effects) in rows.iter().zip(&plan.folders.effects) {
-            let mut effects = effects.iter();
-            run.map_records(|row| {
-                if let Some(&Effect::Change(node)) = effects.next() {
-                    misplaced_flags.extend(row.key.find_document().zip(Some(is_misplaced(node))));
-                }
-            })?;
+        let mut nodes = plan.folders.list_changed_documents(rows)?;
+        nodes.extend(ids.iter().cloned().zip(0..));
+        let mut narrowings = Vec::from_iter(
+            unapplied_keys.iter().map(|key| (key.find_document(), Scope::from_key(key))),
+        );
+        let denials = narrowings.iter().filter(|(_, scope)| scope.is_denial());
+        let denying_nodes =
+            denials.filter_map(|(id, _)| nodes.get(id.as_ref()?).copied()).collect();
+        let misplaced = find_misplaced_nodes(plan, &denying_nodes);
+        let misplaced = nodes.iter().filter(|(_, node)| misplaced.contains(node));
+        narrowings.extend(misplaced.map(|(id, _)| (Some(id.clone()), Scope::default())));
+
+        let find_parent = |node: NodeIndex| plan.parents[node].map(|it| ids[it].clone());
+        let parents = nodes.iter().map(|(id, node)| (id.clone(), find_parent(*node))).collect();
+        let mut exposure = Self { parents, ..Self::default() };
+        for batch in narrowings.chunks(READ_BATCH_DOCUMENT_COUNT) {
+            exposure.add_narrowings(client, batch).await?;
         }
-        let moves = plan.list_nodes().filter(|node| plan.is_moved(*node));
-        let moves = moves.filter(|node| is_misplaced(*node) || ancestors.contains(node)).collect();
-        let old_parents = plan.folders.list_parents();
-        let has_repaired_chain = plan.list_nodes().any(|node| {
-            !plan.folders.has_valid_chain(&old_parents, node)
-                && plan.folders.has_valid_chain(&plan.parents, node)
-                && plan.get_final_status(node) == ObjectStatus::Active
-                && is_misplaced(node)
+        let moves = nodes.iter().filter(|&(id, &node)| {
+            let ancestors = list_ancestors(&plan.parents, node).map(|it| &ids[it]);
+            plan.is_moved(node)
+                && !plan.is_restricted_in_place(node)
+                && exposure.is_reached(&Scope::default(), std::iter::once(id).chain(ancestors))
         });
-        Ok(Some(Self {
-            has_unsafe_move: has_repaired_chain || may_widen_access(client, plan, moves).await?,
-            ancestors: ancestors.into_iter().map(|node| ids[node].clone()).collect(),
-            misplaced_flags,
-        }))
+        let moves = moves.map(|(_, node)| *node).collect();
+        exposure.has_unsafe_move =
+            loses_common_ancestor(plan) || may_widen_access(client, plan, moves).await?;
+        Ok(Some(exposure).filter(|it| it.has_unsafe_move || !it.all_scopes.is_empty()))
     }
 
-    /// Returns whether each of `rows`, which are widenings, could give access to a misplaced document.
-    /// That holds for every row of a group or an account, since descendants cannot be listed.
+    async fn add_narrowings(
+        &mut self,
+        client: &Client,
+        narrowings: &[(Option<Identifier>, Scope)],
+    ) -> Result<(), ImportError> {
+        let chains = self.read_final_chains(client, narrowings).await?;
+        for ((document, scope), chain) in narrowings.iter().zip(chains) {
+            self.all_scopes.insert(scope);
+            match document {
+                Some(id) => self.own_scopes.entry(id.clone()).or_default().insert(scope),
+                None => self.global_scopes.insert(scope),
+            }
+            chain
+                .into_iter()
+                .for_each(|id| self.subtree_scopes.entry(id).or_default().insert(scope));
+        }
+        Ok(())
+    }
+
+    /// Returns whether each of `rows`, which are widenings, can lie on one path with an unapplied narrowing.
     pub(crate) async fn find_unsafe_rows(
         &self,
         client: &Client,
@@ -80,47 +108,89 @@ impl Exposure {
         while rows.remaining_count() > 0 {
             let batch = std::iter::from_fn(|| rows.read_record().transpose())
                 .take(READ_BATCH_DOCUMENT_COUNT)
-                .map(|row| Ok(row?.key.find_document()))
+                .map(|row| row.map(|it| (it.key.find_document(), Scope::from_key(&it.key))))
                 .collect::<Result<Vec<_>, ImportError>>()?;
-            let headers =
-                read_chains(client, &Vec::from_iter(batch.iter().flatten().cloned())).await?;
-            let is_unsafe = |document: &Identifier| {
-                let find_parent = |id: &&Identifier| find_ledger_parent(headers.get(*id)?);
-                let mut chain =
-                    std::iter::successors(Some(document), find_parent).take(headers.len() + 1);
-                self.ancestors.contains(document)
-                    || chain.find_map(|id| self.misplaced_flags.get(id)) == Some(&true)
-            };
-            flags.extend(batch.iter().map(|document| document.as_ref().is_none_or(is_unsafe)));
+            let chains = self.read_final_chains(client, &batch).await?;
+            let rows = batch.iter().zip(chains);
+            flags.extend(rows.map(|((_, scope), chain)| self.is_reached(scope, chain.iter())));
         }
         Ok(flags)
     }
+
+    /// Returns whether a row with `scope` meets an unapplied narrowing. `chain` has its document and that
+    /// document's ancestors, and is empty for the row of a group or an account.
+    fn is_reached<'a>(
+        &self,
+        scope: &Scope,
+        mut chain: impl Iterator<Item = &'a Identifier>,
+    ) -> bool {
+        let Some(document) = chain.next() else { return self.all_scopes.intersects(scope) };
+        let sets = chain.filter_map(|id| self.own_scopes.get(id));
+        let mut sets = sets.chain(self.subtree_scopes.get(document)).chain([&self.global_scopes]);
+        sets.any(|it| it.intersects(scope))
+    }
+
+    /// Returns the chain after the accepted changes of the document of each of `rows`.
+    async fn read_final_chains(
+        &self,
+        client: &Client,
+        rows: &[(Option<Identifier>, Scope)],
+    ) -> Result<Vec<Vec<Identifier>>, ImportError> {
+        let documents = rows.iter().filter_map(|(document, _)| document.clone());
+        let unknown = Vec::from_iter(documents.filter(|it| !self.parents.contains_key(it)));
+        let headers = read_chains(client, &unknown).await?;
+        let chains = rows.iter().map(|(document, _)| {
+            let chain =
+                std::iter::successors(document.as_ref(), |id| match self.parents.get(*id) {
+                    Some(parent) => parent.as_ref(),
+                    None => find_ledger_parent(headers.get(*id)?),
+                });
+            let mut visited = HashSet::new();
+            chain.take_while(|id| visited.insert(*id)).cloned().collect()
+        });
+        Ok(chains.collect())
+    }
 }
 
-/// Returns the nodes with a rejected change. One at the top level is exempt if the file's chain for it
-/// is active and has no block, because it then inherits a subset of what the file gives it.
-fn find_misplaced_roots(plan: &MovePlan) -> HashSet<NodeIndex> {
-    let nodes = &plan.folders.nodes;
-    let file_parents =
-        Vec::from_iter(nodes.iter().map(|it| it.change.map_or(it.parent, Change::get_parent)));
+/// Returns the nodes whose rejected change is an unapplied narrowing. A move is none if the document has a
+/// subset of the access that the file gives it: if it stays restricted in the file's folder, or stays at the
+/// top level and nothing denies access in the file's chain. `denying_nodes` lack the file's trash or block.
+fn find_misplaced_nodes(plan: &MovePlan, denying_nodes: &HashSet<NodeIndex>) -> HashSet<NodeIndex> {
+    let (nodes, file_parents) = (&plan.folders.nodes, plan.folders.list_file_parents());
     let is_active = |node: NodeIndex| {
         !nodes[node].has_blocks
             && nodes[node].status == ObjectStatus::Active
             && nodes[node].change != Some(Change::Deletion)
+            && !denying_nodes.contains(&node)
     };
-    let is_exempt = |node: NodeIndex| {
-        nodes[node].parent.is_none() && list_chain(&file_parents, Some(node)).all(is_active)
+    let is_exempt = |node: NodeIndex| match (nodes[node].parent, nodes[node].change) {
+        (parent, Some(Change::Move(link))) if parent == link.parent => {
+            nodes[node].is_restricted || parent.is_none()
+        }
+        (None, _) => list_chain(&file_parents, Some(node)).all(is_active),
+        _ => false,
     };
     plan.list_nodes().filter(|node| plan.is_rejected(*node) && !is_exempt(*node)).collect()
 }
 
+/// Returns whether the accepted changes take a document out of a folder that it has both in the ledger and
+/// in the file, because another move is rejected.
+fn loses_common_ancestor(plan: &MovePlan) -> bool {
+    let (old_parents, file_parents) =
+        (plan.folders.list_parents(), plan.folders.list_file_parents());
+    plan.list_nodes().filter(|it| plan.get_final_status(*it) != ObjectStatus::Deleted).any(|node| {
+        let list = |parents| HashSet::<_>::from_iter(list_ancestors(parents, node));
+        !(&list(&old_parents) & &list(&file_parents)).is_subset(&list(&plan.parents))
+    })
+}
+
 /// Returns whether one of `moves` takes its document out of a trashed or deleted folder, or below a grant,
-/// or shortens its chain. That can make the overlong chain of an unknown descendant valid. Any
+/// or repairs or shortens its chain. That can make the overlong chain of an unknown descendant valid. Any
 /// move beside a block or a restriction counts too.
 async fn may_widen_access(
     client: &Client,
     plan: &MovePlan,
-    moves: Vec<NodeIndex>,
+    moves: HashSet<NodeIndex>,
 ) -> Result<bool, ImportError> {
     let (old_parents, mut new_ancestors) = (plan.folders.list_parents(), HashSet::new());
     for node in moves {
@@ -130,6 +200,7 @@ async fn may_widen_access(
             (ObjectStatus::Active, ObjectStatus::Active) => {
                 let ancestors = list_ancestors(&plan.parents, node);
                 if ancestors.clone().count() < list_ancestors(&old_parents, node).count()
+                    || !plan.folders.has_valid_chain(&old_parents, node)
                     || plan.has_exclusion_in_chain(node)
                 {
                     return Ok(true);
@@ -143,24 +214,4 @@ async fn may_widen_access(
         }
     }
     Ok(!find_shared_folders(client, plan, new_ancestors).await?.is_empty())
-}
-
-/// Returns those of `folders` that have a grant.
-pub(crate) async fn find_shared_folders(
-    client: &Client,
-    plan: &MovePlan,
-    folders: HashSet<NodeIndex>,
-) -> Result<HashSet<NodeIndex>, ImportError> {
-    let build_read = |node: &NodeIndex| Read::List {
-        object: ObjectKey::for_document(&plan.folders.ids.values[*node]),
-        start: EntryPosition::FIRST,
-        limit: 1,
-    };
-    let mut shared_folders = HashSet::new();
-    for batch in Vec::from_iter(folders).chunks(READ_BATCH_DOCUMENT_COUNT) {
-        let listings = read_all(client, &Vec::from_iter(batch.iter().map(build_read))).await?;
-        let shared = batch.iter().zip(listings).filter(|(_, it)| !it.entries().is_empty());
-        shared_folders.extend(shared.map(|(node, _)| *node));
-    }
-    Ok(shared_folders)
 }

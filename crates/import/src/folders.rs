@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use crate::ImportError;
 use crate::hierarchy::{Hierarchy, READ_BATCH_DOCUMENT_COUNT};
 use crate::reads::{read_all, retry_unavailable};
-use crate::record::{Record, RecordKey, Value};
+use crate::record::{Record, RecordKey};
+use crate::shard::ImportContext;
 use crate::spill_queue::Run;
 
 /// The number of documents whose headers one shard reads within one timeout.
@@ -21,10 +22,20 @@ const LISTED_ANCESTORS_MAX: usize = 256;
 /// An index into [`Folders::nodes`].
 pub(crate) type NodeIndex = usize;
 
+/// An interrupted import of release 0.4.0 may have left a document in a folder whose id has this prefix.
+const PLACEHOLDER_ID_PREFIX: &str = "import-placeholder-";
+
+/// What a move writes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Link {
+    pub(crate) parent: Option<NodeIndex>,
+    pub(crate) is_restricted: bool,
+}
+
 /// What a row does to the hierarchy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Change {
-    Move(Option<NodeIndex>),
+    Move(Link),
     Deletion,
 }
 
@@ -32,7 +43,7 @@ impl Change {
     /// Returns the parent after this change. A deleted document has none.
     pub(crate) fn get_parent(self) -> Option<NodeIndex> {
         match self {
-            Self::Move(parent) => parent,
+            Self::Move(link) => link.parent,
             Self::Deletion => None,
         }
     }
@@ -50,8 +61,8 @@ pub(crate) struct Node {
     pub(crate) is_skipped: bool,
     /// Whether the document has had a block.
     pub(crate) has_blocks: bool,
-    /// Whether it is restricted before or after `change`.
-    pub(crate) has_restriction: bool,
+    /// Whether it is restricted before `change`.
+    pub(crate) is_restricted: bool,
 }
 
 impl Node {
@@ -60,14 +71,16 @@ impl Node {
             parent: find_ledger_parent(header).map(|id| ids.intern(id)),
             status: header.status(),
             has_blocks: header.header().is_some_and(Header::has_blocks),
-            has_restriction: header.header().is_some_and(Header::is_restricted),
+            is_restricted: header.header().is_some_and(Header::is_restricted),
             ..Self::default()
         }
     }
 
     /// Returns whether a descendant may lack access that the grants of its chain would give.
     pub(crate) fn has_exclusion(&self) -> bool {
-        self.has_blocks || self.has_restriction
+        self.has_blocks
+            || self.is_restricted
+            || matches!(self.change, Some(Change::Move(link)) if link.is_restricted)
     }
 }
 
@@ -97,7 +110,7 @@ impl<T> Default for Interner<T> {
 }
 
 impl<T: Clone + Eq + std::hash::Hash> Interner<T> {
-    fn intern(&mut self, value: &T) -> usize {
+    pub(crate) fn intern(&mut self, value: &T) -> usize {
         self.indexes.get(value).copied().unwrap_or_else(|| {
             self.indexes.insert(value.clone(), self.values.len());
             self.values.push(value.clone());
@@ -125,14 +138,42 @@ impl Folders {
         node < self.ids.values.len()
     }
 
-    /// Makes the blocks in `runs` count as written.
-    pub(crate) fn assume_blocks(&mut self, runs: &[Run]) -> Result<(), ImportError> {
+    /// Makes the blocks in `runs` count as written, except those of `unapplied_keys`.
+    pub(crate) fn assume_blocks(
+        &mut self,
+        runs: &[Run],
+        unapplied_keys: &BTreeSet<RecordKey>,
+    ) -> Result<(), ImportError> {
         for run in runs {
-            let indexes =
-                run.map_records(|row| self.ids.indexes.get(&row.key.find_document()?).copied())?;
+            let indexes = run.map_records(|row| {
+                let index = self.ids.indexes.get(&row.key.find_document()?).copied();
+                index.filter(|_| !unapplied_keys.contains(&row.key))
+            })?;
             indexes.into_iter().flatten().for_each(|index| self.nodes[index].has_blocks = true);
         }
         Ok(())
+    }
+
+    /// Returns the node of each document that one of `rows`, which have `effects`, changes.
+    pub(crate) fn list_changed_documents(
+        &self,
+        rows: &[Run],
+    ) -> Result<HashMap<Identifier, NodeIndex>, ImportError> {
+        let mut nodes = HashMap::new();
+        for (run, effects) in rows.iter().zip(&self.effects) {
+            let mut effects = effects.iter();
+            run.map_records(|row| {
+                if let Some(&Effect::Change(node)) = effects.next() {
+                    nodes.extend(row.key.find_document().zip(Some(node)));
+                }
+            })?;
+        }
+        Ok(nodes)
+    }
+
+    pub(crate) fn is_in_placeholder(&self, node: NodeIndex) -> bool {
+        let parent = self.nodes[node].parent.map(|it| self.ids.values[it].as_str());
+        parent.is_some_and(|it| it.starts_with(PLACEHOLDER_ID_PREFIX))
     }
 
     /// Returns whether the chain of `node` in `parents` has no cycle, and is not too long.
@@ -142,6 +183,11 @@ impl Folders {
 
     pub(crate) fn list_parents(&self) -> Vec<Option<NodeIndex>> {
         self.nodes.iter().map(|node| node.parent).collect()
+    }
+
+    /// Returns the parents after every change, whether or not that is valid.
+    pub(crate) fn list_file_parents(&self) -> Vec<Option<NodeIndex>> {
+        self.nodes.iter().map(|it| it.change.map_or(it.parent, Change::get_parent)).collect()
     }
 }
 
@@ -170,15 +216,14 @@ struct ListedDocument {
     id: Identifier,
     last_key: RecordKey,
     is_kept: bool,
+    /// Whether a dry run counts its trash as written.
     is_trashed: bool,
 }
 
 pub(crate) struct FolderReader<'a> {
     client: &'a Client,
     hierarchy: &'a Hierarchy,
-    skipped_moves: BTreeSet<RecordKey>,
-    /// Whether the file's trashes count as written.
-    is_dry_run: bool,
+    context: &'a ImportContext,
     /// The folders, and the file's documents before it is known which of them are folders.
     interners: Mutex<(Interner<Identifier>, Interner<Node>)>,
 }
@@ -187,18 +232,11 @@ impl<'a> FolderReader<'a> {
     pub(crate) fn new(
         client: &'a Client,
         hierarchy: &'a Hierarchy,
-        skipped_moves: BTreeSet<RecordKey>,
-        is_dry_run: bool,
+        context: &'a ImportContext,
     ) -> Self {
         let mut ids = Interner::default();
         hierarchy.list_parents().for_each(|id| _ = ids.intern(id));
-        Self {
-            client,
-            hierarchy,
-            skipped_moves,
-            is_dry_run,
-            interners: Mutex::new((ids, Interner::default())),
-        }
+        Self { client, hierarchy, context, interners: Mutex::new((ids, Interner::default())) }
     }
 
     /// Reads the header of each document in `header_rows`, and finds the effect of each of
@@ -216,11 +254,12 @@ impl<'a> FolderReader<'a> {
         let (ids, documents) = self.interners.into_inner();
         let mut folders = Folders { ids, ancestors_max, ..Folders::default() };
         read_ancestors(self.client, &mut folders).await?;
-        for run in header_rows.iter().filter(|_| self.is_dry_run) {
+        for run in header_rows.iter().filter(|_| self.context.is_dry_run) {
             run.map_records(|row| {
                 let index = row.key.find_document().and_then(|it| folders.ids.indexes.get(&it));
                 if let Some(node) = index.map(|it| &mut folders.nodes[*it])
-                    && (row.value, node.status) == (Some(Value::Disabled), ObjectStatus::Active)
+                    && self.context.is_assumed_trash(&row)
+                    && node.status == ObjectStatus::Active
                 {
                     node.status = ObjectStatus::Trashed;
                 }
@@ -234,8 +273,7 @@ impl<'a> FolderReader<'a> {
             run.map_records(|row| {
                 let Some(effect) = effects.next() else { return };
                 let Effect::Change(index) = effect else { return };
-                let Node { parent, is_kept, change, is_skipped, has_restriction, .. } =
-                    documents.values[*index];
+                let Node { parent, is_kept, change, is_skipped, .. } = documents.values[*index];
                 let is_deleted = |it: NodeIndex| folders.nodes[it].status == ObjectStatus::Deleted;
                 // An inherited deletion is as final as the document's own.
                 if is_kept && list_chain(&parents, parent).any(is_deleted) {
@@ -244,13 +282,8 @@ impl<'a> FolderReader<'a> {
                 }
                 let folder = row.key.find_document().and_then(|it| folders.ids.indexes.get(&it));
                 *index = if let Some(&folder) = folder {
-                    folders.nodes[folder] = Node {
-                        is_kept,
-                        change,
-                        is_skipped,
-                        has_restriction,
-                        ..folders.nodes[folder]
-                    };
+                    folders.nodes[folder] =
+                        Node { is_kept, change, is_skipped, ..folders.nodes[folder] };
                     folders.line_numbers.insert(folder, row.position);
                     folder
                 } else {
@@ -273,28 +306,33 @@ impl<'a> FolderReader<'a> {
         let mut effects = Vec::new();
         let (mut next_row, mut next_deferred) = (rows.read_record()?, deferred_rows.read_record()?);
         while next_row.is_some() {
-            let documents = collect_documents(self.hierarchy, &mut next_row, &mut rows)?;
+            let documents =
+                collect_documents(self.hierarchy, self.context, &mut next_row, &mut rows)?;
             let objects = documents.iter().map(|document| ObjectKey::for_document(&document.id));
             let reads = Vec::from_iter(objects.map(|object| Read::Header { object }));
             let headers = read_all(self.client, &reads).await?;
             let (ids, nodes) = &mut *self.interners.lock();
             for (document, header) in documents.into_iter().zip(headers) {
-                let is_trashed = document.is_trashed && self.is_dry_run;
+                let is_trashed = document.is_trashed && header.status() == ObjectStatus::Active;
                 let mut node = Node {
                     status: if is_trashed { ObjectStatus::Trashed } else { header.status() },
                     is_kept: document.is_kept,
                     ..Node::from_header(&header, ids)
                 };
                 while let Some(row) = next_deferred.take_if(|row| row.key <= document.last_key) {
+                    let is_skipped = self.context.skipped_changes.lock().contains(&row.key);
+                    let is_restricted = row.find_restriction().unwrap_or_else(|| {
+                        is_skipped && node.is_restricted
+                            || self.context.kept_restrictions.lock().contains(&row.key)
+                    });
+                    let parent = row.find_parent().map(|id| ids.intern(id));
                     let change = match row.is_deletion() {
                         true => Change::Deletion,
-                        false => Change::Move(row.find_parent().map(|id| ids.intern(id))),
+                        false => Change::Move(Link { parent, is_restricted }),
                     };
                     let is_deleted = header.status() == ObjectStatus::Deleted;
-                    let is_unchanged = change == Change::Move(node.parent)
-                        && row.is_restriction() == node.has_restriction;
-                    node.has_restriction |= row.is_restriction();
-                    let is_skipped = self.skipped_moves.contains(&row.key);
+                    let is_unchanged = !row.is_deletion()
+                        && (parent, is_restricted) == (node.parent, node.is_restricted);
                     effects.push(if is_skipped && (is_deleted || is_unchanged) {
                         Effect::Skipped
                     } else if is_deleted {
@@ -346,6 +384,7 @@ pub(crate) async fn read_chains(
 /// Returns the next documents of `rows`, starting at `next_row`. It skips the rows of accounts.
 fn collect_documents(
     hierarchy: &Hierarchy,
+    context: &ImportContext,
     next_row: &mut Option<Record>,
     rows: &mut Run,
 ) -> Result<Vec<ListedDocument>, ImportError> {
@@ -353,7 +392,7 @@ fn collect_documents(
     while documents.len() < SHARD_BATCH_DOCUMENT_COUNT
         && let Some(mut row) = std::mem::replace(next_row, rows.read_record()?)
     {
-        let (is_deleted, is_trashed) = (row.is_deletion(), row.value == Some(Value::Disabled));
+        let (is_deleted, is_trashed) = (row.is_deletion(), context.is_assumed_trash(&row));
         if let Some(parent_row) = next_row.take_if(|next| next.key.has_same_object(&row.key)) {
             (row, *next_row) = (parent_row, rows.read_record()?);
         }

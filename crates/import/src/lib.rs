@@ -14,15 +14,17 @@ mod hierarchy;
 mod history;
 mod input;
 mod leaf_ranges;
+mod ledger_facts;
 mod move_order;
 mod move_plan;
 mod passes;
-mod placeholders;
 mod progress;
 mod reads;
 mod record;
+mod scope;
 mod shard;
 mod spill_queue;
+mod transitions;
 mod validate;
 mod write_body;
 
@@ -88,7 +90,9 @@ pub async fn prepare_import(
             window: manifest.window,
             progress: Arc::clone(progress),
             hierarchy: Arc::default(),
-            skipped_moves: Arc::default(),
+            skipped_changes: Arc::default(),
+            unapplied_keys: Arc::default(),
+            kept_restrictions: Arc::default(),
             actor: None,
             is_dry_run: false,
         },

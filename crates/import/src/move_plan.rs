@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use freshledger_protocol::{Identifier, ObjectStatus};
 
-use crate::folders::{Change, Folders, NodeIndex, list_ancestors, list_chain};
+use crate::folders::{Change, Folders, Link, NodeIndex, list_ancestors, list_chain};
 use crate::hierarchy::Hierarchy;
 
 pub(crate) struct MovePlan {
@@ -48,6 +48,12 @@ impl MovePlan {
 
     pub(crate) fn is_moved(&self, node: NodeIndex) -> bool {
         matches!(self.changes[node], Some(Change::Move(_)))
+    }
+
+    /// Returns whether the accepted change of `node` only restricts it.
+    pub(crate) fn is_restricted_in_place(&self, node: NodeIndex) -> bool {
+        let link = Link { parent: self.folders.nodes[node].parent, is_restricted: true };
+        self.changes[node] == Some(Change::Move(link))
     }
 
     /// Returns whether the change of `node` is invalid or skipped.
@@ -94,11 +100,14 @@ impl MovePlan {
         moves.filter(is_cyclic).filter_map(find_last).collect()
     }
 
-    /// Returns the moves that put a kept document below one that the ledger has deleted.
+    /// Returns the moves that put a kept document below one that the ledger has deleted. A document in a
+    /// placeholder has missed that deletion, so its move is completed.
     fn find_deleting_moves(&self) -> HashSet<NodeIndex> {
         self.list_kept_roots()
             .filter(|(_, root)| self.folders.nodes[*root].status == ObjectStatus::Deleted)
-            .filter_map(|(node, _)| self.list_moves(node).last())
+            .filter_map(|(node, _)| {
+                self.list_moves(node).filter(|it| !self.folders.is_in_placeholder(*it)).last()
+            })
             .collect()
     }
 

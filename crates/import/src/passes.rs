@@ -2,11 +2,12 @@
 //!
 //! 1. Narrowings: trashes, then suspensions and deletions of accounts, then blocks, then narrower grants
 //!    and memberships. These passes defer the other rows, unless the log shows that they must be skipped.
-//! 2. Moves and deletions of documents, in the rounds of [`order_changes`].
-//! 3. The other grants and memberships, and last untrashes and resumptions.
+//!    The blocks then get their barrier against writes with a required role.
+//! 2. Moves and deletions of documents, in the rounds of [`plan_rounds`].
+//! 3. The other subgroups, the other grants and memberships, and last untrashes and resumptions.
 //!
 //! So no state in between gives access that neither the earlier state nor the file gives. A row that
-//! would do so because another is rejected is withheld: see [`Exposure`].
+//! would do so because a narrowing has not applied is withheld: see [`Exposure`].
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -15,16 +16,18 @@ use std::sync::atomic::Ordering;
 use freshledger_protocol::{ObjectKey, ObjectStatus, Read, ShardId};
 use tokio::task::JoinSet;
 
-use crate::exposure::{Exposure, find_shared_folders};
-use crate::folders::{Change, Effect, FolderReader, NodeIndex, list_ancestors, list_chain};
+use crate::exposure::Exposure;
+use crate::folders::{
+    Change, Effect, FolderReader, Folders, Link, NodeIndex, list_ancestors, list_chain,
+};
 use crate::hierarchy::READ_BATCH_DOCUMENT_COUNT;
 use crate::leaf_ranges::{LeafRange, fetch_ancestors_max};
-use crate::move_order::{Round, TemporaryParent, list_nested_targets, order_changes};
+use crate::ledger_facts::plan_rounds;
+use crate::move_order::{Round, list_narrowings};
 use crate::move_plan::MovePlan;
-use crate::placeholders::prepare_placeholders;
 use crate::progress::RowOutcome;
-use crate::reads::read_all;
-use crate::record::{Attribute, Record, RecordKey, Value};
+use crate::reads::{read_all, retry_unavailable};
+use crate::record::{Record, Value};
 use crate::shard::{ImportContext, Pass, ShardImport};
 use crate::spill_queue::{Run, RunWriter};
 use crate::validate::ValidatedFile;
@@ -46,6 +49,12 @@ enum SafeWidenings {
     All,
     Outside(Exposure),
     None,
+}
+
+impl From<Option<Exposure>> for SafeWidenings {
+    fn from(exposure: Option<Exposure>) -> Self {
+        exposure.map_or(Self::All, Self::Outside)
+    }
 }
 
 /// Why the rounds of a plan have ended.
@@ -90,9 +99,48 @@ impl<'a, C: ShardClient> Passes<'a, C> {
                     continue;
                 }
             };
+            let rows =
+                if file.has_subgroups { self.write_subgroups(pass, rows).await? } else { rows };
             self.run_pass(pass, rows).await?;
         }
         Ok(self.summary)
+    }
+
+    /// Writes the subgroups among `rows`, and returns the other rows. The client validates an edge against
+    /// the ledger and its own batch, so one shard writes at a time.
+    async fn write_subgroups(
+        &mut self,
+        pass: Pass,
+        rows: Vec<Run>,
+    ) -> Result<Vec<Run>, ImportError> {
+        let subgroups = filter_runs(&rows, Record::is_subgroup)?;
+        for shard_index in (0..subgroups.len()).filter(|it| subgroups[*it].remaining_count() > 0) {
+            let select_run = |(index, run): (usize, &Run)| match index == shard_index {
+                true => run.clone(),
+                false => run.select_records(std::iter::empty()),
+            };
+            self.run_pass(pass, subgroups.iter().enumerate().map(select_run).collect()).await?;
+        }
+        filter_runs(&rows, |row| !row.is_subgroup())
+    }
+
+    /// Waits until no write can apply that rests on a role from before one of `block_rows`. That includes
+    /// the blocks of an earlier import, which may have ended before this step.
+    async fn commit_barrier(&self, block_rows: &[Run]) -> Result<(), ImportError> {
+        let reader = self.client.get_reader();
+        for mut run in block_rows.iter().filter(|_| !self.context.is_dry_run).cloned() {
+            while run.remaining_count() > 0 {
+                let rows = std::iter::from_fn(|| run.read_record().transpose());
+                let rows = rows.take(READ_BATCH_DOCUMENT_COUNT).collect::<Result<Vec<_>, _>>()?;
+                let mut documents =
+                    Vec::from_iter(rows.iter().filter_map(|it| it.key.find_document()));
+                documents.dedup();
+                if retry_unavailable(|| reader.commit_role_barrier(&documents)).await? {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn write_narrowings(
@@ -107,16 +155,23 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         let documents = defer_outage(self.run_pass(Pass::Headers, documents).await)?;
         let resumptions = defer_outage(self.run_pass(Pass::Headers, accounts).await)?;
         let blocks = defer_outage(self.run_pass(Pass::Entries, file.block_rows.clone()).await)?;
-        let changes = documents.as_ref().ok().map(|runs| filter_runs(runs, |row| !is_active(row)));
-        let changes = changes.transpose()?.unwrap_or_default();
+        let has_deferred_headers =
+            [&documents, &resumptions].into_iter().flatten().any(|it| has_rows(it));
+        let has_unapplied_keys = !self.context.unapplied_keys.lock().is_empty();
         // Grants alone, or accounts' memberships alone, are independent of each other, and need no order.
-        let (entries, entry_pass) = if file.has_dependent_entries || has_rows(&changes) {
+        let (entries, entry_pass) = if file.has_dependent_entries
+            || has_deferred_headers
+            || has_unapplied_keys
+        {
             (self.run_pass(Pass::NarrowerEntries, file.entry_rows.clone()).await?, Pass::Deferred)
         } else {
             (file.entry_rows.clone(), Pass::Entries)
         };
-        let activations = [filter_runs(&documents?, is_active)?, resumptions?];
         blocks?;
+        self.commit_barrier(&file.block_rows).await?;
+        let documents = documents?;
+        let changes = filter_runs(&documents, |row| !is_active(row))?;
+        let activations = [filter_runs(&documents, is_active)?, resumptions?];
         Ok(DeferredRows { changes, entries, entry_pass, activations })
     }
 
@@ -127,23 +182,28 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         mut rows: Vec<Run>,
     ) -> Result<SafeWidenings, ImportError> {
         let reader = self.client.get_reader();
+        let unapplied_keys = self.context.unapplied_keys.lock().clone();
         while has_rows(&rows) {
-            let skipped_moves = self.context.skipped_moves.lock().clone();
-            let folder_reader =
-                FolderReader::new(&reader, hierarchy, skipped_moves, self.context.is_dry_run);
+            let folder_reader = FolderReader::new(&reader, hierarchy, &self.context);
             let ancestors_max = fetch_ancestors_max(&reader, &self.leaf_ranges).await?;
             let mut folders = folder_reader.read_folders(header_rows, &rows, ancestors_max).await?;
             if self.context.is_dry_run {
-                folders.assume_blocks(block_rows)?;
+                folders.assume_blocks(block_rows, &unapplied_keys)?;
             }
             let mut plan = MovePlan::new(folders);
-            let exposure = Exposure::from_plan(&reader, &plan, &rows).await?;
+            let exposure = Exposure::from_plan(&reader, &plan, &rows, &unapplied_keys).await?;
             let parents = plan.collect_parents(hierarchy);
             self.context.hierarchy =
                 Arc::new(hierarchy.read_final_hierarchy(&reader, parents).await?);
-            let end = match exposure.as_ref().is_some_and(|it| it.has_unsafe_move) {
-                true => RoundsEnd::Conflict,
-                false => self.write_rounds(&mut plan, &mut rows).await?,
+            let rounds = match exposure.as_ref().is_some_and(|it| it.has_unsafe_move) {
+                true => None,
+                false => plan_rounds(&reader, &plan, &rows).await?,
+            };
+            let is_ordered = rounds.is_some();
+            let rounds = rounds.unwrap_or_else(|| vec![Round::Changes(list_narrowings(&plan))]);
+            let end = match self.write_rounds(&mut plan, &mut rows, rounds).await? {
+                RoundsEnd::Finished if !is_ordered => RoundsEnd::Conflict,
+                end => end,
             };
             if end == RoundsEnd::Outdated {
                 continue;
@@ -175,34 +235,33 @@ impl<'a, C: ShardClient> Passes<'a, C> {
                 &|it| matches!(it, Effect::Unchanged(parent) if parent.is_none() || !is_refused(parent)),
             );
             self.run_pass(Pass::Deferred, unchanged_rows).await?;
-            return Ok(match (end, exposure) {
-                (RoundsEnd::Conflict, _) => SafeWidenings::None,
-                (_, Some(exposure)) => SafeWidenings::Outside(exposure),
-                (_, None) => SafeWidenings::All,
+            return Ok(if end == RoundsEnd::Conflict {
+                SafeWidenings::None
+            } else {
+                exposure.into()
             });
         }
-        Ok(SafeWidenings::All)
+        let plan = MovePlan::new(Folders::default());
+        Ok(Exposure::from_plan(&reader, &plan, &[], &unapplied_keys).await?.into())
     }
 
-    /// Writes the accepted changes of `plan`, and removes each finished one from `rows` and from its effects.
+    /// Writes `rounds` of `plan`, and removes each finished change from `rows` and from its effects.
     async fn write_rounds(
         &mut self,
         plan: &mut MovePlan,
         rows: &mut Vec<Run>,
+        rounds: Vec<Round>,
     ) -> Result<RoundsEnd, ImportError> {
         let mut has_moved = false;
-        let shared_folders =
-            find_shared_folders(&self.client.get_reader(), plan, list_nested_targets(plan)).await?;
-        let Some(rounds) = order_changes(plan, &shared_folders) else {
-            return Ok(RoundsEnd::Conflict);
-        };
         for round in rounds {
             let (rejected_count, skipped_count) =
                 (self.summary.rejected_count, self.summary.count_skipped_rows());
             let nodes = match round {
                 Round::Changes(nodes) => nodes,
-                Round::Detachments(parents) => {
-                    if self.context.is_dry_run || self.detach_rows(plan, rows, &parents).await? {
+                Round::TemporaryMoves(links) => {
+                    if self.context.is_dry_run
+                        || self.write_temporary_moves(plan, rows, &links).await?
+                    {
                         continue;
                     }
                     return Ok(RoundsEnd::Conflict);
@@ -225,11 +284,11 @@ impl<'a, C: ShardClient> Passes<'a, C> {
             let has_rejection = self.summary.rejected_count > rejected_count;
             let has_skip = self.summary.count_skipped_rows() > skipped_count;
             if has_skip && !has_rejection && !self.context.is_dry_run {
-                let skipped_moves = self.context.skipped_moves.lock();
+                let skipped_changes = self.context.skipped_changes.lock();
                 let mut effects = plan.folders.effects.iter().flatten();
                 *rows = filter_runs(rows, |row| {
                     effects.next().is_some_and(|it| !is_due(*it))
-                        || skipped_moves.contains(&row.key)
+                        || skipped_changes.contains(&row.key)
                 })?;
                 return Ok(RoundsEnd::Outdated);
             }
@@ -262,43 +321,23 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         Ok(false)
     }
 
-    /// Gives documents the temporary `parents`, and returns whether all of these writes applied.
-    async fn detach_rows(
+    /// Gives documents the temporary `links`, and returns whether all of these writes applied.
+    async fn write_temporary_moves(
         &mut self,
         plan: &MovePlan,
         rows: &[Run],
-        parents: &HashMap<NodeIndex, TemporaryParent>,
+        links: &HashMap<NodeIndex, Link>,
     ) -> Result<bool, ImportError> {
-        let count_placeholders = |parent: &TemporaryParent| match *parent {
-            TemporaryParent::Folder(_) => 0,
-            TemporaryParent::Placeholder(index) => index + 1,
-        };
-        let count = parents.values().map(count_placeholders).max().unwrap_or(0);
-        let is_detached =
-            |it: &Effect| matches!(it, Effect::Change(node) if parents.contains_key(node));
-        let shard = plan.folders.effects.iter().position(|effects| effects.iter().any(is_detached));
-        let shard = ShardId(shard.unwrap_or(0) as u8);
-        let (reader, actor) = (self.client.get_reader(), self.context.actor.as_deref());
-        let placeholders = prepare_placeholders(&reader, shard, count, actor).await?;
         let (mut runs, mut file) = (Vec::new(), None);
         for (run, effects) in rows.iter().zip(&plan.folders.effects) {
             let (mut run, mut writer) = (run.clone(), RunWriter::new(file)?);
             for effect in effects {
                 let row = run.read_record()?.expect("each effect has a row");
                 let Effect::Change(node) = effect else { continue };
-                let Some(parent) = parents.get(node) else { continue };
-                let (object, _) = row.key.decode_fields();
-                let parent = match *parent {
-                    TemporaryParent::Folder(node) => node.map(|it| &plan.folders.ids.values[it]),
-                    TemporaryParent::Placeholder(index) => Some(&placeholders[index]),
-                };
-                // The trashed ancestor may leave the trash before an interrupted import is repeated.
-                let is_restricted = parent.is_some() && plan.has_exclusion_in_chain(*node);
-                writer.write_record(&Record {
-                    key: RecordKey::new(&object.compute_key(), &object, &Attribute::Parent),
-                    position: row.position,
-                    value: Some(Value::Parent(parent.cloned().map(Box::new), is_restricted)),
-                })?;
+                let Some(link) = links.get(node) else { continue };
+                let parent = link.parent.map(|it| Box::new(plan.folders.ids.values[it].clone()));
+                let value = Some(Value::Parent(parent, Some(link.is_restricted)));
+                writer.write_record(&Record { value, ..row })?;
             }
             runs.push(writer.into_run()?);
             file = runs.last().map(Run::share_file);
@@ -306,7 +345,7 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         let row_count: u64 = runs.iter().map(Run::remaining_count).sum();
         // These writes are no rows of the file, so the summary does not count them.
         let summary = std::mem::take(&mut self.summary);
-        self.run_pass(Pass::Detachments, runs).await?;
+        self.run_pass(Pass::TemporaryMoves, runs).await?;
         Ok(std::mem::replace(&mut self.summary, summary).imported_count == row_count)
     }
 
@@ -344,7 +383,7 @@ impl<'a, C: ShardClient> Passes<'a, C> {
         for ((shard, rows), range) in (0..).map(ShardId).zip(runs).zip(&self.leaf_ranges) {
             let range = match range.clone() {
                 // A deferred row was already compared with the leaves in `range`.
-                Ok(range) if matches!(pass, Pass::Deferred | Pass::Detachments) => {
+                Ok(range) if matches!(pass, Pass::Deferred | Pass::TemporaryMoves) => {
                     range.end..range.end
                 }
                 Ok(range) => range,

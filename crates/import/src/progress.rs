@@ -38,7 +38,7 @@ pub struct Summary {
     /// Rows whose write would give a document too many group grants or ancestors, form a cycle, or
     /// delete a document that the file keeps, and the withheld rows.
     pub rejected_count: u64,
-    /// Valid rows that are not written, because after a rejected row they could give access that
+    /// Valid rows that are not written, because after a rejected or skipped row they could give access that
     /// neither the earlier state nor the file gives. `rejected_lines` omits them.
     #[serde(skip_serializing_if = "is_zero")]
     pub withheld_count: u64,

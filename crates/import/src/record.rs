@@ -67,8 +67,9 @@ pub(crate) enum Value {
     /// A document is in the trash, or an account is suspended.
     Disabled,
     Deleted,
-    /// The parent, and whether the document inherits none of its grants.
-    Parent(Option<Box<Identifier>>, bool),
+    /// The parent, and whether the document inherits none of its grants. A row without a `no_inherit`
+    /// value leaves that as it is.
+    Parent(Option<Box<Identifier>>, Option<bool>),
     /// The role, which a member lacks, and the expiry.
     Entry(Option<Role>, Option<UnixTime>),
     Blocked,
@@ -77,7 +78,7 @@ pub(crate) enum Value {
 impl Value {
     /// Returns whether every object has this value until it is written.
     pub(crate) fn is_default(&self) -> bool {
-        matches!(*self, Self::Active | Self::Parent(None, _))
+        matches!(*self, Self::Active | Self::Parent(None, None | Some(false)))
     }
 
     /// Returns the narrowing part of this value, if it is an entry that both narrows and widens `earlier`.
@@ -101,7 +102,7 @@ impl Value {
                 Access { role, expires_at }.exceeds(earlier)
             }
             (Self::Disabled, Self::Active) => false,
-            (Self::Parent(parent, true), Self::Parent(earlier, _)) => parent != earlier,
+            (Self::Parent(parent, Some(true)), Self::Parent(earlier, _)) => parent != earlier,
             _ => self != earlier && *self != Self::Deleted,
         }
     }
@@ -121,7 +122,7 @@ pub(crate) fn split_assignment(assignment: Assignment<'_>) -> (Attribute, Option
         Assignment::Status(_) => (Attribute::Status, Some(Value::Disabled)),
         Assignment::Parent(parent, is_restricted) => {
             let parent = parent.map(|it| it.document.clone().into());
-            (Attribute::Parent, Some(Value::Parent(parent, is_restricted)))
+            (Attribute::Parent, Some(Value::Parent(parent, Some(is_restricted))))
         }
         Assignment::Block(account, is_blocked) => {
             (Attribute::Block(account.clone()), is_blocked.then_some(Value::Blocked))
@@ -206,8 +207,32 @@ impl Record {
         self.value == Some(Value::Deleted)
     }
 
-    pub(crate) fn is_restriction(&self) -> bool {
-        matches!(self.value, Some(Value::Parent(_, true)))
+    /// Returns the restriction of a parent's row, if it states one.
+    pub(crate) fn find_restriction(&self) -> Option<bool> {
+        let Some(Value::Parent(_, is_restricted)) = self.value else { return None };
+        is_restricted
+    }
+
+    /// Returns whether this is a parent's row that states no restriction.
+    pub(crate) fn lacks_restriction(&self) -> bool {
+        matches!(self.value, Some(Value::Parent(_, None)))
+    }
+
+    /// Sets the restriction of a parent's row that states none.
+    pub(crate) fn set_default_restriction(&mut self, is_restricted: bool) {
+        if let Some(Value::Parent(_, restriction)) = &mut self.value {
+            restriction.get_or_insert(is_restricted);
+        }
+    }
+
+    pub(crate) fn is_subgroup(&self) -> bool {
+        matches!(self.value, Some(Value::Entry(None, _))) && !self.decode_principal().is_account()
+    }
+
+    /// Returns whether this is a move, or the deletion of a document.
+    pub(crate) fn changes_hierarchy(&self) -> bool {
+        matches!(self.value, Some(Value::Parent(..)))
+            || self.is_deletion() && self.key.find_document().is_some()
     }
 
     pub(crate) fn find_parent(&self) -> Option<&Identifier> {

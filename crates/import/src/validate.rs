@@ -49,6 +49,7 @@ pub(crate) struct ValidatedFile {
     pub(crate) block_rows: Vec<Run>,
     /// Whether one of `entry_rows` can pass on the access that another gives.
     pub(crate) has_dependent_entries: bool,
+    pub(crate) has_subgroups: bool,
     pub(crate) hierarchy: Hierarchy,
     pub(crate) title_lines: Vec<u64>,
     /// Those whose document has no row below the header.
@@ -102,7 +103,8 @@ pub(crate) fn validate_file(
     headers
         .require_references(shard_rows.iter().flat_map(|it| it.referenced_ids.clone()).collect())?;
     progress.total_row_count.get_or_init(|| shard_rows.iter().map(|it| it.row_count).sum());
-    let has_dependent_entries = shard_rows.iter().any(|it| it.has_subgroups)
+    let has_subgroups = shard_rows.iter().any(|it| it.has_subgroups);
+    let has_dependent_entries = has_subgroups
         || shard_rows.iter().any(|it| it.has_grants)
             && shard_rows.iter().any(|it| it.has_memberships);
     let block_rows = shard_rows.iter().map(|it| it.block_rows.clone()).collect();
@@ -115,6 +117,7 @@ pub(crate) fn validate_file(
         entry_rows,
         block_rows,
         has_dependent_entries,
+        has_subgroups,
         hierarchy,
         title_lines,
         ambiguous_titles: ambiguous_titles.into_inner(),
@@ -215,7 +218,7 @@ fn sort_rows(
         if let Some(Value::Entry(role, _)) = row.value {
             has_grants |= role.is_some();
             has_memberships |= role.is_none();
-            has_subgroups |= role.is_none() && !row.decode_principal().is_account();
+            has_subgroups |= row.is_subgroup();
             if let Some(deletion) = deletion.take().filter(|it| it.key.has_same_object(&row.key)) {
                 entry_rows.write_record(&deletion)?;
             }
@@ -252,6 +255,12 @@ fn resolve_conflict(
 ) -> Result<Record, ImportError> {
     let difference = match (policy, &earlier.value, &later.value) {
         _ if policy == ConflictPolicy::Last || earlier.value == later.value => return Ok(later),
+        (_, Some(Value::Parent(parent, _)), Some(Value::Parent(later_parent, _)))
+            if parent == later_parent
+                && (earlier.lacks_restriction() || later.lacks_restriction()) =>
+        {
+            return Ok(if later.lacks_restriction() { earlier } else { later });
+        }
         (
             ConflictPolicy::Highest,
             &Some(Value::Entry(role, expiry)),

@@ -19,7 +19,7 @@ impl Record {
             Some(Value::Entry(Some(role), expires_at)) => {
                 DocumentChange::for_grant(self.decode_principal(), role, expires_at)
             }
-            Some(Value::Parent(Some(ref parent), is_restricted)) => {
+            Some(Value::Parent(Some(ref parent), Some(is_restricted))) => {
                 let (document, ancestor_hints) = (*parent.clone(), hierarchy.list_hints(parent));
                 let parent = Box::new(NewParent { document, ancestor_hints });
                 match is_restricted {
@@ -28,7 +28,9 @@ impl Record {
                 }
             }
             Some(Value::Blocked) => DocumentChange::Block(self.decode_principal()),
-            Some(Value::Parent(None, _)) => DocumentChange::ClearParent,
+            Some(Value::Parent(None, Some(is_restricted))) => {
+                DocumentChange::for_move(None, is_restricted)
+            }
             Some(Value::Active) => DocumentChange::Untrash,
             Some(Value::Disabled) => DocumentChange::Trash,
             Some(Value::Deleted) => DocumentChange::Delete,

@@ -153,8 +153,9 @@ fn build_report(imported_label: &str, summary: &Summary) -> Report {
             &summary.rejected_lines,
         ),
         (
-            "withheld, unsafe after a rejected row, a skipped move or a concurrent move; correct any \
-             rejected lines, remove skipped moves or apply them with --since, and repeat the command",
+            "withheld, unsafe after a rejected or skipped row, or without a safe order of moves; correct \
+             any rejected lines, remove skipped narrowings and skipped moves or apply them with --since, \
+             or move the lower documents with set-parent, and repeat the command",
             summary.withheld_count,
             &[],
         ),

@@ -23,7 +23,10 @@ use crate::support::TestCluster;
 const SEED_COUNT: u64 = 64;
 /// The cases of this many further seeds also have blocks, restrictions and a subgroup.
 const EXCLUSION_SEED_COUNT: u64 = 128;
-const CONCURRENT_CASE_COUNT: u64 = 4;
+/// In the cases of this many further seeds, another writer also makes the import skip some rows.
+const SKIP_SEED_COUNT: u64 = 96;
+/// Cases mostly wait, as for the 650 ms of each import of a block.
+const CONCURRENT_CASE_COUNT: u64 = 16;
 const USER_COUNT: usize = 4;
 const PAST_EXPIRY: &str = "2001-01-01T00:00:00Z";
 
@@ -133,6 +136,8 @@ struct Case {
     /// The earlier state with every row applied, whether or not that is valid.
     intended: Model,
     kept_documents: Vec<String>,
+    /// The rows whose earlier value another writer repeats after the cursor.
+    skipped_rows: Vec<Value>,
 }
 
 impl Case {
@@ -184,6 +189,10 @@ impl Case {
             case.add_exclusions(random);
         }
         case.rows.shuffle(random);
+        if seed >= SEED_COUNT + EXCLUSION_SEED_COUNT {
+            case.skipped_rows = case.rows.sample(random, 1 + seed as usize % 2).cloned().collect();
+            case.omit_repeated_restrictions();
+        }
         case
     }
 
@@ -210,6 +219,52 @@ impl Case {
                 _ => continue,
             }
             self.intended.blocks.insert(block);
+        }
+    }
+
+    /// Removes each `no_inherit` that repeats the earlier state, and so changes nothing.
+    fn omit_repeated_restrictions(&mut self) {
+        for row in self.rows.iter_mut().filter(|row| row.get("no_inherit").is_some()) {
+            let document = row["document"].as_str().unwrap();
+            if row["no_inherit"] == self.earlier.restricted_documents.contains(document) {
+                row.as_object_mut().unwrap().remove("no_inherit");
+            }
+        }
+    }
+
+    /// Writes the value that the earlier state has for the record of `row`.
+    async fn repeat_earlier_value(&self, client: &Client, row: &Value) {
+        let get_text = |name: &str| row[name].as_str().map(str::to_owned);
+        let object = get_text("document").or(get_text("group")).unwrap();
+        let id = parse_id(object.trim_start_matches("group:"));
+        let change = if let Some(principal) = get_text("principal") {
+            let entry = self.earlier.entries.get(&(object.clone(), principal.clone()));
+            let principal = principal.parse().unwrap();
+            match (entry, row.get("group")) {
+                (Some(_), Some(_)) => {
+                    return client.add_member(&id, &principal).await.map(drop).unwrap();
+                }
+                (None, Some(_)) => {
+                    return client.remove_member(&id, &principal).await.map(drop).unwrap();
+                }
+                (Some(role), None) => DocumentChange::for_grant(principal, role.unwrap(), None),
+                (None, None) => DocumentChange::Revoke(principal),
+            }
+        } else if let Some(account) = get_text("blocked") {
+            DocumentChange::Unblock(account.parse().unwrap())
+        } else if row.get("parent").is_some() {
+            let parent = self.earlier.parents.get(&object).map(|it| parse_id(it));
+            DocumentChange::for_move(parent, self.earlier.restricted_documents.contains(&object))
+        } else if self.earlier.statuses.contains_key(&object) {
+            DocumentChange::Trash
+        } else {
+            DocumentChange::Untrash
+        };
+        if self.earlier.get_status(&object) != ObjectStatus::Deleted {
+            client
+                .write(WriteBody::Document { document: id, changes: vec![change] })
+                .await
+                .unwrap();
         }
     }
 
@@ -324,6 +379,12 @@ impl Case {
                 let has_root = !state.parents.contains_key(chain[chain.len() - 1]);
                 assert!(has_root && chain.len() <= 1 + ANCESTORS_MAX, "chain: {}", context());
             }
+            if status != ObjectStatus::Deleted {
+                // Another writer may delete or block any of these ancestors now.
+                let [earlier, intended, chain] = [&self.earlier, &self.intended, state]
+                    .map(|it| BTreeSet::from_iter(it.list_chain(document)));
+                assert!((&earlier & &intended).is_subset(&chain), "ancestors: {}", context());
+            }
             let [was_deleted, is_deleted] =
                 [previous.get_status(document), status].map(|it| it == ObjectStatus::Deleted);
             assert!(!was_deleted || is_deleted, "undeleted: {}", context());
@@ -342,7 +403,7 @@ impl Case {
         for document in &self.documents {
             let [parent, earlier, intended] =
                 [state, &self.earlier, &self.intended].map(|it| it.parents.get(document));
-            let is_complete = summary.rejected_count == 0;
+            let is_complete = summary.rejected_count == 0 && self.skipped_rows.is_empty();
             let context = || format!("seed {}, {document} in {state:?} of {self:?}", self.seed);
             let is_deleted = self.intended.statuses.get(document) == Some(&ObjectStatus::Deleted);
             let is_applied = parent == intended
@@ -419,6 +480,9 @@ async fn run_case(client: &Client, case: Arc<Case>) {
         conflict_policy: ConflictPolicy::Reject,
         since: Some(client.fetch_heads().await.unwrap()),
     };
+    for row in &case.skipped_rows {
+        case.repeat_earlier_value(client, row).await;
+    }
     let prepare = async || prepare_import(client, &options, &Arc::default()).await.unwrap();
     let preview = prepare().await.preview_rows(client).await.unwrap();
     let state = Arc::new(Mutex::new((case.earlier.clone(), 0)));
@@ -448,7 +512,7 @@ async fn no_state_of_an_import_allows_more_than_the_earlier_state_and_the_file()
     for first_seed in 0..CONCURRENT_CASE_COUNT {
         let client = client.clone();
         tasks.spawn(async move {
-            for seed in (first_seed..SEED_COUNT + EXCLUSION_SEED_COUNT)
+            for seed in (first_seed..SEED_COUNT + EXCLUSION_SEED_COUNT + SKIP_SEED_COUNT)
                 .step_by(CONCURRENT_CASE_COUNT as usize)
             {
                 run_case(&client, Arc::new(Case::generate(seed))).await;

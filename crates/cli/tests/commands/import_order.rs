@@ -1,5 +1,8 @@
 //! The order of an import's writes, and the rows that it withholds.
 
+mod ancestors;
+mod narrowings;
+
 use freshledger_client::{Client, Error, Unavailable};
 use freshledger_protocol::{Assignment, ObjectStatus, ShardId, Write};
 use serde_json::{Value, json};

@@ -138,16 +138,14 @@ fn parse_block(text: &str) -> Result<(Attribute, Value), InputError> {
 fn parse_parent(text: &str, no_inherit: &str) -> Result<(Attribute, Value), InputError> {
     let parent = (!text.is_empty()).then(|| Identifier::parse("parent", text)).transpose()?;
     let is_restricted = match no_inherit.trim().to_ascii_lowercase().as_str() {
-        "true" | "t" | "yes" | "1" => true,
-        "false" | "f" | "no" | "0" => false,
-        _ if !holds_value(no_inherit) => false,
+        "true" | "t" | "yes" | "1" => Some(true),
+        "false" | "f" | "no" | "0" => Some(false),
+        _ if !holds_value(no_inherit) => None,
         _ => {
             let reason = format!("expected true or false, not {no_inherit:?}");
             return Err(InputError::new("no_inherit", reason));
         }
     };
-    // Without a parent, there are no grants to inherit.
-    let is_restricted = is_restricted && parent.is_some();
     Ok((Attribute::Parent, Value::Parent(parent.map(Box::new), is_restricted)))
 }
 

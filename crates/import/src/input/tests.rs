@@ -27,8 +27,12 @@ fn format_row(row: Row) -> String {
                 parts.extend(role.map(|role| role.to_string()));
                 parts.extend(expires_at.map(|time| time.to_string()));
             }
-            (_, Value::Parent(Some(parent), false)) => parts.push(format!("in {parent}")),
-            (_, Value::Parent(Some(parent), true)) => parts.push(format!("restricted in {parent}")),
+            (_, Value::Parent(Some(parent), None | Some(false))) => {
+                parts.push(format!("in {parent}"))
+            }
+            (_, Value::Parent(Some(parent), Some(true))) => {
+                parts.push(format!("restricted in {parent}"))
+            }
             (_, Value::Parent(None, _)) => parts.push("Parent(None)".to_owned()),
             (Attribute::Block(account), _) => parts.push(format!("blocks {account}")),
             (_, value) => parts.push(format!("{value:?}")),

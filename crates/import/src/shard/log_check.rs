@@ -2,7 +2,7 @@
 
 use freshledger_client::{Client, Error as ClientError, ProvenLeaf};
 use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
-use freshledger_protocol::{LeafContent, LeafRead, ObjectStatus, Outcome};
+use freshledger_protocol::{Assignment, Header, LeafContent, LeafRead, ObjectStatus, Outcome};
 
 use super::pending_row::build_header_read;
 use super::request_ids::{REQUEST_ID_PREFIX, TEMPORARY_ID_PREFIX, has_id_prefix};
@@ -12,7 +12,7 @@ use crate::fence_guard::split_guard_assignment;
 use crate::folders::find_ledger_parent;
 use crate::history::visit_histories;
 use crate::progress::RowOutcome;
-use crate::record::{Object, Record, RecordKey, Value, split_assignment};
+use crate::record::{Attribute, Object, Record, RecordKey, Value, split_assignment};
 
 impl<C: ShardClient> ShardImport<C> {
     /// Reads the log to its end, and removes the rows whose outcome it shows.
@@ -28,27 +28,33 @@ impl<C: ShardClient> ShardImport<C> {
             }
             self.is_log_checked = self.checked_size >= page.head.size;
         }
+        self.ignore_temporary_parents(reader).await?;
         self.apply_changes()?;
         self.remove_finished_rows();
         Ok(())
     }
 
-    /// Clears `is_unchanged` of each new row whose object has another value in the ledger.
-    pub(super) async fn compare_default_values(
+    /// Sets `was_restricted` of each new row, and clears its `is_unchanged` if its object has another value.
+    pub(super) async fn read_earlier_headers(
         &mut self,
         reader: &Client,
     ) -> Result<(), ImportError> {
-        let rows = self.batch.iter_mut().filter(|it| it.is_unchanged && !it.is_history_read);
-        let mut rows = Vec::from_iter(rows.filter(|_| self.has_earlier_leaves));
+        let rows = self.batch.iter_mut().filter(|it| it.is_unchanged || it.row.lacks_restriction());
+        let mut rows =
+            Vec::from_iter(rows.filter(|it| self.has_earlier_leaves && !it.is_history_read));
         let mut reads = Vec::from_iter(rows.iter().map(|pending| build_header_read(pending)));
         reads.dedup();
         let mut headers = reader.read_many(&reads).await.into_iter();
         for rows in rows.chunk_by_mut(|left, right| left.row.key.has_same_object(&right.row.key)) {
             let header = headers.next().expect("each object has a read")?;
             for pending in rows {
-                pending.is_unchanged = match pending.row.value {
+                pending.was_restricted = header.header().is_some_and(Header::is_restricted);
+                pending.is_unchanged &= match pending.row.value {
                     Some(Value::Active) => header.status() == ObjectStatus::Active,
-                    _ => find_ledger_parent(&header).is_none(),
+                    _ => {
+                        find_ledger_parent(&header).is_none()
+                            && (pending.row.lacks_restriction() || !pending.was_restricted)
+                    }
                 };
             }
         }
@@ -84,6 +90,13 @@ impl<C: ShardClient> ShardImport<C> {
         }
         let is_import = has_id_prefix(&write, REQUEST_ID_PREFIX);
         if !is_import && has_id_prefix(&write, TEMPORARY_ID_PREFIX) {
+            if write.body.list_assignments().any(|it| matches!(it, Assignment::Parent(..))) {
+                self.temporary_parents.insert(RecordKey::new(
+                    &object_key,
+                    &object,
+                    &Attribute::Parent,
+                ));
+            }
             return Ok(());
         }
         for (attribute, value) in write.body.list_assignments().map(split_assignment) {
@@ -114,6 +127,16 @@ impl<C: ShardClient> ShardImport<C> {
         }
         for pending in self.batch.iter_mut().filter(|pending| pending.outcome.is_none()) {
             let imported = pending.imported_value.as_ref().map(|(_, value)| value);
+            if pending.row.lacks_restriction() {
+                let is_restricted = match imported {
+                    Some(&Value::Parent(_, Some(is_restricted))) => is_restricted,
+                    _ => pending.was_restricted,
+                };
+                pending.row.set_default_restriction(is_restricted);
+                if is_restricted {
+                    self.context.kept_restrictions.lock().insert(pending.row.key.clone());
+                }
+            }
             let values = pending.row.value.as_ref().zip(imported);
             if let Some(part) = values.and_then(|(new, old)| new.find_narrowing_part(old)) {
                 (pending.row.value, pending.is_partial) = (Some(part), true);
@@ -146,11 +169,10 @@ impl<C: ShardClient> ShardImport<C> {
                 });
             }
             if matches!(pending.outcome, Some(RowOutcome::Superseded | RowOutcome::ObjectEmptied))
-                && matches!(value, Some(Value::Parent(..)))
-                && !pending.is_superseded
+                && pending.row.changes_hierarchy()
                 && !pending.is_temporary
             {
-                self.context.skipped_moves.lock().insert(pending.row.key.clone());
+                self.context.skipped_changes.lock().insert(pending.row.key.clone());
                 if self.pass.is_deferring() {
                     self.deferred_flags[pending.flag_index] = true;
                 }

@@ -19,7 +19,9 @@ mod guard_writes;
 mod log_check;
 mod pending_row;
 mod request_ids;
+mod restrictions;
 mod submission;
+mod unapplied_rows;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -60,7 +62,7 @@ pub(crate) enum Pass {
     /// As `Entries`, but only those that narrow the ledger's value are written, and the others deferred.
     NarrowerEntries,
     /// Temporary parents, which are no rows of the file.
-    Detachments,
+    TemporaryMoves,
 }
 
 impl Pass {
@@ -76,11 +78,24 @@ pub(crate) struct ImportContext {
     pub(crate) progress: Arc<Progress>,
     /// The source of the moves' hints.
     pub(crate) hierarchy: Arc<Hierarchy>,
-    /// The keys of the skipped parent rows for which no other writer has set a parent. They are
-    /// counted, and stay among the deferred rows only so that the plan protects their documents.
-    pub(crate) skipped_moves: Arc<Mutex<BTreeSet<RecordKey>>>,
+    /// The keys of the skipped moves and deletions of documents. They are counted, and stay among the
+    /// deferred rows only so that the plan protects their documents.
+    pub(crate) skipped_changes: Arc<Mutex<BTreeSet<RecordKey>>>,
+    /// The keys of the other [unapplied narrowings](crate::exposure).
+    pub(crate) unapplied_keys: Arc<Mutex<BTreeSet<RecordKey>>>,
+    /// The keys of the parent rows that state no restriction, and whose documents have one.
+    pub(crate) kept_restrictions: Arc<Mutex<BTreeSet<RecordKey>>>,
     pub(crate) actor: Option<Box<Principal>>,
     pub(crate) is_dry_run: bool,
+}
+
+impl ImportContext {
+    /// Returns whether `row` is a trash that only a dry run has not written.
+    pub(crate) fn is_assumed_trash(&self, row: &Record) -> bool {
+        self.is_dry_run
+            && row.value == Some(Value::Disabled)
+            && !self.unapplied_keys.lock().contains(&row.key)
+    }
 }
 
 pub(crate) struct ShardImport<C> {
@@ -109,6 +124,10 @@ pub(crate) struct ShardImport<C> {
     guards: Guards,
     /// Whether each row so far is deferred. Only a deferring pass fills it.
     deferred_flags: Vec<bool>,
+    /// The keys of the parents that have had a temporary value in the preserved leaves.
+    temporary_parents: BTreeSet<RecordKey>,
+    /// The skipped and rejected rows that are not yet compared with the ledger.
+    unapplied_rows: Vec<Record>,
     summary: Summary,
     context: ImportContext,
 }
@@ -140,6 +159,8 @@ impl<C: ShardClient> ShardImport<C> {
             fence_key: None,
             guards: Guards::default(),
             deferred_flags: Vec::new(),
+            temporary_parents: BTreeSet::new(),
+            unapplied_rows: Vec::new(),
             context,
         }
     }
@@ -158,6 +179,7 @@ impl<C: ShardClient> ShardImport<C> {
         let (mut attempt_count, mut stalled_at) = (1, None::<Instant>);
         let timeout = self.client.get_reader().timeout();
         loop {
+            self.record_unapplied_narrowings().await?;
             self.fill_batch(&mut next_row, &mut rows)?;
             if self.batch.is_empty() {
                 let select_rows = || all_rows.select_records(self.deferred_flags.into_iter());
@@ -190,7 +212,7 @@ impl<C: ShardClient> ShardImport<C> {
         let mut object_count = split_writes(&mut self.batch).count();
         let count_bytes = |row: &Record| estimate_bytes(row, &self.context.hierarchy);
         let mut batch_bytes: usize = self.batch.iter().map(|it| count_bytes(&it.row)).sum();
-        while let Some(row) = next_row.take_if(|row| {
+        while let Some(mut row) = next_row.take_if(|row| {
             let is_new =
                 self.batch.last().is_none_or(|last| !last.row.key.has_same_object(&row.key));
             object_count += usize::from(is_new);
@@ -200,6 +222,11 @@ impl<C: ShardClient> ShardImport<C> {
             *next_row = rows.read_record()?;
             let is_object_deleted =
                 self.deletion_key.as_ref().is_some_and(|it| it.has_same_object(&row.key));
+            if row.lacks_restriction() && self.pass != Pass::Headers {
+                row.set_default_restriction(
+                    self.context.kept_restrictions.lock().contains(&row.key),
+                );
+            }
             let flag_index = self.deferred_flags.len();
             self.deferred_flags.extend(self.pass.is_deferring().then_some(false));
             if row.is_deletion() {
@@ -224,8 +251,9 @@ impl<C: ShardClient> ShardImport<C> {
                 is_contended: false,
                 is_superseded: false,
                 is_sent: false,
-                is_temporary: self.pass == Pass::Detachments,
+                is_temporary: self.pass == Pass::TemporaryMoves,
                 is_partial: false,
+                was_restricted: false,
                 outcome: None,
             });
         }
@@ -235,7 +263,7 @@ impl<C: ShardClient> ShardImport<C> {
     /// Removes from the batch every row whose outcome becomes known.
     async fn attempt_batch(&mut self) -> Result<(), ImportError> {
         let reader = self.client.get_reader();
-        self.compare_default_values(&reader).await?;
+        self.read_earlier_headers(&reader).await?;
         self.read_histories(&reader).await?;
         self.check_log(&reader).await?;
         if self.grant_guards(&reader).await? {
@@ -266,8 +294,8 @@ impl<C: ShardClient> ShardImport<C> {
         let mut finished_count = 0;
         for pending in self.batch.extract_if(.., |pending| pending.outcome.is_some()) {
             finished_count += u64::from(!pending.is_temporary);
-            // A pass of detachments has a summary of its own.
-            let is_counted = !pending.is_temporary || self.pass == Pass::Detachments;
+            // A pass of temporary moves has a summary of its own.
+            let is_counted = !pending.is_temporary || self.pass == Pass::TemporaryMoves;
             if let Some(outcome) = pending.outcome.filter(|_| is_counted) {
                 let outcome = match outcome {
                     RowOutcome::Imported | RowOutcome::AlreadyImported if pending.is_partial => {
@@ -276,6 +304,13 @@ impl<C: ShardClient> ShardImport<C> {
                     outcome => outcome,
                 };
                 self.summary.count_row(outcome, pending.row.position);
+            }
+            // The other passes write no narrowing that a widening depends on.
+            if matches!(pending.outcome, Some(RowOutcome::Superseded | RowOutcome::Rejected))
+                && (self.pass.is_deferring() || pending.row.value == Some(Value::Blocked))
+                && !pending.row.changes_hierarchy()
+            {
+                self.unapplied_rows.push(pending.row);
             }
         }
         self.context.progress.finished_row_count.fetch_add(finished_count, Ordering::Relaxed);

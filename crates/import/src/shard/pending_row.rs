@@ -29,6 +29,8 @@ pub(super) struct PendingRow {
     pub(super) is_temporary: bool,
     /// Whether `row` has only the narrowing part of the file's value, whose widening is skipped.
     pub(super) is_partial: bool,
+    /// Whether the row's document was restricted before the preserved leaves.
+    pub(super) was_restricted: bool,
     pub(super) outcome: Option<RowOutcome>,
 }
 

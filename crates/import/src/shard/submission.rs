@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use freshledger_client::{Client, Error as ClientError, ProvenRead, Receipt};
+use freshledger_client::{Client, Error as ClientError, ProvenRead, Receipt, Unavailable};
 use freshledger_protocol::limits::CANCELED_WRITE_VALIDITY_MAX;
 use freshledger_protocol::{
     ObjectKind, ObjectStatus, Principal, Rejection, Version, Write, WriteBody, compute_expiry,
@@ -94,6 +94,11 @@ impl<C: ShardClient> ShardImport<C> {
                 Err(ClientError::Rejected(
                     Rejection::VersionMismatch | Rejection::HasDepartures,
                 )) => None,
+                // The other write has its own outcome, and the next attempt does not depend on it.
+                Err(ClientError::Unavailable(
+                    Unavailable::EarlierMoveFailed(_) | Unavailable::EarlierWriteFailed(_),
+                )) => None,
+                Err(ClientError::InvalidInput(error)) if error.field == "writes" => None,
                 Err(error) => {
                     batch_result = batch_result.and(Err(error.into()));
                     None
