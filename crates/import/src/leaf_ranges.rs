@@ -10,7 +10,8 @@ use futures_util::future::join_all;
 use crate::ImportError;
 use crate::reads::read_all;
 
-/// The indexes of a shard's leaves after the cursor, or why the shard is unavailable.
+/// The indexes of a shard's leaves that the cursor does not cover for every object, or why the shard is
+/// unavailable. The cursor of a reconciliation can cover fewer leaves than its heads have.
 pub(crate) type LeafRange = Result<Range<u64>, ClientError>;
 
 /// Returns the range of each shard. Fails if `since` is no prefix of a shard, or if none is available.
@@ -21,11 +22,10 @@ pub(crate) async fn fetch_leaf_ranges(
     let shards = client.manifest().shards();
     let outage = match client.fetch_heads_since(since).await {
         Ok(heads) => {
-            let get_size =
-                |heads: &SavedHeads, shard| heads.get_head(shard).map_or(0, |it| it.size);
+            let get_size = |shard| heads.get_head(shard).map_or(0, |it| it.size);
             return Ok(shards
                 .iter()
-                .map(|it| Ok(get_size(since, it)..get_size(&heads, it)))
+                .map(|it| Ok(since.get_covered_size(it)..get_size(it)))
                 .collect());
         }
         Err(error @ ClientError::Unavailable(_)) => error,
@@ -69,5 +69,5 @@ async fn fetch_range(
     };
     let is_prefix = cursor.size <= head.size
         && client.fetch_log_root(&head, cursor.size).await? == cursor.log_root;
-    Ok(is_prefix.then_some(cursor.size..head.size))
+    Ok(is_prefix.then_some(since.get_covered_size(shard)..head.size))
 }

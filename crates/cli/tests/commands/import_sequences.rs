@@ -83,6 +83,27 @@ fn row_narrows_a_grant_that_revoke_all_has_kept() {
 }
 
 #[test]
+fn changes_that_a_reconciliation_has_not_covered_are_not_overwritten() {
+    let cluster = TestCluster::start_one_shard();
+    let rows = [
+        build_grant("salaries", "user:bob"),
+        build_grant("salaries", "group:staff"),
+        json!({ "group": "group:staff", "principal": "user:carl" }),
+    ];
+    import_rows(&cluster, &rows, "");
+    cluster.write_file("documents", "plan\n");
+    cluster.write_file("principals", "user:ann\n");
+    cluster.run_script(
+        "grant plan user:ann viewer; group add group:other user:ann; heads --save backup; \
+         revoke salaries user:bob; group remove group:staff user:carl; \
+         reconcile documents --principals principals --since backup --save cursor",
+    );
+    assert_eq!(import_rows(&cluster, &rows, " --since cursor")["superseded_lines"], json!([1, 3]));
+    let decisions = ["salaries user:bob", "salaries user:carl"].map(|it| cluster.check_access(it));
+    assert_eq!(decisions, ["denied"; 2]);
+}
+
+#[test]
 fn table_of_documents_with_misaligned_rows_is_refused() {
     let cluster = TestCluster::start_one_shard();
     for (text, expected) in [
