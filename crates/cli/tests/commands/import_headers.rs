@@ -169,7 +169,7 @@ fn second_header_with_unknown_names_is_not_read_as_a_row() {
 }
 
 #[test]
-fn unreferenced_row_of_column_names_or_of_words_among_generated_ids_is_refused() {
+fn unreferenced_row_of_column_names_is_refused() {
     let cluster = TestCluster::start_one_shard();
     let import_with_line = |line: &str, options: &str| {
         let text =
@@ -177,15 +177,12 @@ fn unreferenced_row_of_column_names_or_of_words_among_generated_ids_is_refused()
         cluster.write_file("table", text);
         cluster.run_json(&format!("import table --dry-run{options}"))
     };
-    for lines in [
-        "Ordner,Schlüssel",
-        "Parent Key,itemRef\nplan,team\nmemo,team\nnote,team",
-        "dir,key\nfile,key",
-    ] {
+    for lines in ["Parent Key,itemRef\nplan,team\nmemo,team\nnote,team", "dir,key\nfile,key"] {
         import_with_line(lines, "").expect_error(2, "line 4: the row looks like the header");
         import_with_line(lines, " --verbatim-ids").expect_json(0);
     }
     for lines in [
+        "Ordner,Schlüssel",
         "shared,root\nd8,shared",
         "page,folder\nd8,folder",
         "plan,team\nmemo,hr\nq1,hr\nq2,it",
