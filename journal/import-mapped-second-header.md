@@ -1,5 +1,7 @@
 # With `--map-column`, an import took a second table's header for a row
 
+[import-ordinary-files.md](import-ordinary-files.md) removes the guess of a second header from the digits in ids.
+
 Found by an independent model, on real processes. Release 0.2.0 has it too. With `--map-column document=id,parent=folder_id`, a second table with the header `folder_id,id` made each folder
 the child of its document, and one with `id,status` turned a deletion into a move into `deleted`. Both exited with 0.
 

@@ -140,6 +140,28 @@ fn only_a_line_with_one_filled_field_is_a_title_and_it_is_reported() {
     }
 }
 
+#[test]
+fn padded_title_may_contain_the_separators_of_other_tables() {
+    let cluster = TestCluster::start_one_shard();
+    for (title, separator) in
+        [("Permissions, 2030", ";"), ("Jan 10, 2030", "\t"), ("Example | Export", ",")]
+    {
+        let table = "document,principal,role\nplan,user:ann,viewer\n".replace(',', separator);
+        cluster.write_file("table", format!("{title}{separator}{separator}\n{table}"));
+        assert_eq!(cluster.run_successfully("import table --dry-run")["title_lines"], json!([1]));
+    }
+    cluster.write_file("table", "budget,bin;\ndocument,parent\nplan,team\n");
+    cluster.run_json("import table").expect_error(2, "line 1: a row precedes the header");
+}
+
+#[test]
+fn random_id_without_a_digit_is_no_column_name() {
+    let cluster = TestCluster::start_one_shard();
+    let rows = String::from_iter((0..20).map(|it| format!("Xq{it}vTb,Lm{it}ZkR\n")));
+    cluster.write_file("table", format!("document,parent\nQwZrTbYk,pLmXnVcA\n{rows}"));
+    assert_eq!(cluster.run_successfully("import table --dry-run")["imported_count"], 21);
+}
+
 /// Imports `text`, which moves `budget` into the trash, and fails if `user:bob` silently keeps access.
 fn assert_move_is_applied_or_refused(text: &str) {
     let cluster = TestCluster::start_one_shard();

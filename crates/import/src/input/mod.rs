@@ -39,7 +39,7 @@ pub(crate) use self::second_header::{HeaderDetector, SuspectedHeaders};
 use self::separator::select_separator;
 use self::table::Table;
 pub(crate) use self::titles::AmbiguousTitle;
-use self::titles::{find_ambiguous_titles, is_title};
+use self::titles::{find_ambiguous_titles, find_padding_separator, is_title};
 use crate::ImportError;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -77,7 +77,11 @@ impl<'a, R: BufRead> RowReader<'a, R> {
             return Ok(Self::from_lines(lines, rules, None));
         }
         let mut titles = Vec::new();
-        while titles.len() < TITLE_COUNT_MAX && is_title(&lines.line, rules.format) {
+        let may_be_title = |line: &str| {
+            is_title(line, rules.format)
+                || find_padding_separator(line).is_some() && Header::parse(line, 0, rules).is_err()
+        };
+        while titles.len() < TITLE_COUNT_MAX && may_be_title(&lines.line) {
             titles.push((lines.line_number, lines.line.clone()));
             if !lines.read_nonblank_line()? {
                 (lines.line_number, lines.line) = titles.swap_remove(0);

@@ -114,7 +114,13 @@ pub(super) fn has_short_offset(time: &str) -> bool {
 
 /// A duration is refused, because a repeated import would count it from a later time.
 fn parse_expiry(text: &str) -> Result<UnixTime, InputError> {
-    let mut time = text.trim().replace(" UTC", "Z").replacen(' ', "T", 1);
+    let mut time = text.trim().replace(" UTC", "Z");
+    if let Some((local_time, offset)) = time.rsplit_once(' ')
+        && offset.starts_with(['+', '-', 'Z'])
+    {
+        time = [local_time, offset].concat();
+    }
+    time = time.replacen(' ', "T", 1);
     if has_short_offset(&time) {
         time += ":00";
     } else if let [.., b'+' | b'-', _, _, b'0'..=b'9', b'0'..=b'9'] = time.as_bytes() {

@@ -1,8 +1,8 @@
 //! Finds the header of a second table whose names the import does not know, below a table of parents.
 //!
 //! Such a header is also a valid row, and the rows after it may have their columns in another order. A
-//! row is suspected if both its ids are made of common column names, or both are words while the table's
-//! other ids have digits. It is refused if rows follow it, and no id links it to an unsuspected row.
+//! row is suspected if both its ids are made of common column names. It is refused if rows follow it, and no
+//! id links it to an unsuspected row.
 
 use std::collections::{HashMap, HashSet};
 
@@ -15,25 +15,18 @@ use crate::record::{Object, Record, Value};
 const COLUMN_WORDS: &str = "ancestor child container descendant dest destination dir directory doc document \
     entity entry file fk folder from guid id identifier item key location name node object owner \
     page parent path pk ref resource source src state status target title to type uid uuid";
-/// With more rows of words than this, words are ordinary ids of the table.
-const WORD_ROW_COUNT_MAX: u64 = 16;
 /// Bounds the memory of one parser.
 const CANDIDATE_COUNT_MAX: usize = 4_096;
 
-/// A row whose document and parent have no digit.
+/// A row whose document and parent are made of [`COLUMN_WORDS`].
 struct Candidate {
     line_number: u64,
     ids: [Identifier; 2],
-    has_column_words: bool,
 }
 
 /// Collects the rows that may be headers.
 #[derive(Default)]
 pub(crate) struct HeaderDetector {
-    /// The rows with a parent in which both ids have a digit, only one has, and none has.
-    digit_row_count: u64,
-    mixed_row_count: u64,
-    word_row_count: u64,
     last_line_number: u64,
     candidates: Vec<Candidate>,
 }
@@ -47,19 +40,13 @@ impl HeaderDetector {
             return;
         };
         let ids = [document, &**parent];
-        match ids.map(|id| id.as_str().bytes().any(|byte| byte.is_ascii_digit())) {
-            [true, true] => self.digit_row_count += 1,
-            [true, false] | [false, true] => self.mixed_row_count += 1,
-            [false, false] => {
-                self.word_row_count += 1;
-                let has_column_words = ids.iter().all(|id| is_made_of_column_words(id.as_str()));
-                if self.word_row_count <= WORD_ROW_COUNT_MAX
-                    || has_column_words && self.candidates.len() < CANDIDATE_COUNT_MAX
-                {
-                    let (line_number, ids) = (row.line_number, ids.map(Identifier::clone));
-                    self.candidates.push(Candidate { line_number, ids, has_column_words });
-                }
-            }
+        // No column word has a digit, and this test is the cheaper one.
+        if !ids.iter().any(|id| id.as_str().bytes().any(|byte| byte.is_ascii_digit()))
+            && ids.iter().all(|id| is_made_of_column_words(id.as_str()))
+            && self.candidates.len() < CANDIDATE_COUNT_MAX
+        {
+            let (line_number, ids) = (row.line_number, ids.map(Identifier::clone));
+            self.candidates.push(Candidate { line_number, ids });
         }
     }
 }
@@ -76,17 +63,10 @@ pub(crate) struct SuspectedHeaders {
 impl SuspectedHeaders {
     /// `detectors` have together seen every row of a table.
     pub(crate) fn new(detectors: Vec<HeaderDetector>) -> Self {
-        let sum_counts =
-            |get_count: fn(&HeaderDetector) -> u64| detectors.iter().map(get_count).sum::<u64>();
-        let word_row_count = sum_counts(|it| it.word_row_count);
-        let are_words_unusual = word_row_count <= WORD_ROW_COUNT_MAX
-            && sum_counts(|it| it.digit_row_count)
-                > 2 * (word_row_count + sum_counts(|it| it.mixed_row_count));
         let last_line_number = detectors.iter().map(|it| it.last_line_number).max();
         let candidates = detectors.into_iter().flat_map(|detector| detector.candidates);
-        let candidates = candidates.filter(|it| Some(it.line_number) != last_line_number);
         let candidates =
-            Vec::from_iter(candidates.filter(|it| it.has_column_words || are_words_unusual));
+            Vec::from_iter(candidates.filter(|it| Some(it.line_number) != last_line_number));
         let mut candidate_indexes = HashMap::<_, Vec<_>>::new();
         for (index, candidate) in candidates.iter().enumerate() {
             for id in candidate.ids.clone() {

@@ -30,7 +30,16 @@ pub(super) fn is_title(line: &str, format: Option<TableFormat>) -> bool {
     !text.contains(SEPARATORS) || is_quoted && format != Some(TableFormat::Text)
 }
 
-/// Returns those of `titles` that would be documents below `header`. Fails for an account's row.
+/// Returns the separator at the end of `line`, if `line` has one filled field in a table with that
+/// separator. A spreadsheet pads a title in this way, and does not quote the other separators in it.
+pub(super) fn find_padding_separator(line: &str) -> Option<char> {
+    let line = line.trim_end_matches(['\r', '\n', ' ']);
+    let separator = line.chars().next_back().filter(|it| SEPARATORS.contains(it))?;
+    (!line.trim_matches(separator).contains(separator)).then_some(separator)
+}
+
+/// Returns those of `titles` that would be documents below `header`. Fails for an account's row, and
+/// for a line that is a title only with another separator.
 pub(super) fn find_ambiguous_titles(
     titles: &[(u64, String)],
     header: &Header,
@@ -38,6 +47,9 @@ pub(super) fn find_ambiguous_titles(
 ) -> Result<Vec<AmbiguousTitle>, ImportError> {
     let mut ambiguous_titles = Vec::new();
     for &(line_number, ref title) in titles {
+        if !is_title(title, format) && find_padding_separator(title) != Some(header.separator) {
+            return Err(ImportError::for_row_above_header(line_number));
+        }
         let mut reader = RecordReader::new(LineReader::from_line(title), header.separator, format);
         let fields = reader.read_record().map(|record| record.fields).unwrap_or_default();
         let get_text = |column: usize| {
