@@ -47,6 +47,6 @@ the old rules need a full token now, so they moved there, and the simulator dete
 
 ## Cost
 
-- A token of `list-documents` grows by 11 characters for each document, up to 22 KB. Tokens of 0.4.0 are refused.
+- A token of `list-documents` grows by 11 characters for each document, up to 22 KB. A token of 0.4.0 continues as a full one. I first refused those, and the fixture of that release showed that they are stored data.
 - A listing of several pages and under 2,048 documents reads them twice if the ledger was written meanwhile. Its last page may be empty.
 - A listing can fail: after a renewal that affects over 2,048 more items than it has listed, under constant growth, or if a directly shared document moves beyond the first 2,048.

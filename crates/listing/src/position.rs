@@ -9,6 +9,9 @@ use freshledger_verifier::{BrokenVariant, ProvenRead};
 
 use crate::{ListingError, TOKEN_DOCUMENT_COUNT_MAX};
 
+/// Among a cursor's fingerprints, it stands for listed documents that have none there.
+pub(crate) const UNRECORDED_DOCUMENTS: u64 = u64::MAX;
+
 /// All state of a listing between two pages. It holds no authority.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Position {
@@ -61,6 +64,7 @@ impl Cursor {
     /// Returns whether `listed_documents` has every document that an earlier page has listed.
     pub(crate) fn has_all_documents(&self) -> bool {
         self.listed_documents.len() < TOKEN_DOCUMENT_COUNT_MAX
+            && !self.listed_documents.contains(&UNRECORDED_DOCUMENTS)
     }
 
     /// Adds `fingerprints` to `listed_documents`, as far as there is room.

@@ -83,7 +83,7 @@ pub enum ListingError {
     #[error("it belongs to another listing; repeat the arguments of the first page")]
     OtherQuery,
     /// Leaf indexes may have been reused since the first page, so new records could pass for old ones.
-    #[error("a recovery, a restore or an upgrade has outdated it; start the listing again")]
+    #[error("a recovery, a restore or a backfill has outdated it; start the listing again")]
     OutdatedToken,
     /// The listing could only continue by omitting or repeating an item, or might never end.
     #[error("writes since the first page have outdated it; start the listing again")]

@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshledger_protocol::{ClusterId, decode, encode};
 
-use crate::position::{Progress, compute_short_digest};
+use crate::position::{Progress, UNRECORDED_DOCUMENTS, compute_short_digest};
 use crate::{ListingError, ListingQuery, Position, TOKEN_FOLDER_COUNT_MAX};
 
 /// The first byte of a token, which therefore never starts like a command line option.
@@ -14,6 +14,20 @@ type Fields = (u8, [u8; 8], [u8; 8], Position, Progress);
 
 fn compute_digests(cluster_id: ClusterId, query: &ListingQuery) -> ([u8; 8], [u8; 8]) {
     (compute_short_digest(&cluster_id.0), compute_short_digest(&encode(query)))
+}
+
+fn decode_fields(bytes: &[u8]) -> Option<Fields> {
+    match *bytes.first()? {
+        TOKEN_VERSION => decode(bytes).ok(),
+        // Version 1 has no progress, and records only some of its listed documents.
+        1 => {
+            let mut fields: Fields =
+                decode(&[bytes, &encode(&Progress::default())].concat()).ok()?;
+            fields.3.cursor.listed_documents.insert(UNRECORDED_DOCUMENTS);
+            Some(fields)
+        }
+        _ => None,
+    }
 }
 
 impl Position {
@@ -42,11 +56,8 @@ impl Position {
         let bytes = URL_SAFE_NO_PAD.decode(token.trim()).unwrap_or_default();
         let body =
             bytes.split_last_chunk().filter(|(body, sum)| compute_short_digest(body) == **sum);
-        if body.is_some_and(|(body, _)| body.first().is_some_and(|it| *it < TOKEN_VERSION)) {
-            return Err(ListingError::OutdatedToken);
-        }
-        let Some((TOKEN_VERSION, cluster_digest, query_digest, position, progress)) =
-            body.and_then(|(body, _)| decode::<Fields>(body).ok())
+        let Some((_, cluster_digest, query_digest, position, progress)) =
+            body.and_then(|(body, _)| decode_fields(body))
         else {
             return Err(ListingError::MalformedToken);
         };

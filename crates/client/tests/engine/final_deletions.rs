@@ -432,7 +432,8 @@ fn deletion_is_not_starved_by_moves_into_its_folder() {
     let folder = build_id(0);
     let mut first_indexes = (10_000..).step_by(1_000);
     let mut write_records = |harness: &mut Harness| {
-        let documents = first_indexes.next().into_iter().flat_map(|it| it..it + 1_000).map(build_id);
+        let documents =
+            first_indexes.next().into_iter().flat_map(|it| it..it + 1_000).map(build_id);
         let (ancestor, documents) = (folder.clone(), documents.collect());
         harness.ledger.write(IndexWrite::Depart { ancestor, parent: None, documents }.into());
     };
