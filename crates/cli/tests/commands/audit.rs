@@ -193,10 +193,10 @@ fn audit_exposes_a_state_that_lacks_a_move_an_expiry_or_a_suspension() {
          group add group:g user:a --expires 1d; audit --state state; delete-account user:a; \
          set-parent c b; clear-parent c; suspend-account user:b; resume-account user:b",
     );
-    assert_eq!(count_audited_leaves(&cluster, "audit --state state"), [8, 0]);
+    assert_eq!(count_audited_leaves(&cluster, "audit --state state"), [10, 0]);
     let (leaves, proxy) = (read_log(&cluster), Proxy::start(&cluster));
-    // Leaf 0 creates the index, and leaves 1 and 4 are reverse records.
-    for index in [2, 3, 5, 6] {
+    // Leaf 0 creates the index, and leaves 1, 2, 4 and 6 write or prune records.
+    for index in [3, 5, 7, 8] {
         let mut leaf: Leaf = decode(&leaves[index]).unwrap();
         let LeafContent::Write { write, .. } = &mut leaf.content else { panic!("not a write") };
         match &mut write.body {
@@ -216,7 +216,7 @@ fn audit_exposes_a_state_that_lacks_a_move_an_expiry_or_a_suspension() {
         forged[index] = encode(&leaf);
         forge_log(&cluster, &proxy, forged);
         let finding = expect_finding(cluster.run_json("audit --node 1"));
-        assert_eq!(finding, json!(["invalid_head", 0, 14]), "leaf {index}");
+        assert_eq!(finding, json!(["invalid_head", 0, 18]), "leaf {index}");
     }
 }
 
