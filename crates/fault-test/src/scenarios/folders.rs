@@ -14,7 +14,6 @@ use super::late_writes::deliver_late_writes;
 use super::probes::{
     ALLOWED, GRANT, MEMBERSHIP, PROBE_TIMEOUT, PUBLIC_GRANT, REVOCATION, USER_SLOT,
 };
-use super::proxy::{deliver_write, hold_write};
 use crate::history::Call;
 use crate::injection::{Damage, Tampering};
 use crate::model::{Change, Expiry, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId, WriteCall};
@@ -74,15 +73,14 @@ pub(super) fn run_race(
     Ok(())
 }
 
-/// A delayed move completes a cycle, which denies until another move repairs it.
+/// A move without validation completes a cycle, which denies until another move repairs it.
 pub(super) fn form_cycle(harness: &mut Harness) -> Result<()> {
     let (document, nodes) = (harness.create_granted_document()?, harness.shuffle_members());
     let folder = document.to_sibling(FOLDER.0, FOLDER.1);
-    let request = hold_write(harness, nodes[0], WriteCall::new(document, ENTRY))?;
     harness.write_change(None, folder, Change::SetParent(Some(document.index)))?;
-    wait_until("the delayed move reaches the log", || {
-        harness.runtime.block_on(deliver_write(harness, nodes[0], &request))
-    })?;
+    let mut client = harness.create_client(Some(nodes[0]));
+    client.inner = client.inner.with_prepared_moves();
+    harness.execute_write(&client, WriteCall::new(document, ENTRY))?;
     harness.expect_denial(&nodes, document)?;
     harness.write_change(None, folder, EXIT)?;
     harness.expect_answer(&harness.create_client(None), document, ALLOWED)

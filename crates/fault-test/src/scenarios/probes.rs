@@ -104,7 +104,7 @@ impl Harness {
         self.execute_write(&client, WriteCall { base_size, ..WriteCall::new(object, change) })
     }
 
-    fn execute_write(&self, client: &RecordingClient, write: WriteCall) -> Result<()> {
+    pub(super) fn execute_write(&self, client: &RecordingClient, write: WriteCall) -> Result<()> {
         let call = Call::Write(write);
         let reply = self.execute_until_answered(client, call)?;
         // A deletion that is repeated after an unknown outcome is rejected if the first one applied.
