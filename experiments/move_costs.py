@@ -80,7 +80,9 @@ def main(agent: Agent, deleter: Agent) -> None:
     measure_calls(agent, "new tree", [tree])
     measure_calls(agent, "new chain", [list_chain_moves("chain", 100)])
     for length in (1, 1_000):
-        seconds = [measure_deletion(agent, deleter, f"busy-{length}-{it}", length) for it in range(5)]
+        seconds = [
+            measure_deletion(agent, deleter, f"busy-{length}-{it}", length) for it in range(5)
+        ]
         summary = f"median {statistics.median(seconds):.3f} s, maximum {max(seconds):.3f} s"
         print(f"deletion beside batches of {length}: {summary}")
 
@@ -88,6 +90,8 @@ def main(agent: Agent, deleter: Agent) -> None:
 with (
     start_cluster() as cluster,
     start_agent(cluster.config_path) as moving_agent,
-    start_agent(cluster.config_path, "--socket", cluster.directory / "deleter.sock") as deleting_agent,
+    start_agent(
+        cluster.config_path, "--socket", cluster.directory / "deleter.sock"
+    ) as deleting_agent,
 ):
     main(moving_agent, deleting_agent)
