@@ -11,3 +11,9 @@ exclude most groups from the search for a cycle. A batch that keeps adding and r
 each refused cycle through them. So every loop of the plan yields after 4,096 steps, and the two that can be long test the deadline.
 
 `plan_of_repeated_moves_takes_linear_work_and_yields` and `plan_of_subgroups_around_one_group_takes_linear_work_and_yields` count the yields.
+
+## The other loops
+
+I sent the agent 27 shapes of 10,000 writes, checks, ACLs, evaluations and exceptions, and measured its CPU time during one unrelated check. The worst was moving
+10,000 documents out of a chain of 99 folders, which writes a million records: 0.87 s in the dev profile, because one poll ran the queues of all shards.
+With a yield after long polls it was 0.44 s, and no other shape exceeded 0.3 s.

@@ -1,12 +1,17 @@
 //! Keeps a loop over a request's items from stalling other calls, or from outlasting its own.
 
 use std::task::Poll;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
 
 use crate::call::CallContext;
 use crate::{Error, Unavailable};
 
 /// A step takes about as long as a lookup in a hash table.
 const SLICE_STEP_COUNT: usize = 4_096;
+/// A task whose poll takes longer lets other calls run.
+const POLL_DURATION_MAX: Duration = Duration::from_millis(1);
 
 pub(super) struct Pacer<'a> {
     context: CallContext<'a>,
@@ -34,6 +39,19 @@ impl<'a> Pacer<'a> {
             })
             .await;
         }
+    }
+
+    /// Makes `task` wake itself after a long poll. A `FuturesUnordered` yields after two such tasks,
+    /// instead of polling the queues of all shards in a row.
+    pub(super) fn pace_task<T: 'a>(&self, mut task: BoxFuture<'a, T>) -> BoxFuture<'a, T> {
+        let runtime = self.context.runtime;
+        Box::pin(std::future::poll_fn(move |context| {
+            let (started_at, poll) = (runtime.get_time(), task.as_mut().poll(context));
+            if poll.is_pending() && runtime.get_time() - started_at > POLL_DURATION_MAX {
+                context.waker().wake_by_ref();
+            }
+            poll
+        }))
     }
 
     pub(super) fn check_deadline(&self) -> Result<(), Error> {

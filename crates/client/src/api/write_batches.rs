@@ -257,7 +257,7 @@ impl<'a> Batch<'a> {
             sender.has_successors = queue.iter().any(|it| self.plan.has_successors(it.index()));
             let report = |ended: &mut Vec<_>| results.lock().append(ended);
             let task = sender.write_queue(shard, queue.into(), records, report);
-            self.tasks.push(task.map(Event::Ended).boxed());
+            self.tasks.push(self.pacer.pace_task(task.map(Event::Ended).boxed()));
         }
         for writes in account_writes.into_values() {
             self.tasks.push(sender.change_accounts(writes).map(Event::Ended).boxed());
