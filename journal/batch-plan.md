@@ -45,6 +45,9 @@ folder's old position, could lose a document, so it is withheld. A subgroup in t
   failure. They now have their own list, which a join replaces.
 - A write that was alone in its queue took the whole timeout for its records. So the removal of a member failed behind an addition that needed a stopped cell:
   `removal_follows_an_addition_whose_record_needs_a_stopped_cell`.
+- 2,500 seeds of the model found a loss that 150 had missed. After a planned deletion, a move of that document had no chain. If the deletion failed, the move was
+  withheld, and a later deletion of the real parent was sent. It now needs the first deletion's success. The same seed showed that one stopped cell failed the reads of
+  all subgroups' next levels. Both have a test in `batch_order.rs`.
 - My model required that a folder's move is withheld after a move out of it whose cell is stopped. The client cannot know that chain.
 
 ## Tests

@@ -150,17 +150,12 @@ impl BatchPlan {
 /// Orders the writes that change some state, and those that read it.
 #[derive(Default)]
 pub(super) struct AccessOrder {
-    last_writer: Option<usize>,
+    pub(super) last_writer: Option<usize>,
     /// Since that writer.
     readers: Vec<usize>,
 }
 
 impl AccessOrder {
-    /// Takes a writer that precedes all others, and needs no dependency.
-    pub(super) fn set_first_writer(&mut self, index: usize) {
-        self.last_writer = Some(index);
-    }
-
     /// `kind` is the dependency on the last writer.
     pub(super) fn add_reader(&mut self, plan: &mut BatchPlan, index: usize, kind: Dependency) {
         self.last_writer.inspect(|writer| plan.add_dependency(*writer, index, kind));

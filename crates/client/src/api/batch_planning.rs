@@ -128,14 +128,15 @@ impl<'a> Batch<'a> {
         }
         let Some(first_held_index) = first_held_index else { return };
         let shards = BTreeSet::from_iter(bodies.iter().map(|(index, _)| self.shards[*index]));
-        let reader = self.build_reader();
+        let (reader, context) = (self.build_reader(), self.pipeline.context);
+        let has_other_writes = self.requests.len() > 1;
         self.tasks.push(Box::pin(async move {
             // A node of release 0.3.0 cannot decode these reads. The preparation refuses the writes.
             let (up, down) = match reader.lacks_index(shards).await {
                 true => Default::default(),
                 false => {
-                    let up = reader.context.read_graph(parents, Direction::Up);
-                    join(up, reader.context.read_graph(subgroups, Direction::Down)).await
+                    let up = context.read_graph(parents, Direction::Up, has_other_writes);
+                    join(up, context.read_graph(subgroups, Direction::Down, has_other_writes)).await
                 }
             };
             Event::GraphsRead(Box::new(SubgroupWrites { bodies, first_held_index, now, up, down }))

@@ -26,6 +26,10 @@ pub(super) struct Graph {
     pub(super) edges: Vec<(Identifier, Identifier)>,
     /// The error of each group whose edges are unknown.
     pub(super) errors: BTreeMap<Identifier, Error>,
+    /// Whether other writes need a part of the timeout.
+    has_other_writes: bool,
+    /// The error of each cell, by index, that a read has waited for in vain. No later one does.
+    cell_errors: BTreeMap<usize, Error>,
 }
 
 impl CallContext<'_> {
@@ -34,8 +38,10 @@ impl CallContext<'_> {
         self,
         groups: BTreeSet<Identifier>,
         direction: Direction,
+        has_other_writes: bool,
     ) -> Graph {
-        let (mut graph, mut level) = (Graph::default(), Vec::from_iter(groups.iter().cloned()));
+        let mut graph = Graph { has_other_writes, ..Graph::default() };
+        let mut level = Vec::from_iter(groups.iter().cloned());
         let (count_max, mut visited) = (groups.len() + NEIGHBOR_COUNT_MAX, groups);
         let mut pacer = Pacer::new(self);
         for _ in 0..GROUP_LEVELS_MAX {
@@ -52,6 +58,27 @@ impl CallContext<'_> {
             }
         }
         graph
+    }
+
+    /// Performs `reads`, so that a stopped cell leaves time for the paths that do not need it.
+    async fn read_level(self, reads: &[Read], graph: &mut Graph) -> Vec<Result<ProvenRead, Error>> {
+        let half_timeout = (self.deadline - self.runtime.get_time()) / 2;
+        let deadline = self.deadline - half_timeout * u32::from(graph.has_other_writes);
+        let context = Self { deadline, ..self };
+        let compute_shard = |read: &Read| read.object().compute_shard(self.state.shard_count);
+        let find_error =
+            |read| graph.cell_errors.get(&self.state.get_cell_index(compute_shard(read)));
+        let errors = Vec::from_iter(reads.iter().map(|read| find_error(read).cloned()));
+        let sent = reads.iter().zip(&errors).filter(|(_, error)| error.is_none());
+        let mut results =
+            context.read_many(&Vec::from_iter(sent.map(|it| *it.0))).await.into_iter();
+        let results = reads.iter().zip(errors).map(|(read, error)| {
+            let result = error.map_or_else(|| results.next().expect("each read has a result"), Err);
+            result.inspect_err(|it| {
+                context.record_cell_error(&mut graph.cell_errors, compute_shard(read), it);
+            })
+        });
+        results.collect()
     }
 
     /// Pairs each of `groups` with its subgroups, or with the targets of its reverse records.
@@ -71,7 +98,7 @@ impl CallContext<'_> {
                     Direction::Down => Read::Subgroups { object, start, limit },
                 }
             }));
-            let results = self.read_many(&reads).await;
+            let results = self.read_level(&reads, graph).await;
             let now = self.runtime.get_unix_time();
             for ((group, _), result) in std::mem::take(&mut pages).into_iter().zip(results) {
                 match result {
@@ -97,7 +124,7 @@ impl CallContext<'_> {
             object: ObjectKey::for_group(parent),
             position: EntryPosition::for_principal(&Principal::Group(subgroup.clone())),
         }));
-        let results = self.read_many(&reads).await.into_iter().zip(edges);
+        let results = self.read_level(&reads, graph).await.into_iter().zip(edges);
         let now = self.runtime.get_unix_time();
         let present = results.filter_map(|(result, edge)| match result {
             Ok(read) => read.entries().iter().any(|it| !it.is_expired_at(now)).then_some(edge),

@@ -68,7 +68,7 @@ pub(super) struct MoveOrder<'h> {
     rules: MoveRules,
     documents: Vec<Document<'h>>,
     indexes: HashMap<&'h Identifier, usize>,
-    /// The moves that may leave any folder.
+    /// The moves that may leave any folder, and the deletions whose failure would permit one.
     unlocated_moves: Vec<usize>,
     /// Their document, if all have the same.
     unlocated_document: Option<usize>,
@@ -134,6 +134,12 @@ impl<'h> MoveOrder<'h> {
         // The guard refuses to revive it, and no later write can harm it.
         if is_deleted && policy != DeletionPolicy::Override {
             self.documents[document].order.add_reader(plan, index, Dependency::Success);
+            // If the batch's own deletion fails, the document is live, in a chain that the plan lacks.
+            let root = old_chain.documents[old_chain.documents.len() - 1];
+            if let Some(deletion) = self.documents[root].order.last_writer {
+                self.unlocated_document = None;
+                self.unlocated_moves.push(deletion);
+            }
             return result;
         }
         self.add_writer(plan, index, document, Dependency::Success);
@@ -189,7 +195,7 @@ impl<'h> MoveOrder<'h> {
     /// Takes a deletion that precedes all other writes, and may have been sent.
     pub(super) fn record_deletion(&mut self, index: usize, id: &Identifier) {
         if let Some(document) = self.indexes.get(id).map(|it| &mut self.documents[*it]) {
-            document.order.set_first_writer(index);
+            document.order.last_writer = Some(index);
             document.link = Link::Deleted;
         }
     }

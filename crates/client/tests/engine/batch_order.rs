@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use freshledger_client::{Error, Receipt, WriteRequest};
 use freshledger_protocol::{
-    DocumentChange, Edge, GroupChange, Identifier, Principal, Rejection, Role, UnixTime, WriteBody,
+    DocumentChange, Edge, GroupChange, Identifier, ObjectKey, Principal, Rejection, Role, UnixTime,
+    WriteBody,
 };
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -173,6 +174,35 @@ fn removal_follows_an_addition_whose_record_needs_a_stopped_cell() {
     answer_first_cell(&mut harness);
     let results = results.take().unwrap();
     assert!(matches!(results[..], [Err(Error::Unavailable(_)), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn subgroup_on_a_stopped_cell_fails_no_other_addition() {
+    let mut harness = Harness::new(0);
+    let is_remote = |id: &usize| ObjectKey::for_group(&build_id(*id)).compute_shard(3).0 == 2;
+    let mut local_ids = (0..).filter(|id| !is_remote(id));
+    let [top, middle, bottom, other] = [(); 4].map(|()| local_ids.next().unwrap());
+    let remote = (0..).find(is_remote).unwrap();
+    run_writes(&mut harness, vec![build_edge(top, middle, GroupChange::Add)]).remove(0).unwrap();
+    let edges = [(other, remote), (middle, bottom)];
+    let bodies = edges.map(|(group, subgroup)| build_edge(group, subgroup, GroupChange::Add));
+    let bodies = [bodies.to_vec(), vec![build_edge(remote, other + 1_000, GroupChange::Add)]];
+    let results = start_writes(&mut harness, bodies.concat());
+    answer_first_cell(&mut harness);
+    let results = results.take().unwrap();
+    assert!(matches!(results[..], [Err(_), Ok(_), Err(_)]), "{results:?}");
+}
+
+#[test]
+fn deletion_is_withheld_after_a_move_that_a_failed_deletion_has_withheld() {
+    let mut harness = Harness::new(0);
+    harness.ledger.write(build_move(0, Some(1)));
+    let build_deletion =
+        |id| WriteRequest::from(build_change(&build_id(id), DocumentChange::Delete));
+    let requests =
+        vec![build_deletion(0).if_version(None), build_move(0, None).into(), build_deletion(1)];
+    let results = run_requests(&mut harness, requests);
+    assert!(results[1..].iter().all(|it| get_message(it).contains("write at index 0")));
 }
 
 fn get_first_size(harness: &Harness) -> u64 {
