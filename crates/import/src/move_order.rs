@@ -206,12 +206,18 @@ impl<'a> Simulation<'a> {
     }
 
     fn find_temporary_moves(&mut self) -> Option<Round> {
-        self.select_links(Self::list_temporary_links).map(Round::TemporaryMoves)
+        // A document that enters its new folder early can obstruct that folder's move, so that comes last.
+        let links =
+            self.select_links(|simulation, node| simulation.list_temporary_links(node, false));
+        let links = links.or_else(|| {
+            self.select_links(|simulation, node| simulation.list_temporary_links(node, true))
+        });
+        links.map(Round::TemporaryMoves)
     }
 
     /// Lists the restricted links that let the ancestors of `node` change, in the order of preference:
-    /// above those that it leaves, in place, and in its new folder.
-    fn list_temporary_links(&self, node: NodeIndex) -> Vec<Link> {
+    /// above those that it leaves, in place, and if `may_enter`, in its new folder.
+    fn list_temporary_links(&self, node: NodeIndex, may_enter: bool) -> Vec<Link> {
         let ancestors = list_ancestors(&self.current.parents, node);
         if !ancestors.clone().any(|it| self.is_pending(it)) {
             return Vec::new();
@@ -221,7 +227,7 @@ impl<'a> Simulation<'a> {
         let topmost = left_ancestors.filter(|it| self.is_pending(*it)).last();
         let parents = (topmost.map(|it| self.current.parents[it]).into_iter())
             .chain([self.current.parents[node]])
-            .chain(self.last.parents[node].map(Some));
+            .chain(self.last.parents[node].filter(|_| may_enter).map(Some));
         // A document at the top level inherits nothing.
         let is_restricted = self.current.restricted_flags[node];
         let links =

@@ -47,13 +47,13 @@ struct DeferredRows {
 /// Which widenings may follow the moves and deletions.
 enum SafeWidenings {
     All,
-    Outside(Exposure),
+    Outside(Box<Exposure>),
     None,
 }
 
 impl From<Option<Exposure>> for SafeWidenings {
     fn from(exposure: Option<Exposure>) -> Self {
-        exposure.map_or(Self::All, Self::Outside)
+        exposure.map(Box::new).map_or(Self::All, Self::Outside)
     }
 }
 

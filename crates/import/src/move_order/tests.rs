@@ -11,6 +11,8 @@ use super::*;
 use crate::folders::{Folders, Node};
 
 const SEED_COUNT: u64 = 6_000;
+/// These cases have no order after a kill if a document enters its new folder as early as it can.
+const EARLY_ENTRY_SEEDS: [u64; 2] = [59_242, 275_831];
 const NODE_COUNT: usize = 9;
 
 #[derive(Debug, Clone)]
@@ -218,7 +220,7 @@ fn run_case(seed: u64) -> Option<usize> {
 
 #[test]
 fn every_state_keeps_the_common_ancestors_and_gives_no_other_access() {
-    let counts = Vec::from_iter((0..SEED_COUNT).filter_map(run_case));
+    let counts = Vec::from_iter((0..SEED_COUNT).chain(EARLY_ENTRY_SEEDS).filter_map(run_case));
     assert!(
         counts.len() > SEED_COUNT as usize * 3 / 4,
         "only {} cases have an order",
