@@ -31,7 +31,11 @@ measures the changed subtrees, and only if it finds no order without that.
 - *A trashed temporary folder* makes every state safe. But checks would report `trashed`, and an application that empties its trash after a kill would lose the documents.
 
 The first predicate required the denials of only one of the two chains. That found no order for 141 of 30,000 random cases instead of 522, but one
-concurrent block could break its bound, and one case had no order after a kill. These counts omit swaps.
+concurrent block could break its bound, and one case had no order after a kill. These counts omit swaps, and the final predicate is stricter
+for a document that ends deleted: it finds none for about 3% of these dense cases.
+
+The planner is greedy, so nothing proves that it finds an order again after a kill. Its first version found none in 2 of 300,000 cases, because it let a document enter its new folder
+early. A second attempt with early temporary moves did not help those two. With that entry as the last resort, all 300,000 complete. Without an order, the state stays safe.
 
 ## What is impossible
 
@@ -50,3 +54,5 @@ after kills. Without blocks, trash, deletions or a low limit, it requires an ord
 
 No format or protocol changes. A swap as above is withheld. So are moves that wait for each other if they must pass a block or the trash, or shorten a chain
 before `cluster upgrade` has indexed the children. Measuring takes one read for each descendant of a changed document, and needs their cells.
+One run each on a busy host, with 2,000 folders and 20,000 documents: moving a tenth of the folders and a fifth of the documents at random took 4.7 s with a
+development build, and 2.8 s with the release build of 0.4.0. The first import took 3.3 s and 2.5 s.
