@@ -3,13 +3,19 @@
 import shutil
 
 from cluster_operator import FIRST_CELL, start_operator
-from local_cluster import wait_until
+from local_cluster import run_program, wait_until
 
 
 def set_archive(operator, directory):
     for path in (operator.get_node_path(node_id, "node.toml") for node_id in FIRST_CELL):
         config = path.read_text().split("[storage.archive]")[0]
         path.write_text(f'{config}\n[storage.archive]\ndirectory = "{directory}"\n')
+
+
+def initialize_archive(operator, exit_code=0):
+    """Run `init-archive` on the host of node 1, and return its diagnostics."""
+    config_path = operator.get_node_path(1, "node.toml")
+    return run_program("init-archive", "--config", config_path, exit_codes=(exit_code,)).stderr
 
 
 def restart_with_archive(operator, directory):
@@ -28,6 +34,7 @@ def begin_archive(operator, directory):
         operator.get_node_path(node_id, "data/archive-identity").unlink(missing_ok=True)
     directory.mkdir()
     restart_with_archive(operator, directory)
+    initialize_archive(operator)
     paths = [operator.get_node_path(it, "data/archive-identity") for it in FIRST_CELL]
     wait_until(lambda: all(path.exists() for path in paths))
     operator.make_backup()
@@ -53,6 +60,33 @@ def restore_with_archive(operator, directory):
 
 def has_generation(directory):
     return any(directory.glob("generation-*/*/identity"))
+
+
+def test_new_node_writes_nothing_to_an_archive_directory_before_its_initialization(tmp_path):
+    directory = tmp_path / "volume"
+    with start_operator(shard_count=1) as operator:
+        operator.power_off_hosts([1])
+        shutil.rmtree(operator.get_node_path(1, "data"))
+        with operator.get_node_path(1, "node.toml").open("a") as config:
+            config.write(f'\n[storage.archive]\ndirectory = "{directory}"\n')
+        assert "mount the volume" in initialize_archive(operator, exit_code=2)
+        # It stands for an unmounted mount point.
+        directory.mkdir()
+        log_path = operator.get_node_path(1, "node.log")
+        log_path.write_text("")
+        operator.run_command("cluster", "up")
+        wait_until(lambda: any(directory.iterdir()) or "init-archive" in log_path.read_text())
+        assert not any(directory.iterdir())
+
+        for _ in range(2):
+            initialize_archive(operator)
+            wait_until(operator.get_node_path(1, "data/archive-identity").exists)
+        assert any(directory.glob("*/identity"))
+
+        directory.rename(tmp_path / "unmounted")
+        directory.mkdir()
+        assert "already has an archive" in initialize_archive(operator, exit_code=2)
+        assert not any(directory.iterdir())
 
 
 def test_restored_nodes_do_not_use_an_archive_that_moved_after_the_last_backup(tmp_path):

@@ -13,6 +13,7 @@ from independent_verifier import keys
 from local_agent import build_write
 from local_cluster import create_cluster, wait_until
 from test_agent_long_reads import apply_writes
+from test_archive_locations import initialize_archive
 from test_recoveries import (
     SECOND_CELL,
     assert_deleted_and_denied,
@@ -41,6 +42,7 @@ def operator(tmp_path):
         for path in cluster.directory.glob("nodes/*/node.toml"):
             path.write_text(path.read_text() + settings)
         operator = Operator(cluster, shard_count=2)
+        initialize_archive(operator)
         operator.run_command("cluster", "up")
         operator.run_command("cluster", "add-learner", "--cell", 1)
         yield operator

@@ -4,11 +4,14 @@
 //! acknowledged writes that depend on it. See `journal/unsynced-copies.md`.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{self, File, Metadata};
 use std::io::ErrorKind::{InvalidInput, ReadOnlyFilesystem, Unsupported};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::encode;
 use freshledger_transport::{ENROLLMENT_FILE, FileError, IDENTITIES_DIRECTORY, LEARNERS_FILE};
 use walkdir::WalkDir;
 
@@ -17,6 +20,27 @@ use crate::marker_file::GENERATION_FILE;
 
 /// The file system commits concurrent syncs together.
 const THREAD_COUNT: usize = 32;
+/// Identifies the volumes of the data directory when it was last synced.
+const RECORD_FILE: &str = "synced";
+/// That of `shards/NN/log`, the deepest directory that can be on a volume of its own.
+const VOLUME_DEPTH_MAX: usize = 3;
+
+/// Tells a directory from every copy of it, without a clock.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DirectoryId {
+    device: u64,
+    inode: u64,
+    /// A file system reuses inodes. Not every one records this time.
+    birth_unix_nanoseconds: Option<u128>,
+}
+
+impl From<&Metadata> for DirectoryId {
+    fn from(metadata: &Metadata) -> Self {
+        let birth_time = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let birth_unix_nanoseconds = birth_time.map(|it| it.as_nanos());
+        Self { device: metadata.dev(), inode: metadata.ino(), birth_unix_nanoseconds }
+    }
+}
 
 /// Syncs the configuration, the keys and the signed files of the node.
 pub(crate) fn sync_configuration(config: &NodeConfig) -> Result<(), FileError> {
@@ -26,8 +50,36 @@ pub(crate) fn sync_configuration(config: &NodeConfig) -> Result<(), FileError> {
     sync_trees(paths.chain(&config.source_file).chain(&config.signing_key_file))
 }
 
-/// Returns false only if the host's boot follows every change of `wal_directory` and its files. No copy
-/// of a data directory is then unsynced, and a start need not visit each of its segments.
+/// Syncs `data_directory` if it, or a part on another volume, is not the one that a node last synced.
+/// Files that were copied over that one's are not noticed, so `may_be_overwritten` also causes a sync.
+pub(crate) fn sync_data_directory(
+    data_directory: &Path,
+    may_be_overwritten: bool,
+) -> Result<(), FileError> {
+    let (path, record) = (data_directory.join(RECORD_FILE), encode(&list_volumes(data_directory)));
+    if may_be_overwritten || fs::read(&path).ok().as_ref() != Some(&record) {
+        sync_trees([data_directory])?;
+        // The loss of the record only repeats the sync, and a node must start on a full disk.
+        _ = fs::write(path, record);
+    }
+    Ok(())
+}
+
+/// Lists `data_directory`, and each directory in it that is a link or on another device.
+fn list_volumes(data_directory: &Path) -> Vec<DirectoryId> {
+    let device = data_directory.metadata().ok().map(|it| it.dev());
+    let entries = WalkDir::new(data_directory).follow_links(true).max_depth(VOLUME_DEPTH_MAX);
+    let mut ids = Vec::from_iter(entries.into_iter().flatten().filter_map(|entry| {
+        let metadata = entry.file_type().is_dir().then(|| entry.metadata().ok())??;
+        (entry.depth() == 0 || entry.path_is_symlink() || Some(metadata.dev()) != device)
+            .then(|| DirectoryId::from(&metadata))
+    }));
+    ids.sort_by_key(|id| (id.device, id.inode));
+    ids
+}
+
+/// Returns false only if the host's boot follows every change of `wal_directory` and its files. Nothing
+/// has then overwritten the data directory, and a start need not visit each of its segments.
 pub(crate) fn has_changed_since_boot(wal_directory: &Path) -> bool {
     let boot_unix_seconds = sysinfo::System::boot_time().unwrap_or(0).cast_signed();
     WalkDir::new(wal_directory).follow_links(true).into_iter().any(|entry| {
@@ -37,7 +89,11 @@ pub(crate) fn has_changed_since_boot(wal_directory: &Path) -> bool {
 
 /// Syncs each of `roots`, all that it contains, and the directories that lead to it.
 pub(crate) fn sync_trees(roots: impl IntoIterator<Item: AsRef<Path>>) -> Result<(), FileError> {
-    let paths = Vec::from_iter(list_paths(roots));
+    sync_paths(&Vec::from_iter(list_paths(roots)))
+}
+
+/// Omits what is absent or unreadable.
+pub(crate) fn sync_paths(paths: &[PathBuf]) -> Result<(), FileError> {
     let sync_chunk = |chunk: &[PathBuf]| chunk.iter().try_for_each(|path| sync_path(path));
     std::thread::scope(|scope| {
         let chunks = paths.chunks(paths.len().div_ceil(THREAD_COUNT).max(1));
@@ -65,7 +121,7 @@ fn list_paths(roots: impl IntoIterator<Item: AsRef<Path>>) -> BTreeSet<PathBuf> 
     paths
 }
 
-fn sync_path(path: &Path) -> Result<(), FileError> {
+pub(crate) fn sync_path(path: &Path) -> Result<(), FileError> {
     match File::open(path).map(|file| file.sync_all()) {
         // A read-only image has no unsynced data, and may not implement the call.
         Ok(Err(error))
@@ -79,8 +135,6 @@ fn sync_path(path: &Path) -> Result<(), FileError> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
 
     #[test]

@@ -17,7 +17,7 @@ use freshledger_storage::wal::{self, Wal};
 use freshledger_transport::FileError;
 
 use crate::context::NodeContext;
-use crate::copied_files::{has_changed_since_boot, sync_trees};
+use crate::copied_files::{has_changed_since_boot, sync_data_directory};
 use crate::marker_file::{MarkerFile, list_copies};
 use crate::predecessors::HostHistory;
 use crate::{NodeConfig, NodeError};
@@ -139,10 +139,9 @@ pub(crate) fn recover_wal(
             None
         }
     };
-    // The process that wrote a current mark has synced the directory. A first start relies on no clock.
-    if mark.is_none() && (may_be_unsynced || wal.position().sequence <= FORMAT_RECORD_SEQUENCE) {
-        sync_trees([&config.data_directory])?;
-    }
+    // The process that wrote a current mark has changed the WAL itself. A first start relies on no clock.
+    let is_unused = wal.position().sequence <= FORMAT_RECORD_SEQUENCE;
+    sync_data_directory(&config.data_directory, mark.is_none() && (may_be_unsynced || is_unused))?;
     Ok(RecoveredWal { wal, replay, mark_file, mark })
 }
 

@@ -45,4 +45,5 @@ pub use marker_file::GENERATION_FILE;
 pub use process::{NodeExit, run_node};
 pub use shards::{
     ArchiveSettings, NodeBuilder, ShardBuildError, ShardBuilder, ShardError, StorageSettings,
+    initialize_archive,
 };

@@ -63,6 +63,8 @@ pub(crate) enum Command {
     Credential(credential::CredentialCommand),
     /// Run one node in the foreground
     Node(node::NodeArguments),
+    /// Let a node archive to the directory in its configuration, whose volume must be mounted
+    InitArchive(node::NodeArguments),
     /// State that a waiting node's disk is current; a wrong statement voids every promise
     Vouch(node::VouchArguments),
     /// Describe a stopped node's disk for `cluster recover`
@@ -144,6 +146,7 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::Cluster(command) => cluster::run_cluster_command(command),
         Command::Credential(command) => credential::run_credential_command(command),
         Command::Node(arguments) => node::run_node(&arguments),
+        Command::InitArchive(arguments) => node::run_init_archive(&arguments),
         Command::Survey(arguments) => node::run_survey(&arguments),
         Command::Vouch(arguments) => node::run_vouch(&arguments),
         Command::Grant(arguments) => write::run_grant(&arguments),

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use clap::Args;
 use freshledger_cluster::{get_node_pid, list_silent_hosts, run_node_process, vouch_for_node};
 use freshledger_protocol::NodeId;
-use freshledger_server::{NodeConfig, survey_disk};
+use freshledger_server::{NodeConfig, initialize_archive, survey_disk};
 use freshledger_transport::TextFile;
 use serde_json::json;
 
@@ -41,6 +41,13 @@ pub(crate) struct SurveyArguments {
 pub(crate) fn run_node(arguments: &NodeArguments) -> anyhow::Result<Report> {
     run_node_process(&arguments.config)?;
     Ok(Report::empty())
+}
+
+pub(crate) fn run_init_archive(arguments: &NodeArguments) -> anyhow::Result<Report> {
+    let directory = initialize_archive(&NodeConfig::load(&arguments.config)?)?;
+    let text =
+        format!("{directory:?} is an archive of this cluster. A running node needs no restart.");
+    Ok(Report::new(text, json!({ "directory": directory })))
 }
 
 pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {

@@ -180,6 +180,45 @@ fn node_syncs_its_copied_files_before_it_starts_and_skips_its_data_after_a_resta
     assert!(!is_synced(&directory.join("data/shards/00/state/checkpoint")));
 }
 
+#[test]
+fn node_syncs_a_moved_data_directory_and_every_copy_into_its_archive() {
+    let (volume, node) = (tempfile::tempdir().unwrap(), NodeId(1));
+    let archive = volume.path().canonicalize().unwrap();
+    let cluster = crate::storage::start_cluster(&format!("archive.directory = {archive:?}"));
+    cluster.run_successfully("grant plan user:ann editor");
+    let library = compile_library(&cluster, "traced_files");
+    let data_directory = cluster.node_directory(node).canonicalize().unwrap().join("data");
+    let trace_path = cluster.path().join("trace");
+    let is_synced =
+        |path: &Path| cluster.read_file("trace").contains(&format!("fsync {}\n", path.display()));
+    // The node itself never syncs these files, and keeps its runtime mark.
+    for (name, is_linked) in [("", false), ("shards", true)] {
+        cluster.kill_node(node).unwrap();
+        let (directory, old_directory) = (data_directory.join(name), cluster.path().join("old"));
+        let directory = directory.canonicalize().unwrap();
+        let copy =
+            if is_linked { data_directory.with_file_name("volume") } else { directory.clone() };
+        fs::write(directory.join("segment"), "leaves").unwrap();
+        fs::rename(&directory, &old_directory).unwrap();
+        copy_directory(&old_directory, &copy);
+        fs::remove_dir_all(old_directory).unwrap();
+        if is_linked {
+            std::os::unix::fs::symlink(&copy, directory).unwrap();
+        }
+        let preload_library = |command: &mut Command| {
+            command.env("LD_PRELOAD", &library).env("TRACE_FILE", &trace_path);
+        };
+        cluster.start_nodes(&[node], cluster.launcher(), preload_library).unwrap();
+        cluster.wait_until_active(TIMEOUT).unwrap();
+        assert!(is_synced(&copy.join("segment")), "{copy:?}");
+    }
+
+    let path = archive.join(hex::encode(cluster.root_key().to_cluster_id().0)).join("01/segment");
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    fs::write(&path, "leaves").unwrap();
+    wait_until(|| is_synced(&path) && is_synced(path.parent().unwrap()));
+}
+
 /// Returns a stopped cluster with learner 6, whose restore has saved only the directory's manifest.
 fn fail_restore_after_commit() -> TestCluster {
     let cluster = TestCluster::start_one_shard();

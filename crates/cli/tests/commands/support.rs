@@ -121,7 +121,17 @@ impl TestCluster {
     }
 
     pub(crate) fn start_with_options(options: InitOptions) -> Self {
-        Self(TemporaryCluster::start(PROGRAM, options).unwrap())
+        let archive = options.settings.get("storage").and_then(|it| it.get("archive"));
+        let has_archive_directory = archive.is_some_and(|it| it.get("directory").is_some());
+        let cluster = Self(TemporaryCluster::start(PROGRAM, options).unwrap());
+        if has_archive_directory {
+            cluster.run_successfully("init-archive --config nodes/1/node.toml");
+            for node in cluster.list_node_ids().unwrap() {
+                let data_directory = cluster.load_node_config(node).unwrap().data_directory;
+                wait_until(|| data_directory.join("archive-identity").exists());
+            }
+        }
+        cluster
     }
 
     pub(crate) fn start() -> Self {

@@ -1,7 +1,9 @@
 //! A node's shards on disk: applying entries, checkpoints and transfers between peers.
 
 mod apply_pool;
+mod archive_directory;
 mod archive_moves;
+mod archive_sync;
 mod cache_size;
 mod cancelled;
 mod checkpoint_store;
@@ -14,7 +16,6 @@ mod disk_space;
 mod file_scrub;
 mod full_members;
 mod inventory;
-mod mount_tables;
 mod node_archive;
 mod node_builder;
 mod page_scrub;
@@ -56,6 +57,7 @@ use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use self::apply_pool::ApplyPool;
+pub use self::archive_directory::initialize_archive;
 pub(crate) use self::cancelled::Cancelled;
 use self::context::StorageContext;
 pub(crate) use self::context::StorageCounters;
@@ -323,6 +325,7 @@ impl Shards {
                 context.archive.record_location();
                 Ok(())
             })?;
+            self.spawn_thread("archive-sync", archive_sync::run_archive_sync)?;
         }
         self.spawn_thread("page-warmup", move |context| {
             page_warmup::run_page_warmup(context, warmup_thread_count)

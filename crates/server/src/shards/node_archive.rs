@@ -8,40 +8,31 @@
 //! serving.
 //!
 //! A node without a copy, such as a new member or one with an empty disk, adopts the identity that
-//! it finds. If there is none, it creates one, except in four cases:
+//! it finds. If there is none, it creates one, except in three cases:
 //!
-//! - `/etc/fstab` lists a volume at or above the directory, and it is not mounted. Mount it.
-//! - The directory does not exist, and no volume is mounted on its nearest existing ancestor, which
-//!   may therefore be an unmounted mount point. Mount the volume, or create the directory.
+//! - The location is a directory that nobody has [initialized](super::archive_directory).
 //! - The node lacks old segments, and the configured location holds none of those shards. This
 //!   protects an archive from before identities existed. Mount it; if it is gone, empty the node's
 //!   data directory.
 //! - The location is a restore's generation in an archive that has moved; see [`super::archive_moves`].
-//!
-//! Such a node cannot tell an unmounted mount point that `/etc/fstab` omits from a new, empty
-//! directory. If `directory` is that mount point itself, it archives there, and reports a missing
-//! or different identity once a mount hides those files. They are then recovered by moving the
-//! archive.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::{fs, io};
 
 use freshledger_protocol::ShardId;
 use freshledger_storage::StorageError;
 use freshledger_storage::archive::{Archive, ArchiveIdentity};
-use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::log::list_archived_segments;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::archive_moves::{ArchiveLocation, GENERATION_PREFIX};
-use super::mount_tables::MountTables;
+use super::archive_directory::{create_default_archive, is_initialized, resolve_archive};
+use super::archive_moves::ArchiveLocation;
+use super::archive_sync::ArchiveSync;
 use super::shard::Shard;
 use super::{ArchiveSettings, ShardsConfig};
 
-const DEFAULT_DIRECTORY: &str = "archive";
-const IDENTITY_FILE: &str = "archive-identity";
+pub(super) const IDENTITY_FILE: &str = "archive-identity";
 const WATERMARKS_FILE: &str = "archive-watermarks";
 
 /// What the archive's location held at the last check that it answered.
@@ -59,12 +50,10 @@ enum CheckError {
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(
-        "the archive {directory:?} does not exist, and {ancestor:?} may be an unmounted mount \
-         point; mount the volume, or create the directory"
+        "the archive {directory:?} is not initialized; mount its volume and, if the archive is \
+         new, run `freshledger init-archive --config node.toml`"
     )]
-    Unmounted { directory: PathBuf, ancestor: PathBuf },
-    #[error("/etc/fstab lists a volume at {mount_point:?}, which holds the archive; mount it")]
-    MissingVolume { mount_point: PathBuf },
+    Uninitialized { directory: PathBuf },
     #[error(
         "the archive moved away from this location before the restore; name the new location in \
          [storage.archive] and keep its generation, or delete {marker:?} to use this one"
@@ -87,8 +76,7 @@ pub(super) struct NodeArchive {
 
 impl NodeArchive {
     pub(super) fn open(config: &ShardsConfig, runtime: Handle) -> Result<Self, StorageError> {
-        let default = ArchiveSettings::Directory(config.data_directory.join(DEFAULT_DIRECTORY));
-        let settings = config.settings.archive.clone().unwrap_or(default);
+        let settings = resolve_archive(config.settings, config.data_directory);
         let location =
             ArchiveLocation { settings, cluster_id: config.manifest.cluster_id, runtime };
         let unchecked_objects = location.open_archive()?;
@@ -131,6 +119,12 @@ impl NodeArchive {
         if let Err(error) = self.location.record_use(&self.data_directory, self.identity.get_id()) {
             tracing::warn!(%error, "cannot record which archive this node uses");
         }
+    }
+
+    /// Returns `None` for an object store, which has no unsynced object.
+    pub(super) fn open_sync(&self) -> Option<ArchiveSync> {
+        matches!(self.location.settings, ArchiveSettings::Directory(_))
+            .then(|| ArchiveSync::open(self.objects.location(), &self.data_directory))
     }
 
     pub(super) fn get_state(&self) -> ArchiveState {
@@ -187,11 +181,12 @@ impl NodeArchive {
             return Err(CheckError::Moved { marker });
         }
         if let ArchiveSettings::Directory(directory) = &self.location.settings {
-            let mounts = MountTables::load()?;
-            if let Some(mount_point) = mounts.find_missing_volume(directory) {
-                return Err(CheckError::MissingVolume { mount_point });
+            let cluster_id = &self.location.cluster_id;
+            let result = create_default_archive(directory, &self.data_directory, cluster_id)
+                .and_then(|()| is_initialized(directory, cluster_id));
+            if !result.map_err(|error| StorageError::Io { path: directory.clone(), error })? {
+                return Err(CheckError::Uninitialized { directory: directory.clone() });
             }
-            create_directory(directory, &self.data_directory, &mounts)?;
         }
         Ok(self.identity.initialize_archive()?)
     }
@@ -204,34 +199,4 @@ impl NodeArchive {
         }
         Ok(false)
     }
-}
-
-/// Durably creates `directory` if it is missing, unless that may be because of a missing volume.
-fn create_directory(
-    directory: &Path,
-    data_directory: &Path,
-    mounts: &MountTables,
-) -> Result<(), CheckError> {
-    let convert_error = |error| StorageError::Io { path: directory.to_owned(), error };
-    let directory = std::path::absolute(directory).map_err(convert_error)?;
-    let missing_paths = Vec::from_iter(directory.ancestors().take_while(|path| !path.exists()));
-    if let Some(first_missing) = missing_paths.last()
-        && let Some(ancestor) = first_missing.parent()
-        && !mounts.is_mount_point(ancestor)
-        && !is_on_intended_volume(ancestor, first_missing, data_directory).map_err(convert_error)?
-    {
-        return Err(CheckError::Unmounted { ancestor: ancestor.to_owned(), directory });
-    }
-    fs::create_dir_all(&directory).map_err(convert_error)?;
-    Ok(missing_paths.into_iter().try_for_each(sync_parent_directory)?)
-}
-
-/// Returns whether the existing `parent` of the missing `path` is known to await no mount. Its
-/// contents prove nothing, because a mount hides them.
-fn is_on_intended_volume(parent: &Path, path: &Path, data_directory: &Path) -> io::Result<bool> {
-    // Its parent is the configured directory, which exists.
-    let is_generation =
-        path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(GENERATION_PREFIX));
-    Ok(parent.canonicalize()? == data_directory.canonicalize()?
-        || (is_generation && parent.read_dir()?.next().is_some()))
 }

@@ -66,6 +66,12 @@ impl Store for DirectoryStore {
         directories.try_for_each(|directory| File::open(directory)?.sync_all())
     }
 
+    fn sync_object(&self, path: &ObjectPath) -> io::Result<()> {
+        let path = self.root.join(path.as_ref());
+        let mut paths = path.ancestors().take_while(|path| path.starts_with(&self.root));
+        paths.try_for_each(|path| File::open(path)?.sync_all())
+    }
+
     fn probe_conditional_writes(&self, _: &ObjectPath) -> io::Result<bool> {
         Ok(true)
     }

@@ -247,6 +247,14 @@ impl Archive {
         }
     }
 
+    /// Makes `name` durable, which a copy by an operator is not. Returns false if it is missing.
+    pub(crate) fn sync_object(&self, name: &str) -> Result<bool, StorageError> {
+        match self.resources.store.sync_object(&self.get_object_path(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            result => result.map(|()| true).with_path(&self.get_location(name)),
+        }
+    }
+
     /// Returns the first [`SMALL_OBJECT_BYTES_MAX`] bytes of `name`, or `None` if it is missing.
     pub(crate) fn read_small_object(&self, name: &str) -> Result<Option<Vec<u8>>, StorageError> {
         self.read_object(name, SMALL_OBJECT_BYTES_MAX)

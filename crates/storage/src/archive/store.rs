@@ -30,6 +30,11 @@ pub(super) trait Store: std::fmt::Debug + Send + Sync {
         mode: WriteMode,
     ) -> io::Result<()>;
 
+    /// Makes an existing object durable, whoever has written it.
+    fn sync_object(&self, _path: &ObjectPath) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Returns whether the store enforces [`WriteMode::Create`]. It may write an object at `path`.
     fn probe_conditional_writes(&self, path: &ObjectPath) -> io::Result<bool>;
 

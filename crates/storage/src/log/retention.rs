@@ -69,6 +69,9 @@ impl Log {
             }
             result => result?,
         }
+        if !self.shared.archive.sync_object(&FileKind::Leaves.get_name(segment))? {
+            return Ok(false);
+        }
         let removal_guard = self.shared.archive.lock_removals();
         // Meanwhile a mount may have hidden the copy, and another shard may rely on the new volume.
         // The next call uploads the segment again.

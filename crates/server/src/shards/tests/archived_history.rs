@@ -23,6 +23,9 @@ const NO_LOCAL_FILES: Retention = Retention {
 
 fn create_disk(archive_directory: &Path) -> Disk {
     let mut disk = Disk::new();
+    if archive_directory.exists() {
+        fs::create_dir_all(get_cluster_directory(archive_directory)).unwrap();
+    }
     disk.settings.archive = Some(ArchiveSettings::Directory(archive_directory.to_owned()));
     // Within the horizon, a node reads an archived segment to compute its hashes.
     disk.settings.backup_horizon_days = 0;

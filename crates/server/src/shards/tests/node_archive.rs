@@ -27,7 +27,14 @@ impl Volume {
     fn create_mounted() -> Self {
         let volume = Self(tempfile::tempdir().unwrap());
         fs::create_dir_all(volume.get_mount_point().join("lost+found")).unwrap();
+        volume.initialize_archive("", 1);
         volume
+    }
+
+    /// Does what `init-archive` does for the cluster whose id repeats the byte `cluster`.
+    fn initialize_archive(&self, subdirectory: &str, cluster: u8) {
+        let directory = self.get_mount_point().join(subdirectory);
+        fs::create_dir_all(directory.join(format!("{cluster:02x}").repeat(32))).unwrap();
     }
 
     fn get_mount_point(&self) -> PathBuf {
@@ -76,8 +83,7 @@ fn apply_retention(node: &TestNode) -> Result<u64, StorageError> {
 #[test]
 fn first_start_waits_for_an_unmounted_volume() {
     let volume = Volume::create_mounted();
-    // A renamed directory is no mount point, so the node would not create this one.
-    fs::create_dir(volume.get_mount_point().join("archive")).unwrap();
+    volume.initialize_archive("archive", 1);
     volume.unmount_volume();
     let disk = volume.create_disk("archive");
     let node = disk.start_node(LARGE_INDEX);
@@ -85,6 +91,41 @@ fn first_start_waits_for_an_unmounted_volume() {
     volume.mount_volume();
     wait_until_archived(&disk);
     assert!(node.is_log_complete());
+}
+
+#[test]
+fn new_node_writes_nothing_to_an_unmounted_mount_point() {
+    for subdirectory in ["", "generation-6", "generation-6/generation-11"] {
+        let volume = Volume::create_mounted();
+        volume.unmount_volume();
+        let stray_path = volume.get_mount_point().join("stray");
+        fs::write(&stray_path, "").unwrap();
+        let node_disk = volume.create_disk(subdirectory);
+        let node = node_disk.start_node(0);
+        let archive = &node.shards.context.archive;
+        archive.check_archive().unwrap();
+        assert!(archive.is_replaced() && !archive.identity.is_known(), "{subdirectory}");
+        fs::remove_file(stray_path).unwrap();
+        volume.mount_volume();
+        archive.check_archive().unwrap();
+        assert!(archive.identity.is_known(), "{subdirectory}");
+    }
+}
+
+#[test]
+fn default_archive_needs_an_initialization_only_if_it_may_be_a_mount_point() {
+    for is_mount_point in [false, true] {
+        let disk = Disk::new();
+        if is_mount_point {
+            fs::create_dir_all(disk.build_config().data_directory.join("archive")).unwrap();
+        }
+        let node = disk.start_node(0);
+        wait_until(|| {
+            let archive = &node.shards.context.archive;
+            archive.is_replaced() || archive.identity.is_known()
+        });
+        assert_eq!(node.shards.context.archive.identity.is_known(), !is_mount_point);
+    }
 }
 
 #[test]
@@ -115,7 +156,7 @@ fn other_archive_at_the_location_is_refused_and_a_moved_archive_is_accepted() {
     let node = disk.start_node(LARGE_INDEX);
     wait_until_archived(&disk);
     volume.unmount_volume();
-    // A node with an empty disk cannot tell the mount point from a new directory.
+    volume.initialize_archive("", 1);
     drop(volume.create_disk("").start_node(0));
     assert!(matches!(apply_retention(&node), Err(StorageError::WrongArchiveIdentity { .. })));
     wait_until(|| !node.shards.is_disk_good(SHARD));
@@ -223,6 +264,7 @@ fn scrub_pass_reads_a_limited_part_of_the_archive_and_the_next_one_continues() {
 fn empty_disk_adopts_the_identity_of_its_own_cluster() {
     let volume = Volume::create_mounted();
     let identities = [1, 2, 1].map(|cluster| {
+        volume.initialize_archive("", cluster);
         let mut disk = volume.create_disk("");
         disk.manifest.cluster_id = ClusterId([cluster; 32]);
         assert_eq!(disk.start_node(0).shards.count_archive_errors(), 0);
