@@ -1,5 +1,7 @@
 # An archive has an identity, and an index decides who may write a segment's name
 
+**[archive-initialization](archive-initialization.md) replaces the rules on mounts.**
+
 When a node creates the directory, and what a watermark covers, are replaced: see [segments-by-hash](segments-by-hash.md).
 
 ## Problem

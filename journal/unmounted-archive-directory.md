@@ -1,5 +1,7 @@
 # A new node archives into an unmounted mount point
 
+**Replaced by [archive-initialization](archive-initialization.md), which fixes it.**
+
 Found by an independent model. It is the case that [segments-by-hash](segments-by-hash.md) left open. **It is still open: a fix was built and undone.**
 
 ## How it shows

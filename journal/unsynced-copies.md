@@ -1,5 +1,7 @@
 # Files that were copied to a host and never synced
 
+**[moved-and-copied-directories](moved-and-copied-directories.md) ends the limits below.**
+
 ## Problem
 On VMs, all nodes lost power three minutes after their installation, and none started again. `node.toml` and the keys had been copied without a sync, and were empty, although the nodes had acknowledged writes.
 A `data/` from `cluster init` or `cluster restore` is copied in the same way, so the same power loss could have lost data.
