@@ -125,7 +125,7 @@ impl TestCluster {
         let has_archive_directory = archive.is_some_and(|it| it.get("directory").is_some());
         let cluster = Self(TemporaryCluster::start(PROGRAM, options).unwrap());
         if has_archive_directory {
-            cluster.run_successfully("init-archive --config nodes/1/node.toml");
+            cluster.run_command("init-archive --config nodes/1/node.toml").expect_code(0);
             for node in cluster.list_node_ids().unwrap() {
                 let data_directory = cluster.load_node_config(node).unwrap().data_directory;
                 wait_until(|| data_directory.join("archive-identity").exists());

@@ -188,7 +188,7 @@ fn missing_directory_is_not_created_below_a_directory_that_is_no_mount_point() {
     let node = disk.start_node(0);
     wait_until(|| directory.exists() || node.shards.count_archive_errors() > 0);
     assert!(!directory.exists());
-    fs::create_dir(&directory).unwrap();
+    fs::create_dir_all(get_cluster_directory(&directory)).unwrap();
     wait_until(|| get_cluster_directory(&directory).join("identity").exists());
 
     // `cluster restore` appends such a component to the setting.
