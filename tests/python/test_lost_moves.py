@@ -1,5 +1,6 @@
 """A recovery that loses a move out of a folder, which another cell has deleted since."""
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -115,3 +116,32 @@ def test_cells_are_added_before_and_after_a_confirmation() -> None:
         operator.run_command("cluster", "replace", "--node", operator.list_members(1)[0])
         operator.run_command("cluster", "add-cell")
         assert operator.get_decision("plan", "user:bob") == "deleted"
+
+
+def test_guides_steps_for_uncertain_parents_lift_no_deletion_and_no_block() -> None:
+    guide = (Path(__file__).parents[2] / "docs/guide/backup.md").read_text()
+    steps = guide.partition("### Uncertain parents")[2].partition("###")[0]
+    trash_command, move_command = re.findall(r"`([^`]*uncertain-parents[^`]*)`", steps)
+    with start_operator(shard_count=1) as operator:
+        roots = {"plan": "project", "notes": "team"}
+        for document, root in roots.items():
+            for child, parent in ((f"{root}/new", root), (document, root)):
+                operator.cluster.run_client("set-parent", child, parent)
+            operator.cluster.run_client("grant", document, "user:bob", "editor")
+        operator.cluster.run_client("set-parent", "memo", "project", "--no-inherit")
+        operator.cluster.run_client("grant", "memo", "user:bob", "editor")
+        operator.cluster.run_client("block", "team", "user:bob")
+        operator.cluster.run_client("delete", "project")
+        operator.recover_cell(0)
+        config = ("--config", operator.directory / "admin.toml")
+        run_program(*trash_command.split(), *config)
+        moves = [move_command.replace("DOCUMENT", it) for it in (*roots, "memo")]
+        moves += [f"set-parent {document} {root}/new" for document, root in roots.items()]
+        for move in moves:
+            run_program(*move.split(), "--override-deletion", *config)
+            for document in (*roots, "memo"):
+                assert operator.get_decision(document, "user:bob") in ("denied", "trashed"), move
+        run_program("clear-parent", "memo", "--override-deletion", *config)
+        operator.run_command(*CONFIRM)
+        decisions = [operator.get_decision(it, "user:bob") for it in (*roots, "memo")]
+        assert decisions == ["deleted", "denied", "allowed"]

@@ -6,15 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use freshledger_client::{Error, Unavailable};
+use freshledger_client::{CertifiedHead, Client, Error, Unavailable};
 use freshledger_proof::Hash;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, ShardId, ShardMask};
+use freshledger_protocol::{Cell, CredentialId, ShardId, ShardMask};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::VerifiedBackup;
 use crate::files::{is_present, read_toml, write_toml};
+use crate::revocations::read_revocations;
 use crate::stopped_nodes::list_refusing_nodes;
 use crate::wait::block_on;
 use crate::{ClusterDirectory, ClusterError};
@@ -109,11 +110,13 @@ impl ClusterDirectory {
 
     /// Replaces the head in `observed` of each shard that certifies one within `timeout`. Of the
     /// other shards, only heads that `backup` lacks stay, since the rest may hide later writes.
+    /// It adds the credentials that those later writes revoke to `revocations`, also before an error.
     ///
     /// The client trusts no head of `backup`, so it finds no fork, and fences nothing.
     pub fn update_observed_heads(
         &self,
         observed: &mut ObservedHeads,
+        revocations: &mut BTreeSet<CredentialId>,
         backup: &VerifiedBackup,
         timeout: Duration,
     ) -> Result<(), ClusterError> {
@@ -129,8 +132,12 @@ impl ClusterDirectory {
         let client = self.create_admin_client(&manifest, timeout)?;
         client.disable_fork_reports();
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let results =
-            block_on(async || join_all(shards.iter().map(|it| client.fetch_head(*it))).await);
+        // The client's connections end with their runtime.
+        let (results, read_result) = block_on(async || {
+            let results = join_all(shards.iter().map(|it| client.fetch_head(*it))).await;
+            let heads = Vec::from_iter(results.iter().flatten().cloned());
+            (results, backup.read_later_revocations(&client, &heads, revocations).await)
+        });
         for (shard, result) in shards.iter().zip(&results) {
             match result {
                 Ok(_) => _ = observed.fenced_shards.remove(&shard.0),
@@ -148,11 +155,35 @@ impl ClusterDirectory {
         });
         let heads = observed.heads.drain(..).chain(fresh).map(|head| (head.shard, head));
         observed.heads = BTreeMap::from_iter(heads).into_values().collect();
-        Ok(())
+        read_result
     }
 }
 
 impl VerifiedBackup<'_> {
+    /// Adds the credentials that `heads` revoke beyond this backup to `revocations`.
+    async fn read_later_revocations(
+        &self,
+        client: &Client,
+        heads: &[CertifiedHead],
+        revocations: &mut BTreeSet<CredentialId>,
+    ) -> Result<(), ClusterError> {
+        let mut first_error = Ok(());
+        for head in heads {
+            let result = async {
+                let stored = self.heads.get_head(head.shard).filter(|it| it.size <= head.size);
+                let mut start_index = 0;
+                if let Some(stored) = stored.filter(|it| it.size > 0)
+                    && client.fetch_log_root(head, stored.size).await? == stored.log_root
+                {
+                    start_index = stored.size;
+                }
+                read_revocations(client, head.shard, start_index..head.size, revocations).await
+            };
+            first_error = first_error.and(result.await);
+        }
+        Ok(first_error?)
+    }
+
     fn list_log_roots(&self) -> Vec<Hash> {
         self.heads.heads().iter().map(|head| head.log_root).collect()
     }

@@ -97,17 +97,21 @@ impl Cut {
         })
     }
 
-    /// Returns `None` if the leaves exceed [`LEAF_BYTES_MAX`], or if a shard becomes stale meanwhile.
+    /// Returns `None` if the leaves exceed [`LEAF_BYTES_MAX`], or if a shard becomes stale meanwhile. It also
+    /// does after a confirmation, because a head from before that may have the confirmed manifest.
     async fn attempt_cut(
         client: &Client,
         fetcher: &mut HeadFetcher<'_>,
     ) -> Result<Option<Self>, ClusterError> {
         let start_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let was_unconfirmed = client.manifest().has_unconfirmed_recovery;
         let heads = fetcher.fetch_heads().await?;
         let stale_shards = fetcher.stale_shards;
         let second_heads = fetcher.fetch_heads().await?;
         let third_heads = fetcher.fetch_heads().await?;
-        if fetcher.stale_shards != stale_shards {
+        if fetcher.stale_shards != stale_shards
+            || was_unconfirmed && !heads.manifest().has_unconfirmed_recovery
+        {
             return Ok(None);
         }
         let (mut leaves, mut free_bytes) = (EncodedLeaves::new(), LEAF_BYTES_MAX);

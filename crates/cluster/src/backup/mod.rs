@@ -16,6 +16,7 @@ mod restored_heads;
 mod reverse_index;
 mod rollbacks;
 mod store;
+mod unconfirmed_shards;
 mod untrashes;
 mod used_locations;
 mod verification;

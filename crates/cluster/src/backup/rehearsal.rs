@@ -31,6 +31,6 @@ impl ClusterDirectory {
             fs::remove_dir_all(&directory).with_path(&directory)?;
             cluster.decommission_node(node)?;
         }
-        cluster.start_generation(&*cluster.load_manifest()?, backup)
+        cluster.start_generation(&*cluster.load_manifest()?, backup, Vec::new())
     }
 }

@@ -60,10 +60,11 @@ impl ClusterDirectory {
         self.require_stopped(&previous, self.list_nodes(&previous)?, destroyed_nodes)?;
         let directories = self.list_local_data_directories(&previous)?;
         directories.iter().try_for_each(|it| self.move_interrupted_build(it))?;
-        if !self.is_committed(&previous, backup)? {
-            directories.iter().try_for_each(|it| require_empty_directory(it))?;
+        if self.is_committed(&previous, backup)? {
+            return self.start_generation(&previous, backup, build_marker(&previous, backup));
         }
-        self.start_generation(&previous, backup)
+        directories.iter().try_for_each(|it| require_empty_directory(it))?;
+        self.start_generation(&previous, backup, Vec::new())
     }
 
     /// Fails if this directory lacks a key or a configuration that a restore of `backup` needs.
@@ -74,11 +75,13 @@ impl ClusterDirectory {
             .map(drop)
     }
 
-    /// Replaces the members of `previous` by ones that hold `backup`.
+    /// Replaces the members of `previous` by ones that hold `backup`. `committed_marker` is that of
+    /// `previous` if an interrupted restore has committed it, which stays true until this one's commit.
     pub(super) fn start_generation(
         &self,
         previous: &Manifest,
         backup: &VerifiedBackup,
+        committed_marker: Vec<u8>,
     ) -> Result<RestoreSummary, ClusterError> {
         let root = self.load_root_private_key()?;
         let (mut manifest, mut successors) = self.replace_all_members(previous)?;
@@ -89,10 +92,10 @@ impl ClusterDirectory {
         // Clients from the time of an older backup cannot decode a chained manifest.
         manifest.is_chained = (manifest.is_chained || backup.heads.manifest().is_chained)
             && backup.cross_shard.get_format_version() >= FormatVersion::V5;
-        // A rollback loses moves as a recovery does.
+        // An incomplete shard may lack a move out of a folder whose deletion another shard has.
         manifest.has_unconfirmed_recovery = manifest.is_chained
             && (backup.heads.manifest().has_unconfirmed_recovery
-                || !backup.get_rolled_back_shards().is_empty());
+                || !backup.get_incomplete_shards().is_empty());
         manifest.validate()?;
         if let MovePhase::Copying(cell) = &previous.move_phase {
             self.discard_cell(cell)?;
@@ -127,7 +130,10 @@ impl ClusterDirectory {
         }
         self.save_restored_heads(&manifest, &backup.heads)?;
         self.save_restored_fences(backup)?;
-        let marker = build_marker(&trusted, backup);
+        let time_ms = backup.find_last_timestamp_ms();
+        let losses = manifest.shards().iter().map(|shard| (shard, time_ms));
+        self.update_losses(|it| it.set_unconfirmed_losses(losses))?;
+        let marker = [build_marker(&trusted, backup), committed_marker].concat();
         write_file_atomically(&self.path.join(MARKER_FILE), &marker, FileAccess::Private)?;
         // This also ends an unfinished replacement, whose manifest the new one extends.
         self.lock_copies().and_then(|_lock| Ok(signed.save(&self.path.join(MANIFEST_FILE))?))?;
@@ -145,8 +151,12 @@ impl ClusterDirectory {
         backup: &VerifiedBackup,
     ) -> Result<bool, ClusterError> {
         let path = self.path.join(MARKER_FILE);
-        Ok(is_present(&path)?
-            && fs::read(&path).with_path(&path)? == build_marker(manifest, backup)
+        if !is_present(&path)? {
+            return Ok(false);
+        }
+        let (marker, expected) =
+            (fs::read(&path).with_path(&path)?, build_marker(manifest, backup));
+        Ok((marker.starts_with(&expected) || marker.ends_with(&expected))
             && manifest.members().all(|member| !self.has_hosted_node(member.id)))
     }
 

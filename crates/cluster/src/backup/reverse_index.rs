@@ -66,8 +66,7 @@ impl VerifiedBackup<'_> {
             && self.get_stale_shards().to_mask().is_empty()
             && self.get_rolled_back_shards().is_empty()
             && self.shards.iter().all(|shard| {
-                shard.last_format_version.is_none_or(|version| version >= FormatVersion::V5)
-                    && shard.has_open_backfill != Some(true)
+                !shard.has_open_backfill.unwrap_or(shard.has_unindexed_leaf)
                     && !shard.cut.leaves.iter().any(changes_index_state)
             });
         self.cross_shard.get_format_version() >= FormatVersion::V5 && !has_exact_cut

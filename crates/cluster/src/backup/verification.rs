@@ -16,9 +16,11 @@ use super::cut::{Cut, CutLeaves};
 use super::head_fetcher::StaleShards;
 use super::narrowings::{ConcurrentMove, find_applied_body, find_move};
 use super::store::LogPrefix;
+use super::unconfirmed_shards::{GenerationLeaf, find_generation_leaf};
 use super::{BackupStore, map_in_parallel};
 use crate::ClusterError;
 use crate::error::WithPath;
+use crate::losses::find_rolled_back_shards;
 
 /// A backup that holds exactly the log of each certified head.
 #[derive(Debug)]
@@ -32,6 +34,7 @@ pub struct VerifiedBackup<'a> {
     pub(super) uncertain_parents: Vec<ConcurrentMove>,
     stale_shards: StaleShards,
     rolled_back_shards: ShardMask,
+    pub(super) unconfirmed_shards: ShardMask,
     pub(super) complete_heads: Option<SavedHeads>,
     start_ms: Option<u64>,
     has_cut: bool,
@@ -42,7 +45,10 @@ pub(super) struct VerifiedShard {
     /// The end of each chunk, in ascending order.
     pub(super) chunk_ends: Vec<LogPrefix>,
     pub(super) last_timestamp_ms: Option<u64>,
-    pub(super) last_format_version: Option<FormatVersion>,
+    /// Whether a leaf precedes format version 5, and so has no index records until a backfill.
+    pub(super) has_unindexed_leaf: bool,
+    /// The start of the last restore or recovery in the log.
+    pub(super) generation_leaf: Option<GenerationLeaf>,
     /// Whether the newest backfill is unfinished, if the log has any.
     pub(super) has_open_backfill: Option<bool>,
     /// The leaves that follow the head in the backup's cut.
@@ -59,10 +65,10 @@ impl VerifiedBackup<'_> {
 
     /// Returns a Unix time before which no acknowledged write is lost, or `None` if none is known.
     pub fn find_last_timestamp_ms(&self) -> Option<u64> {
-        self.find_last_timestamp_max_ms().filter(|_| self.rolled_back_shards.is_empty())
+        self.find_last_timestamp_max_ms().filter(|_| self.get_incomplete_shards().is_empty())
     }
 
-    /// Like [`Self::find_last_timestamp_ms`], but ignores the writes that a rollback has lost.
+    /// Like [`Self::find_last_timestamp_ms`], but ignores the writes that an earlier loss has left out.
     ///
     /// A head was fetched after its shard's last leaf, which is all that is known of a stale shard
     /// or a backup without a cut. No time is later than the latest leaf.
@@ -72,11 +78,16 @@ impl VerifiedBackup<'_> {
             return timestamps.min()?;
         }
         let stale_shards = self.list_shard_times(self.stale_shards.to_mask());
-        stale_shards.map(|(_, time_ms)| time_ms).chain([self.find_newer_timestamp_ms()]).min()?
+        stale_shards.map(|(_, time_ms)| time_ms).chain([self.find_start_ms()]).min()?
     }
 
-    /// Like [`Self::find_last_timestamp_max_ms`], for the shards that are not stale in a backup with a cut.
+    /// Like [`Self::find_last_timestamp_ms`], for the shards that are not stale in a backup with a cut.
     pub fn find_newer_timestamp_ms(&self) -> Option<u64> {
+        let incomplete_shards = self.get_incomplete_shards() - self.stale_shards.to_mask();
+        self.find_start_ms().filter(|_| incomplete_shards.is_empty())
+    }
+
+    fn find_start_ms(&self) -> Option<u64> {
         self.start_ms.min(self.shards.iter().map(|shard| shard.last_timestamp_ms).max()?)
     }
 
@@ -103,17 +114,25 @@ impl VerifiedBackup<'_> {
         self.stale_shards
     }
 
-    /// Returns the shards that may lack writes from before their last leaf, because their cell was fenced.
+    /// Returns the shards that may lack writes from before their last leaf, which therefore bounds no loss.
+    pub fn get_incomplete_shards(&self) -> ShardMask {
+        self.rolled_back_shards | self.unconfirmed_shards
+    }
+
+    /// Returns the shards that may lack the repeated writes of an earlier restore or recovery.
+    pub fn get_unconfirmed_shards(&self) -> ShardMask {
+        self.unconfirmed_shards
+    }
+
+    /// Returns the shards that have been in a cell which is known to be rolled back.
     pub fn get_rolled_back_shards(&self) -> ShardMask {
         self.rolled_back_shards
     }
 
-    /// Adds the cells of `fenced_shards` to [`Self::get_rolled_back_shards`].
+    /// Adds the present and former cells of `fenced_shards` to [`Self::get_rolled_back_shards`].
     pub fn add_rolled_back_shards(&mut self, fenced_shards: ShardMask) {
-        let mut shards = StaleShards { fenced: fenced_shards, ..StaleShards::NONE };
-        shards.extend_fences_to_cells(self.heads.manifest());
         self.rolled_back_shards =
-            self.rolled_back_shards | (shards.fenced & self.heads.manifest().shards());
+            self.rolled_back_shards | find_rolled_back_shards(self.heads.manifest(), fenced_shards);
     }
 
     /// Lists each of `shards` with the Unix time of its last leaf.
@@ -222,6 +241,7 @@ impl BackupStore {
             uncertain_parents: Vec::new(),
             stale_shards,
             rolled_back_shards: ShardMask::EMPTY,
+            unconfirmed_shards: ShardMask::EMPTY,
             complete_heads,
             start_ms,
             has_cut,
@@ -247,8 +267,10 @@ impl BackupStore {
             leaves.iter().for_each(|leaf| cross_shard.record_leaf(leaf));
             let timestamp_ms = leaves.last().map(|leaf| leaf.timestamp_ms);
             shard.last_timestamp_ms = shard.last_timestamp_ms.or(timestamp_ms);
-            shard.last_format_version =
-                shard.last_format_version.or(leaves.last().map(|leaf| leaf.format_version));
+            shard.has_unindexed_leaf |=
+                leaves.iter().any(|leaf| leaf.format_version < FormatVersion::V5);
+            shard.generation_leaf =
+                shard.generation_leaf.or_else(|| find_generation_leaf(&leaves, chunk.start.size()));
             shard.has_open_backfill = shard.has_open_backfill.or(has_open_backfill(&leaves));
             shard.chunk_ends.push(end);
             end = LogPrefix::from_frontier(head.shard, &chunk.start);

@@ -123,6 +123,10 @@ impl ClusterDirectory {
             removed_hosts,
             is_installed: false,
         };
+        let losses = plan.shards.iter().map(|it| (it.head.shard, it.last_write_ms));
+        let losses = losses.chain(plan.rolled_back_shards.keys().map(|shard| (*shard, None)));
+        self.update_losses(|it| it.set_unconfirmed_losses(losses))?;
+        plan.revocations.iter().try_for_each(|it| self.record_revocation(*it))?;
         recovery.save(&self.get_recovery_path())?;
         self.store_manifest(&manifest)?;
         self.install_recovery(&mut recovery).map(|()| recovery)
@@ -238,7 +242,7 @@ impl ClusterDirectory {
     }
 
     /// Starts those hosts on loopback, and waits until their cells serve. It then gives the other cells
-    /// the manifest, and returns those without a quorum. The indexes still need a backfill.
+    /// the manifest, and returns those that do not serve. The indexes still need a backfill.
     pub fn finish_recovery(
         &self,
         recovery: &Recovery,
@@ -255,6 +259,7 @@ impl ClusterDirectory {
         let manifest = self.load_manifest()?;
         self.offer_manifest(&manifest)?;
         if manifest.is_chained {
+            skipped_cells.extend(self.survey_cluster()?.list_silent_cells());
             skipped_cells.extend(self.synchronize_cells(timeout)?);
         }
         // Such a file formats an empty disk, so a host that is reinstalled from here must not get it.
@@ -269,7 +274,7 @@ impl ClusterDirectory {
         Ok(skipped_cells)
     }
 
-    /// Returns the recovery of `cells` that lacks only its backfill, with the cells that have no quorum.
+    /// Returns the recovery of `cells` that lacks only its backfill, with the cells that do not serve.
     /// If one of `cells` is among those, it may need another recovery, so the result is `None`.
     pub fn find_unindexed_recovery(
         &self,
@@ -280,8 +285,7 @@ impl ClusterDirectory {
             return Ok(None);
         }
         let (recovery, survey) = (Recovery::load(&path)?, self.survey_cluster()?);
-        let silent_cells = (0..survey.manifest.cells.len()).filter(|it| !survey.has_quorum(*it));
-        let silent_cells = BTreeSet::from_iter(silent_cells);
+        let silent_cells = survey.list_silent_cells();
         let is_resumable = recovery.cells == *cells
             && recovery.is_committed(&survey.manifest)
             && cells.is_disjoint(&silent_cells);

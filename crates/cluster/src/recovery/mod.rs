@@ -4,6 +4,7 @@
 mod commit;
 mod confirmation;
 mod disks;
+mod other_cells;
 mod plan;
 
 use std::collections::BTreeSet;

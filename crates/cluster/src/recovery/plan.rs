@@ -2,34 +2,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::time::Duration;
 
 use freshledger_protocol::{
-    CredentialId, Head, InputError, Manifest, MemberKeys, NodeId, ObjectStatus, PublicKey, ShardId,
+    CredentialId, Head, InputError, Manifest, MemberKeys, NodeId, PublicKey, ShardId, ShardMask,
 };
 use freshledger_replica::generation::ShardSurvey;
 use freshledger_wire::{NodeLocation, Roster};
-use futures_util::future::join_all;
 
 use super::RecoveryOptions;
 use super::disks::Disks;
 use crate::directory::{DirectoryLock, NODES_DIRECTORY};
 use crate::generation::Successor;
 use crate::inventory::get_node;
+use crate::losses::find_rolled_back_shards;
 use crate::survey::Survey;
-use crate::wait::block_on;
 use crate::{ClusterDirectory, ClusterError, Host};
-
-/// The time in which a cell that has a quorum must return the status of a credential.
-const CREDENTIAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Where one shard continues.
 #[derive(Debug, Clone)]
 pub struct RecoveredShard {
     /// Its last head before the new generation.
     pub head: Head,
-    /// The time of that head's last leaf. It is `None` if the log is empty or from a fenced disk, which
-    /// may lack earlier writes.
+    /// A Unix time that no lost write precedes, or `None` if none is known. That is the time of the
+    /// head's last leaf, unless a rollback or an earlier generation has lost writes before it.
     pub last_write_ms: Option<u64>,
     /// The hosts whose disks have that head.
     pub source_nodes: Vec<NodeId>,
@@ -42,9 +37,13 @@ pub struct RecoveredShard {
 pub struct RecoveryPlan {
     /// In ascending order.
     pub shards: Vec<RecoveredShard>,
+    /// The shards of other cells that may share the rollback of a fenced disk, because `add-cell` has moved
+    /// shards between those cells. Each has its present head, if its cell serves.
+    pub rolled_back_shards: BTreeMap<ShardId, Option<Head>>,
     /// The credentials that the directory or another cell has as revoked.
     pub revocations: BTreeSet<CredentialId>,
-    /// The other cells that have no quorum, and whose revocations are therefore unknown.
+    /// The other cells that have no quorum, are fenced or cannot read a log, so that their revocations
+    /// may be unknown.
     pub silent_cells: Vec<usize>,
     /// The head files in the directory that prove the loss of a write.
     pub newer_head_files: Vec<PathBuf>,
@@ -61,7 +60,7 @@ pub struct RecoveryPlan {
 
 impl RecoveryPlan {
     /// Returns whether clients withhold inherited deletions until [`ClusterDirectory::confirm_recovery`].
-    pub fn needs_confirmation(&self) -> bool {
+    pub fn withholds_deletions(&self) -> bool {
         self.manifest.has_unconfirmed_recovery
     }
 }
@@ -90,17 +89,32 @@ impl ClusterDirectory {
             shards.extend(cell_shards);
         }
         shards.sort_by_key(|it| it.head.shard);
+        let losses = self.load_losses()?;
+        for shard in &mut shards {
+            shard.last_write_ms =
+                losses.bound_loss_time(&previous, &shard.head, shard.last_write_ms);
+        }
         previous.has_unconfirmed_recovery = previous.is_chained;
         let (manifest, successors) = self.replace_members(&previous, seats.clone())?;
-        let is_other = |index: &usize| !options.cells.contains(index);
-        let (serving_cells, silent_cells): (Vec<_>, _) =
-            (0..manifest.cells.len()).filter(is_other).partition(|it| running.has_quorum(*it));
+        let other_cells = (0..manifest.cells.len()).filter(|it| !options.cells.contains(it));
+        let others = self.read_other_cells(&running, other_cells)?;
+        let recovered_shards = ShardMask::from_iter(shards.iter().map(|it| it.head.shard));
+        let fenced_shards = recovered_shards.iter().filter(|shard| {
+            disks.list_surveys(*shard).any(|(host, _)| disks.surveys[&host].is_fenced)
+        });
+        let moved_shards =
+            find_rolled_back_shards(&manifest, fenced_shards.collect()) - recovered_shards;
         let heads = Vec::from_iter(shards.iter().map(|it| it.head));
         let old_hosts = seats.iter().flat_map(|(id, it)| [*id, it.id].map(NodeId::to_host));
         let destroyed_hosts =
             disks.hosts.iter().map(|it| it.id).filter(|it| !disks.surveys.contains_key(it));
         Ok(RecoveryPlan {
-            revocations: self.collect_revocations(&running, &serving_cells)?,
+            rolled_back_shards: moved_shards
+                .iter()
+                .map(|shard| (shard, others.heads.get(&shard).copied()))
+                .collect(),
+            revocations: others.revocations,
+            silent_cells: others.silent_cells,
             newer_head_files: self.list_newer_head_files(&heads)?,
             removed_hosts: old_hosts.chain(destroyed_hosts).collect(),
             successors: successors
@@ -109,32 +123,10 @@ impl ClusterDirectory {
                 .collect(),
             cells: options.cells.clone(),
             shards,
-            silent_cells,
             disks,
             manifest,
             _lock,
         })
-    }
-
-    fn collect_revocations(
-        &self,
-        running: &Survey,
-        serving_cells: &[usize],
-    ) -> Result<BTreeSet<CredentialId>, ClusterError> {
-        let mut revocations = BTreeSet::from_iter(self.list_revocations()?);
-        let (credentials, manifest) = (self.list_credentials()?, &running.manifest);
-        let client = self.create_admin_client(manifest, CREDENTIAL_TIMEOUT)?;
-        let shards = serving_cells.iter().flat_map(|index| manifest.cells[*index].shards.iter());
-        let shards = shards.collect();
-        let statuses = block_on(async || {
-            join_all(credentials.iter().map(|it| client.get_credential_statuses_on(it.id, shards)))
-                .await
-        });
-        for (credential, statuses) in credentials.iter().zip(statuses) {
-            let statuses = statuses.into_iter().collect::<Result<Vec<_>, _>>()?;
-            revocations.extend(statuses.contains(&ObjectStatus::Deleted).then_some(credential.id));
-        }
-        Ok(revocations)
     }
 }
 

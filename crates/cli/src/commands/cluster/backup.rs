@@ -1,5 +1,6 @@
 //! `cluster backup` and `cluster restore`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -10,9 +11,10 @@ use freshledger_cluster::{
     Address, BackupStore, BackupSummary, ClusterDirectory, ClusterError, ConcurrentMove,
     RestoreSummary, VerifiedBackup,
 };
-use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_protocol::{Manifest, NodeId, ShardMask};
 use serde_json::{Value, json};
 
+use super::add_cell::join_values;
 use crate::client_arguments::{print_fork_report, save_fork_evidence};
 use crate::cluster_arguments::DirectoryArgument;
 use crate::exit::ExitStatus;
@@ -22,13 +24,17 @@ use crate::values::{parse_duration, parse_node_id};
 
 const LOSS_WARNING: &str = "A restore loses later writes. Before you admit users, repeat every narrowing since then: revocations of access and of \
     credentials, lower roles, earlier expiries, blocks, trash, suspensions, deletions, moves and restrictions.";
-pub(super) const CONFIRMATION_ADVICE: &str = "Repeat the lost moves, and then run `cluster recover --confirm`. Until then, a document in a deleted folder \
-    is denied, and its status is unavailable.";
+const CONFIRMATION_ADVICE: &str = "Repeat the lost writes, and then run `cluster recover --confirm`. Until then, a new backup cannot \
+    state which writes it holds.";
+const WITHHELD_DELETION_NOTICE: &str =
+    "Meanwhile, a document in a deleted folder is only denied, and its status is unavailable.";
+const UNCONFIRMED_ADVICE: &str = "were backed up before `cluster recover --confirm`, so the backup may lack the writes that an earlier \
+    restore or recovery lost. Repeat those since the time that it reported, also if the backup has later ones";
 const BACKFILL_ADVICE: &str = "A restore leaves the indexes incomplete. Run `cluster upgrade` once the nodes are up; \
     until then, listings are refused, and a denial beside a group with many subgroups is slow or fails.";
 const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are from different instants. Until those narrowings are \
     repeated, it may allow what the ledger never allowed.";
-const ROLLBACK_ADVICE: &str = "were rolled back, so the backup may lack their writes since the disk snapshot that they returned to. \
+const ROLLBACK_ADVICE: &str = "may have been rolled back, so the backup may lack their writes since the disk snapshot that they returned to. \
     Repeat those, also if the backup has later ones";
 const CONCURRENT_MOVE_ADVICE: &str =
     "moved or left the trash during the backup, and is denied until you run, with admin.toml";
@@ -188,13 +194,24 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     }
     backup.add_revocations(cluster.list_revocations()?);
     backup.resolve_parents()?;
+    backup.find_unconfirmed_shards(&cluster)?;
     let mut observed = cluster.load_observed_heads()?;
     if !arguments.yes && arguments.rehearse.is_none() {
         mark_outdated_archives(&cluster);
         cluster.validate_restore(&backup)?;
-        let result = cluster.update_observed_heads(&mut observed, &backup, arguments.timeout);
+        let mut revocations = BTreeSet::new();
+        let result = cluster.update_observed_heads(
+            &mut observed,
+            &mut revocations,
+            &backup,
+            arguments.timeout,
+        );
+        let result =
+            revocations.iter().try_for_each(|it| cluster.record_revocation(*it)).and(result);
         if let Err(error) = cluster.save_observed_heads(&observed).and(result) {
-            print_diagnostic(&format!("warning: the cluster's heads are not saved: {error}"));
+            print_diagnostic(&format!(
+                "warning: the cluster's heads are not saved, or not all of its credential revocations: {error}"
+            ));
         }
     }
     backup.add_rolled_back_shards(
@@ -234,10 +251,18 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     let summary = cluster.restore_backup(&backup, &arguments.destroyed)?;
     json["nodes"] = json!(Vec::from_iter(summary.manifest.members().map(|member| member.id)));
     json["newer_head_files"] = json!(summary.newer_head_files);
-    json["needs_confirmation"] = json!(summary.manifest.has_unconfirmed_recovery);
+    json["needs_confirmation"] = json!(true);
     lines.extend(list_next_steps(&cluster, &summary)?);
-    lines.extend(summary.manifest.has_unconfirmed_recovery.then(|| CONFIRMATION_ADVICE.to_owned()));
+    lines.push(describe_confirmation(&summary.manifest));
     Ok(Report::new(lines.join("\n"), json))
+}
+
+/// Returns the last step of the restore or the recovery that has signed `manifest`.
+pub(super) fn describe_confirmation(manifest: &Manifest) -> String {
+    match manifest.has_unconfirmed_recovery {
+        true => format!("{CONFIRMATION_ADVICE} {WITHHELD_DELETION_NOTICE}"),
+        false => CONFIRMATION_ADVICE.to_owned(),
+    }
 }
 
 /// Returns whether the last backup to the path of `store` had more leaves, or `None` if that is unknown.
@@ -290,23 +315,28 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
         lines.extend(move_lines);
         json[field] = json!(rows);
     }
-    let rolled_back_shards = backup.get_rolled_back_shards();
     let last_write_time_max = backup.find_last_timestamp_max_ms().map(format_time);
-    if !rolled_back_shards.is_empty() {
-        let shards = Vec::from_iter(rolled_back_shards.iter().map(|shard| shard.to_string()));
-        lines.push(format!(
-            "Shards {} {ROLLBACK_ADVICE}. Begin no later than {}.",
-            shards.join(", "),
-            last_write_time_max.as_deref().unwrap_or("the ledger's creation")
-        ));
+    for (field, shards, advice) in [
+        ("rolled_back_shards", backup.get_rolled_back_shards(), ROLLBACK_ADVICE),
+        ("unconfirmed_shards", backup.get_unconfirmed_shards(), UNCONFIRMED_ADVICE),
+    ] {
+        let shards = Vec::from_iter(shards.iter());
+        if !shards.is_empty() {
+            lines.push(format!(
+                "Shards {} {advice}. Begin no later than {}.",
+                join_values(&shards),
+                last_write_time_max.as_deref().unwrap_or("the ledger's creation")
+            ));
+        }
+        json[field] = json!(shards);
     }
-    json["rolled_back_shards"] = json!(Vec::from_iter(rolled_back_shards.iter()));
     json["last_write_time_max"] = json!(last_write_time_max);
     for (state, shards) in [("fenced", stale.fenced), ("unavailable", stale.unavailable)] {
         let mut rows = Vec::new();
         for (shard, timestamp_ms) in backup.list_shard_times(shards) {
-            let time =
-                timestamp_ms.filter(|_| !rolled_back_shards.contains(shard)).map(format_time);
+            let time = timestamp_ms
+                .filter(|_| !backup.get_incomplete_shards().contains(shard))
+                .map(format_time);
             lines.push(format!(
                 "Shard {shard} was {state}, so it is from an earlier backup. It holds every write before {}.",
                 time.as_deref().unwrap_or("an unknown time")

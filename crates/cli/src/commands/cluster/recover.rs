@@ -13,7 +13,7 @@ use freshledger_protocol::NodeId;
 use serde_json::{Value, json};
 
 use super::add_cell::join_values;
-use super::backup::{CONFIRMATION_ADVICE, format_time};
+use super::backup::{describe_confirmation, format_time};
 use super::upgrade::backfill_indexes;
 use crate::cluster_arguments::{DirectoryArgument, build_launcher};
 use crate::exit::ExitStatus;
@@ -43,8 +43,8 @@ pub(crate) struct RecoverArguments {
     /// keys are destroyed. Without it, the command only shows where each shard would continue
     #[arg(long)]
     yes: bool,
-    /// After a recovery, state that its lost moves are repeated. Only then does a document in a deleted
-    /// folder count as deleted again
+    /// After a recovery or a restore, state that its lost writes are repeated. Only then does a backup
+    /// have a last write time, and a document in a deleted folder count as deleted again
     #[arg(long, conflicts_with_all = ["cells", "yes", "destroyed", "from_nodes"])]
     confirm: bool,
     /// Nodes that no longer exist, with their disks and keys
@@ -114,8 +114,10 @@ fn confirm_recovery(cluster: &ClusterDirectory, timeout: Duration) -> anyhow::Re
         result => result?,
     };
     let text = match is_changed {
-        true => "The recovery is confirmed. Documents in deleted folders count as deleted again.",
-        false => "No recovery is unconfirmed.",
+        true => {
+            "The recovery or restore is confirmed. Documents in deleted folders count as deleted."
+        }
+        false => "No recovery or restore is unconfirmed.",
     };
     Ok(Report::new(text.to_owned(), json!({ "is_changed": is_changed })))
 }
@@ -128,7 +130,7 @@ fn finish_indexing(
     timeout: Duration,
     mut json: Value,
 ) -> anyhow::Result<Report> {
-    let mut text = format!(
+    let text = format!(
         "Recovered cells: {}. Their members are nodes {}. A client that has seen a lost write fails \
          until you follow docs/guide/runbook.md.",
         join_values(&recovery.cells),
@@ -140,11 +142,8 @@ fn finish_indexing(
             "warning: listings are refused until `cluster upgrade` has completed the indexes: {error}"
         ));
     }
-    let needs_confirmation = cluster.load_manifest()?.has_unconfirmed_recovery;
-    if needs_confirmation {
-        text = format!("{text}\n{CONFIRMATION_ADVICE}");
-    }
-    json["needs_confirmation"] = json!(needs_confirmation);
+    let text = format!("{text}\n{}", describe_confirmation(&*cluster.load_manifest()?));
+    json["needs_confirmation"] = json!(true);
     json["needs_backfill"] = json!(backfill_result.is_err());
     let nodes =
         recovery.predecessors.iter().map(|(id, host)| json!({ "id": id, "predecessor": host }));
@@ -162,7 +161,11 @@ fn rebuild_indexes(
     if !cluster.load_manifest()?.is_chained {
         return Ok(());
     }
-    ensure!(skipped_cells.is_empty(), "cells {} have no quorum", join_values(skipped_cells));
+    ensure!(
+        skipped_cells.is_empty(),
+        "cells {} have no quorum, or are fenced",
+        join_values(skipped_cells)
+    );
     print_diagnostic("The cells serve. If you interrupt the indexing, repeat the command.");
     Ok(backfill_indexes(cluster, false, timeout)?)
 }
@@ -176,7 +179,7 @@ fn describe_plan(plan: &RecoveryPlan) -> (Vec<String>, Value) {
         });
     let mut lines =
         vec![format_table("SHARD\tSIZE\tLAST WRITE\tON NODES", rows), LOSS_WARNING.to_owned()];
-    lines.extend((!plan.needs_confirmation()).then(|| OLD_FORMAT_WARNING.to_owned()));
+    lines.extend((!plan.withholds_deletions()).then(|| OLD_FORMAT_WARNING.to_owned()));
     let mut rows = Vec::new();
     for RecoveredShard { head, last_write_ms, source_nodes, conflicting_nodes, .. } in &plan.shards
     {
@@ -191,12 +194,24 @@ fn describe_plan(plan: &RecoveryPlan) -> (Vec<String>, Value) {
             "conflicting_nodes": conflicting_nodes,
         }));
     }
+    for (shard, head) in &plan.rolled_back_shards {
+        lines.push(format!(
+            "Shard {shard} is in another cell, but has shared disks with these. If their rollback preceded \
+             `cluster add-cell`, it has lost writes too, so repeat those as well."
+        ));
+        rows.push(json!({
+            "head": head.map_or(json!({ "shard": shard }), |head| json!(head)),
+            "last_write_time": null,
+            "source_nodes": [],
+            "conflicting_nodes": [],
+        }));
+    }
     lines.extend(
         plan.newer_head_files.iter().map(|path| format!("{path:?} proves that writes are lost.")),
     );
     if !plan.silent_cells.is_empty() {
         lines.push(format!(
-            "Cells {} have no quorum, so only this directory's revocations of credentials are known.",
+            "Cells {} have no quorum, are fenced or cannot read a log, so their revocations of credentials may be unknown.",
             join_values(&plan.silent_cells)
         ));
     }
