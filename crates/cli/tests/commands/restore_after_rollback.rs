@@ -54,6 +54,12 @@ fn backup_without_new_leaves_records_the_fence_until_the_next_complete_one() {
 
     cluster.run_successfully(BACKUP);
     let report = cluster.run_command(PREVIEW).expect_json(2);
+    assert_eq!(report["last_write_time"], Value::Null, "{report}");
+    assert_eq!(report["rolled_back_shards"], json!([]));
+    assert_eq!(report["unconfirmed_shards"], shards);
+
+    cluster.run_script(&format!("cluster recover --dir . --confirm; {BACKUP}"));
+    let report = cluster.run_command(PREVIEW).expect_json(2);
     assert!(report["last_write_time"].is_string(), "{report}");
     assert_eq!(report["rolled_back_shards"], json!([]));
 }
