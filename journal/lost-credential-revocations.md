@@ -1,5 +1,7 @@
 # A recovered cell lacks a revocation or a notice that another cell holds
 
+[revocations-from-logs](revocations-from-logs.md) replaces the way in which a recovery finds them.
+
 Found by an independent model. **The revocation is not fixed.**
 
 ## A suspension's notice

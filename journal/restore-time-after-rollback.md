@@ -1,5 +1,7 @@
 # After a fence, a restore reported a time after revocations that the backup lacked
 
+[loss-times](loss-times.md) replaces the rule for the shards without a time.
+
 Found by an independent model.
 
 - **How it showed:** a cell was rolled back to before a revocation and took a write. The scheduled backup ran, and a client then fenced the cell. `restore` reported a `last_write_time` 3 s after the revocation and no fenced shard, so the guide's step 6 omitted the revocation, and the user stayed allowed.

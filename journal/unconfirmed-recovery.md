@@ -1,5 +1,7 @@
 # A lost move made a document count as deleted
 
+[loss-times](loss-times.md) replaces the rule by which a restore sets the bit.
+
 ## Problem
 
 A document left a folder, another cell deleted the folder, and a [recovery](one-recovery.md) lost the move. Checks and `reconcile` then reported the live document as deleted, and an application

@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 
 from cluster_operator import FIRST_CELL, Operator, start_operator
+from known_issue import expect_result, known_issue
 from local_cluster import run_program
 from test_lost_moves import CONFIRM, assert_denied_as_unconfirmed, lose_move
 from test_recoveries import (
@@ -147,6 +148,26 @@ def test_rollback_before_a_move_is_reported_for_the_shards_of_both_cells(fenced_
         shards = operator.recover_cell(fenced_cell, "--from-nodes", members)["shards"]
         times = {it["head"]["shard"]: it["last_write_time"] for it in shards}
         assert times == {0: None, 1: None}
+
+
+def test_restore_without_a_preview_reads_the_fence_of_a_stopped_node() -> None:
+    with start_operator(shard_count=1) as operator:
+        roll_back_revocations(operator, ["plan"])
+        operator.create_client().run_client("grant", "notes", "user:ann", "viewer")
+        operator.make_backup()
+        operator.cluster.run_client("document-status", "plan", exit_codes=(4,))
+        wait_until_fenced(operator, [0])
+        report = restore_backup(operator)
+        assert (report["rolled_back_shards"], report["last_write_time"]) == ([0], None)
+
+
+@known_issue
+def test_restore_knows_a_rollback_that_no_client_has_proven() -> None:
+    with start_operator(shard_count=1) as operator:
+        roll_back_revocations(operator, ["plan"])
+        operator.create_client().run_client("grant", "notes", "user:ann", "viewer")
+        operator.make_backup()
+        expect_result(restore_backup(operator)["rolled_back_shards"], right=[0], known=[])
 
 
 def test_two_fenced_cells_are_recovered_in_turn() -> None:

@@ -8,6 +8,8 @@ use freshledger_protocol::{
     Edge, EntryPosition, Identifier, IndexScope, IndexWrite, Read, WriteBody,
 };
 
+use crate::backup::BACKUP;
+use crate::backup_cut::PREVIEW;
 use crate::support::{TIMEOUT, TestCluster, build_command, list_field, wait_until};
 use crate::upgrade::start_old_cluster;
 
@@ -90,4 +92,16 @@ async fn audit_reports_a_grant_without_its_entry_until_a_reindex() {
     assert_eq!(list_field(findings, "kind"), ["unindexed_grant"]);
     cluster.run_script(&format!("{UPGRADE} --reindex; audit"));
     assert_eq!(count_indexed_grants(&cluster.open_client().await, "user:ann").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_between_the_activation_and_the_backfill_needs_a_backfill() {
+    let cluster = start_old_cluster(5);
+    let config = ClientConfig::load(cluster.path().join("clients/admin/client.toml")).unwrap();
+    let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+    Client::open(&config, options).await.unwrap().activate_format().await.unwrap();
+    cluster.run_successfully(BACKUP);
+    assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["needs_backfill"], true);
+    cluster.run_script(&format!("{UPGRADE}; {BACKUP}"));
+    assert_eq!(cluster.run_command(PREVIEW).expect_json(2)["needs_backfill"], false);
 }

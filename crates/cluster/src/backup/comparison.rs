@@ -4,16 +4,18 @@
 //! and the restore compares those with the backup.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use freshledger_client::{CertifiedHead, Client, Error, Unavailable};
 use freshledger_proof::Hash;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, CredentialId, ShardId, ShardMask};
+use freshledger_protocol::{Cell, CredentialId, Member, ShardId, ShardMask, encode};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::VerifiedBackup;
+use crate::error::WithPath;
 use crate::files::{is_present, read_toml, write_toml};
 use crate::revocations::read_revocations;
 use crate::stopped_nodes::list_refusing_nodes;
@@ -106,6 +108,21 @@ impl ClusterDirectory {
             .iter()
             .filter(|shard| shards.contains(&shard.0))
             .collect())
+    }
+
+    /// Returns the shards of each cell that has a member of this directory or of `backup` whose
+    /// `node-ID.fenced` is in its directory here. Unlike a preview, this needs no running node.
+    pub fn load_node_fences(&self, backup: &VerifiedBackup) -> Result<ShardMask, ClusterError> {
+        let (manifest, mut shards) = (self.load_manifest()?, ShardMask::EMPTY);
+        for cell in manifest.cells.iter().chain(&backup.heads.manifest().cells) {
+            for Member { id, public_key, .. } in &cell.members {
+                let path = self.node_directory(id.to_host()).join(format!("node-{id}.fenced"));
+                if is_present(&path)? && fs::read(&path).with_path(&path)? == encode(public_key) {
+                    shards = shards | cell.shards;
+                }
+            }
+        }
+        Ok(shards)
     }
 
     /// Replaces the head in `observed` of each shard that certifies one within `timeout`. Of the

@@ -103,6 +103,7 @@ impl ClusterDirectory {
     /// other copy of those keys is destroyed.**
     pub fn commit_recovery(&self, plan: RecoveryPlan) -> Result<Recovery, ClusterError> {
         let root = self.load_root_private_key()?;
+        self.invalidate_other_indexes(&plan)?;
         let signed = SignedManifest::new(plan.manifest.clone(), &root.to_signing_key());
         let manifest = TrustedManifest::open(&self.root_key, signed).expect("the plan is valid");
         let mut removed_hosts = plan.removed_hosts.clone();

@@ -1,13 +1,16 @@
-//! Reads what the cells that are not recovered know: their heads, and the revocations of credentials.
+//! A recovery's requests to the cells that it does not recover.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshledger_client::{Client, Error};
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{CredentialId, Head, ObjectStatus, ShardId, ShardMask};
+use freshledger_protocol::{
+    CredentialId, Head, IndexWrite, ObjectStatus, ShardId, ShardMask, WriteBody,
+};
 use futures_util::future::{join_all, try_join_all};
 
+use super::RecoveryPlan;
 use crate::revocations::read_revocations;
 use crate::survey::Survey;
 use crate::wait::block_on;
@@ -54,6 +57,19 @@ impl ClusterDirectory {
             all.silent_cells.extend(cell.silent_cells);
         }
         Ok(all)
+    }
+
+    /// Makes the indexes of the serving cells incomplete, before any recovered shard serves. They may have
+    /// pruned the record of an edge whose removal is lost, and a denial would rest on its absence.
+    pub(super) fn invalidate_other_indexes(&self, plan: &RecoveryPlan) -> Result<(), ClusterError> {
+        if !plan.manifest.is_chained {
+            return Ok(());
+        }
+        let (client, id) =
+            (self.create_admin_client(&plan.disks.manifest, REQUEST_TIMEOUT)?, rand::random());
+        let writes = plan.serving_shards.iter().map(|shard| IndexWrite::Begin { shard, id });
+        let writes = writes.map(|write| client.write(WriteBody::from(write)));
+        Ok(block_on(async || try_join_all(writes).await).map(drop)?)
     }
 }
 

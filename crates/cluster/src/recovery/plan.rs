@@ -48,6 +48,8 @@ pub struct RecoveryPlan {
     /// The head files in the directory that prove the loss of a write.
     pub newer_head_files: Vec<PathBuf>,
     pub(super) cells: BTreeSet<usize>,
+    /// The shards of the other cells that serve.
+    pub(super) serving_shards: ShardMask,
     pub(super) disks: Disks,
     /// The manifest of the new generation.
     pub(super) manifest: Manifest,
@@ -113,6 +115,7 @@ impl ClusterDirectory {
                 .iter()
                 .map(|shard| (shard, others.heads.get(&shard).copied()))
                 .collect(),
+            serving_shards: others.heads.keys().copied().collect(),
             revocations: others.revocations,
             silent_cells: others.silent_cells,
             newer_head_files: self.list_newer_head_files(&heads)?,

@@ -215,7 +215,9 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
         }
     }
     backup.add_rolled_back_shards(
-        observed.get_fenced_shards() | cluster.load_restored_fences(&backup)?,
+        observed.get_fenced_shards()
+            | cluster.load_restored_fences(&backup)?
+            | cluster.load_node_fences(&backup)?,
     );
     let (mut lines, mut json) = describe_backup(&backup);
     json["is_older_than_last_backup"] = json!(warn_of_newer_backup(&cluster, &store));
