@@ -1,4 +1,4 @@
-"""No restore or recovery reports a time after a write that it lacks, also beside an earlier loss."""
+"""No restore or recovery reports a time after a write that it lacks, even after another loss."""
 
 import shutil
 import time
@@ -35,7 +35,7 @@ def restore_backup(operator: Operator, *options: str) -> Any:
 
 
 class Application:
-    """Records when each of its revocations was first acknowledged, and repeats them by the guide."""
+    """Records when each revocation was first acknowledged, and repeats them by the guide."""
 
     def __init__(self, operator: Operator, principal_count: int) -> None:
         self.operator, self.client = operator, operator.create_client()

@@ -12,7 +12,9 @@ from test_recoveries import stop_current_nodes
 
 def find_group(shard: int) -> str:
     ids = (f"team-{index}" for index in itertools.count())
-    return next(f"group:{it}" for it in ids if keys.get_shard(keys.get_group_object(it), 3) == shard)
+    return next(
+        f"group:{it}" for it in ids if keys.get_shard(keys.get_group_object(it), 3) == shard
+    )
 
 
 def decide_after_lost_removal(operator: Operator, stopped_cell: int) -> str:

@@ -50,7 +50,9 @@ mod upgrade;
 mod wait;
 
 pub use address::Address;
-pub use backup::{BackupStore, BackupSummary, ConcurrentMove, RestoreSummary, VerifiedBackup};
+pub use backup::{
+    BackupStore, BackupSummary, ConcurrentMove, ObservedHeads, RestoreSummary, VerifiedBackup,
+};
 pub use cell_report::{CellReport, ReplacementReport};
 pub use directory::{ClusterDirectory, CredentialRecord};
 pub use enrollment::{HostChange, HostOptions};

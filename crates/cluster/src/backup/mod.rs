@@ -24,6 +24,7 @@ mod verification;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
+pub use self::comparison::ObservedHeads;
 pub use self::download::BackupSummary;
 pub use self::narrowings::ConcurrentMove;
 pub use self::restore::RestoreSummary;

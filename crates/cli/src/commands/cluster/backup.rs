@@ -9,7 +9,7 @@ use clap::Args;
 use freshledger_client::{Error as ClientError, SavedHeads};
 use freshledger_cluster::{
     Address, BackupStore, BackupSummary, ClusterDirectory, ClusterError, ConcurrentMove,
-    RestoreSummary, VerifiedBackup,
+    ObservedHeads, RestoreSummary, VerifiedBackup,
 };
 use freshledger_protocol::{Manifest, NodeId, ShardMask};
 use serde_json::{Value, json};
@@ -197,22 +197,7 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     backup.find_unconfirmed_shards(&cluster)?;
     let mut observed = cluster.load_observed_heads()?;
     if !arguments.yes && arguments.rehearse.is_none() {
-        mark_outdated_archives(&cluster);
-        cluster.validate_restore(&backup)?;
-        let mut revocations = BTreeSet::new();
-        let result = cluster.update_observed_heads(
-            &mut observed,
-            &mut revocations,
-            &backup,
-            arguments.timeout,
-        );
-        let result =
-            revocations.iter().try_for_each(|it| cluster.record_revocation(*it)).and(result);
-        if let Err(error) = cluster.save_observed_heads(&observed).and(result) {
-            print_diagnostic(&format!(
-                "warning: the cluster's heads are not saved, or not all of its credential revocations: {error}"
-            ));
-        }
+        observe_cluster(&cluster, &backup, &mut observed, arguments.timeout)?;
     }
     backup.add_rolled_back_shards(
         observed.get_fenced_shards()
@@ -257,6 +242,26 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
     lines.extend(list_next_steps(&cluster, &summary)?);
     lines.push(describe_confirmation(&summary.manifest));
     Ok(Report::new(lines.join("\n"), json))
+}
+
+/// Validates the directory for a restore of `backup`, and saves what the serving cells have beyond it.
+fn observe_cluster(
+    cluster: &ClusterDirectory,
+    backup: &VerifiedBackup,
+    observed: &mut ObservedHeads,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    mark_outdated_archives(cluster);
+    cluster.validate_restore(backup)?;
+    let mut revocations = BTreeSet::new();
+    let result = cluster.update_observed_heads(observed, &mut revocations, backup, timeout);
+    let result = revocations.iter().try_for_each(|it| cluster.record_revocation(*it)).and(result);
+    if let Err(error) = cluster.save_observed_heads(observed).and(result) {
+        print_diagnostic(&format!(
+            "warning: the cluster's heads are not saved, or not all of its credential revocations: {error}"
+        ));
+    }
+    Ok(())
 }
 
 /// Returns the last step of the restore or the recovery that has signed `manifest`.
