@@ -21,7 +21,7 @@ from test_recoveries import (
 
 def preview_restore(operator: Operator, *options: str) -> Any:
     arguments = ("cluster", "restore", "--from", operator.backup_directory, *options)
-    return operator.run_command(*arguments, exit_codes=(2,))
+    return operator.run_command(*arguments, "--timeout", "120s", exit_codes=(2,))
 
 
 def restore_backup(operator: Operator, *options: str) -> Any:
@@ -83,7 +83,7 @@ class Application:
             loss_time = report["shards"][0]["last_write_time"]
         self.check_loss_time(loss_time)
         assert report["needs_confirmation"]
-        return loss_time
+        return str(loss_time) if loss_time else None
 
 
 @pytest.mark.parametrize("first_kind", ["restore", "recovery"])

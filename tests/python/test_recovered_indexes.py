@@ -30,10 +30,16 @@ def decide_after_lost_removal(operator: Operator, stopped_cell: int) -> str:
     def read_size() -> int:
         return int(client.run_client("document-status", document)["size"])
 
-    size = read_size()
     with start_agent(operator.create_client().config_path) as agent:
-        agent.post("/v1/group/remove", group=group, principal=subgroup)
-        wait_until(lambda: read_size() > size)
+
+        def remove_and_prune() -> bool:
+            """Return whether the removal has pruned the record, which it gives up after 1 s."""
+            client.run_client("group", "add", group, subgroup)
+            size = read_size()
+            agent.post("/v1/group/remove", group=group, principal=subgroup)
+            return read_size() > size
+
+        wait_until(remove_and_prune)
     operator.lose_disks([3, 4, 5])
     operator.run_command("cluster", "down", "--cell", stopped_cell)
     assert operator.recover_cell(0)["needs_backfill"]
