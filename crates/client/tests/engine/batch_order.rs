@@ -125,6 +125,15 @@ fn move_applies_if_only_a_rejected_one_would_have_made_it_a_cycle() {
     assert!(matches!(results[..], [Err(Error::Rejected(_)), Ok(_)]), "{results:?}");
 }
 
+/// A known issue: the plan assumes the first addition.
+#[test]
+#[should_panic(expected = "would form a cycle")]
+fn subgroup_applies_if_only_a_rejected_one_would_have_made_it_a_cycle() {
+    let rejected = WriteRequest::from(build_edge(0, 1, GroupChange::Add)).if_version(Some(9));
+    let requests = vec![rejected, build_edge(1, 0, GroupChange::Add).into()];
+    run_requests(&mut Harness::new(0), requests).remove(1).unwrap();
+}
+
 #[test]
 fn thousand_dependent_moves_apply() {
     let moves = [(0, Some(1)), (0, None), (1, Some(0)), (1, None)];
