@@ -33,7 +33,9 @@ impl ClusterDirectory {
         };
         let first_id = self.compute_unused_host_id(manifest)?;
         let mut nodes = Vec::new();
-        for (id, placement) in (first_id.0..).map(NodeId).zip(topology.compute_placements()?) {
+        for (id, mut placement) in (first_id.0..).map(NodeId).zip(topology.compute_placements()?) {
+            let ips = self.load_newest_listen_ips(manifest)?;
+            placement.listen_ips = ips.map_to_host(&placement.address, &placement.peer_address);
             self.require_unused(manifest, id, &placement)?;
             nodes.push(NewNode::generate(id, placement));
         }

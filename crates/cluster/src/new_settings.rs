@@ -221,7 +221,10 @@ impl ClusterDirectory {
     }
 
     /// Lists the members whose configuration is here, in ascending order of id.
-    fn list_configured_members(&self, manifest: &Manifest) -> Result<Vec<NodeId>, ClusterError> {
+    pub(crate) fn list_configured_members(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Vec<NodeId>, ClusterError> {
         let mut members = Vec::new();
         for member in manifest.members() {
             members.extend(

@@ -1,6 +1,6 @@
 //! The self-contained directory of one node.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use freshledger_protocol::{
@@ -20,7 +20,7 @@ use crate::files::{
 };
 use crate::identities::{IDENTITY_COUNT, write_tls_identity};
 use crate::topology::Placement;
-use crate::{ClusterDirectory, ClusterError};
+use crate::{Address, ClusterDirectory, ClusterError};
 
 pub(crate) const DATA_DIRECTORY: &str = "data";
 /// Holds the id of the host that a successor was created for.
@@ -128,8 +128,11 @@ impl ClusterDirectory {
             format!("{}{id}", format_path(&self.build_runtime_prefix(runtime_root)));
         let data_directory =
             placement.data_directory.as_deref().unwrap_or(Path::new(DATA_DIRECTORY));
-        let listen_address = placement.address.to_listen_address();
-        let metrics_address = SocketAddr::new(listen_address.ip(), placement.metrics_port);
+        let format_address = |address: &Address, ip: Option<IpAddr>| {
+            let default = address.to_listen_address();
+            SocketAddr::new(ip.unwrap_or(default.ip()), default.port()).to_string()
+        };
+        let Placement { address, peer_address, metrics_port, listen_ips, .. } = placement;
         let mut config = toml::toml! {
             id = (id.0)
             root_public_key = (hex::encode(self.root_key.0))
@@ -138,9 +141,9 @@ impl ClusterDirectory {
             tls_identity_file = TLS_IDENTITY_FILE
             data_directory = (format_path(data_directory))
             runtime_directory = runtime_directory
-            listen_address = (listen_address.to_string())
-            peer_listen_address = (placement.peer_address.to_listen_address().to_string())
-            metrics_listen_address = (metrics_address.to_string())
+            listen_address = (format_address(address, listen_ips.client))
+            peer_listen_address = (format_address(peer_address, listen_ips.peer))
+            metrics_listen_address = (format_address(&address.with_port(*metrics_port), listen_ips.metrics))
         };
         if let Some(key) = settings.keys().find(|key| config.contains_key(*key)) {
             return Err(InputError::new("settings", format!("{key:?} differs for each node")));

@@ -1,5 +1,7 @@
 //! The addresses, directories and settings of a node that replaces another.
 
+mod listen_ips;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -7,6 +9,7 @@ use freshledger_protocol::{InputError, Manifest, Member, NodeId};
 use freshledger_server::NodeConfig;
 use freshledger_wire::NodeLocation;
 
+pub(crate) use self::listen_ips::ListenIps;
 use crate::directory::get_member;
 use crate::files::{is_present, read_toml};
 use crate::ports::probe_address;
@@ -75,6 +78,16 @@ impl ClusterDirectory {
             ),
             _ => self.allocate_addresses(manifest, address, options)?,
         };
+        let peer_address = options.peer_address.clone().unwrap_or(peer_address);
+        let listen_ips = match old_config.as_ref().map(ListenIps::from_config) {
+            Some(ips) => {
+                let old_peer_address: Address = member.peer_address.parse()?;
+                let keeps_hosts = address.host() == old_address.host()
+                    && peer_address.host() == old_peer_address.host();
+                if keeps_hosts { ips } else { ips.map_to_host(&address, &peer_address) }
+            }
+            None => self.load_newest_listen_ips(manifest)?.map_to_host(&address, &peer_address),
+        };
         let old_config = old_config.filter(|_| is_local == old_address.is_loopback());
         let old_config = old_config.as_ref();
         let data_directory = old_config.map(|config| config.data_directory.clone());
@@ -82,14 +95,25 @@ impl ClusterDirectory {
             cell: manifest.find_node_cell(retired).expect("a member has a cell"),
             zone: validate_zone(manifest, options.zone.as_ref().unwrap_or(&member.zone))?,
             address,
-            peer_address: options.peer_address.clone().unwrap_or(peer_address),
+            peer_address,
             metrics_port,
+            listen_ips,
             // On this machine the retired node still uses its data directory.
             data_directory: data_directory.filter(|_| !is_local),
             runtime_root: old_config
                 .and_then(|it| it.runtime_directory.parent())
                 .map(Path::to_owned),
         })
+    }
+
+    /// Returns the restrictions of the newest member whose configuration is here.
+    pub(crate) fn load_newest_listen_ips(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<ListenIps, ClusterError> {
+        let member = self.list_configured_members(manifest)?.pop();
+        let config = member.map(|it| self.load_node_config(it)).transpose()?;
+        Ok(config.as_ref().map(ListenIps::from_config).unwrap_or_default())
     }
 
     fn load_learner_placement(
@@ -107,18 +131,24 @@ impl ClusterDirectory {
         self.load_placement(location, learner)
     }
 
-    /// Combines `location` with the directories and the metrics port of `configured_node`.
+    /// Combines `location` with the directories, the interfaces and the metrics port of `configured_node`.
     pub(crate) fn load_placement(
         &self,
         location: &NodeLocation,
         configured_node: NodeId,
     ) -> Result<Placement, ClusterError> {
         let config = read_toml::<NodeConfig>(&self.node_config_path(configured_node))?;
+        let (address, peer_address) = (location.address.parse()?, location.peer_address.parse()?);
+        let mut listen_ips = ListenIps::from_config(&config);
+        if configured_node.to_host() != location.id.to_host() {
+            listen_ips = listen_ips.map_to_host(&address, &peer_address);
+        }
         Ok(Placement {
             cell: location.cell,
             zone: location.zone.clone(),
-            address: location.address.parse()?,
-            peer_address: location.peer_address.parse()?,
+            address,
+            peer_address,
+            listen_ips,
             metrics_port: config.metrics_listen_address.port(),
             runtime_root: config.runtime_directory.parent().map(Path::to_owned),
             data_directory: Some(config.data_directory),

@@ -8,6 +8,7 @@ use freshledger_protocol::{Identifier, InputError};
 use serde::Deserialize;
 
 use crate::files::read_toml;
+use crate::successor::ListenIps;
 use crate::{Address, ClusterError};
 
 const LOOPBACK_ZONES: [&str; 3] = ["a", "b", "c"];
@@ -55,6 +56,7 @@ pub(crate) struct Placement {
     pub(crate) address: Address,
     pub(crate) peer_address: Address,
     pub(crate) metrics_port: u16,
+    pub(crate) listen_ips: ListenIps,
     pub(crate) data_directory: Option<PathBuf>,
     pub(crate) runtime_root: Option<PathBuf>,
 }
@@ -130,6 +132,7 @@ impl Topology {
                     Some(port) => port,
                     None => ports.allocate_port(node.address.host())?,
                 },
+                listen_ips: ListenIps::default(),
                 data_directory: node.data_directory.clone(),
                 runtime_root: node.runtime_root.clone(),
             });
