@@ -177,12 +177,14 @@ impl ClientState {
         }
     }
 
-    /// Returns whether `node` is a retired member, or belongs to a removed host.
+    /// Returns whether `node` is a retired member, or belongs to a removed host. A gateway also avoids
+    /// a removed host that its manifest lists as a member, since that manifest may be outdated.
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {
         let manifest = self.get_manifest();
         let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
+        let is_needed = self.node_tls.is_none() && manifest.find_node_cell(node).is_some();
         replacements.any(|replacement| replacement.retired.id == node)
-            || (manifest.find_node_cell(node).is_none() && self.hosts.lock().is_removed(node))
+            || (!is_needed && self.hosts.lock().is_removed(node))
             || self.learner_list.lock().as_ref().is_some_and(|list| {
                 list.is_removed(node, &manifest) && !list.may_be_newer_member(node, &manifest)
             })

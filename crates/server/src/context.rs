@@ -74,6 +74,13 @@ impl NodeContext {
         *self.format_version.borrow() >= FormatVersion::V5
     }
 
+    /// Starts the gateway once the node offers it, and keeps it informed of the other cells.
+    pub(crate) async fn run_gateway(self: Arc<Self>) {
+        _ = self.format_version.subscribe().wait_for(|it| *it >= FormatVersion::V5).await;
+        self.update_gateway(&mut Default::default());
+        self.gateway.follow_other_cells(self.cell_index).await;
+    }
+
     /// Gives the gateway the node's manifest and roster, unless they are the `known` ones.
     pub(crate) fn update_gateway(&self, known: &mut (Weak<VerifiedManifest>, Weak<Roster>)) {
         let manifest = self.manifests.get_newest();
@@ -85,6 +92,7 @@ impl NodeContext {
             && !std::mem::replace(&mut known.1, Arc::downgrade(&version.roster)).ptr_eq(&known.1)
         {
             self.gateway.record_gateways(&version.roster);
+            self.gateway.record_hosts(&version.roster);
         }
     }
 }

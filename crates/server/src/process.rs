@@ -359,7 +359,7 @@ fn start_client_runtime(
     let _guard = runtime.enter();
     let root_key = config.root_public_key;
     start_acceptor(Arc::clone(context), root_key, client_listener, connections_max)?;
-    context.gateway.spawn_tasks();
+    tokio::spawn(Arc::clone(context).run_gateway());
     tokio::spawn(tick_service(Arc::clone(context)));
     tokio::spawn(serve_monitoring(TcpListener::from_std(metrics_listener)?, Arc::clone(context)));
     Ok(runtime)

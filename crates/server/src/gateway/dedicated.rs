@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::available_parallelism;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Router;
 use axum::extract::State;
@@ -17,7 +17,6 @@ use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{FormatVersion, ShardMask, SignedManifest};
 use freshledger_service::{SERVICE_TICK_INTERVAL, Service, ServiceConfig};
 use freshledger_transport::TextFile;
-use freshledger_wire::{Request, Response};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
@@ -26,6 +25,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use super::context::GatewayContext;
+use super::membership::POLL_INTERVAL;
 use super::{GatewayHandle, register_statistics};
 use crate::clients::{
     CLIENT_EVENT_INTERVAL, ClientHost, read_segment_counts, start_acceptor, wait_for_tick,
@@ -40,7 +40,6 @@ use crate::{NodeConfig, NodeError};
 const RESERVED_FILE_COUNT: u64 = 512;
 /// A worker takes about three quarters of the CPU time of a call, and its client's connection the rest.
 const WORKERS_PER_4_THREADS: usize = 3;
-const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Serves until SIGTERM or SIGINT.
 pub(crate) fn run_gateway(config: NodeConfig, metrics: Metrics) -> Result<(), NodeError> {
@@ -102,7 +101,6 @@ async fn serve_ports(
         .route("/ready", get(check_readiness))
         .route("/metrics", get(render_metrics))
         .with_state(Arc::clone(&context));
-    context.gateway.spawn_tasks();
     context.gateway.upstream.open_connections();
     tokio::spawn(serve_routes(TcpListener::from_std(monitoring)?, router));
     start_acceptor(Arc::clone(&context), config.root_public_key, clients, connections_max)?;
@@ -141,27 +139,18 @@ async fn follow_cluster(config: NodeConfig, context: Arc<GatewayContext>) {
     let mut hosts = HostList::load(&hosts_path).unwrap_or_default();
     hosts.retain_cluster(config.root_public_key.to_cluster_id());
     gateway.add_hosts(&hosts);
+    gateway.start_forwarding(None).await;
     for turn in 0.. {
-        let manifest = gateway.upstream.manifest();
-        let shard = manifest.cells[turn % manifest.cells.len()].get_ordering_shard();
-        let (roster, newest) = tokio::join!(
-            gateway.relay_query(shard, Request::GetRoster, ROSTER_INTERVAL),
-            gateway.relay_query(shard, Request::GetManifest, ROSTER_INTERVAL)
-        );
-        if let Ok(Response::Manifest(newest)) = newest {
-            gateway.update_manifest(&newest);
-        }
-        if let Ok(Response::Roster(roster)) = &roster {
-            let previous = hosts.clone();
-            hosts.merge_roster(&config.root_public_key, roster);
-            if hosts != previous {
-                gateway.add_hosts(&hosts);
-                save_file(hosts.clone(), hosts_path.clone()).await;
-            }
+        let cell_index = turn % gateway.upstream.manifest().cells.len();
+        let roster = gateway.poll_cell(cell_index).await;
+        let (manifest, newest_hosts) = (gateway.upstream.manifest(), gateway.hosts.lock().clone());
+        if newest_hosts != hosts {
+            save_file(newest_hosts.clone(), hosts_path.clone()).await;
+            hosts = newest_hosts;
         }
         match roster {
             // An enrollment reaches the cells one after another, and a removal is final.
-            Ok(Response::Roster(roster)) if roster.enrollments.contains_key(&config.id) => {
+            Ok(roster) if roster.enrollments.contains_key(&config.id) => {
                 gateway.record_gateways(&roster);
                 context.is_enrolled.store(roster.find_host(config.id).is_some(), Ordering::Relaxed);
             }
@@ -173,7 +162,7 @@ async fn follow_cluster(config: NodeConfig, context: Arc<GatewayContext>) {
             saved = manifest;
         }
         let is_enrolled = context.is_enrolled.load(Ordering::Relaxed);
-        tokio::time::sleep(if is_enrolled { ROSTER_INTERVAL } else { SERVICE_TICK_INTERVAL }).await;
+        tokio::time::sleep(if is_enrolled { POLL_INTERVAL } else { SERVICE_TICK_INTERVAL }).await;
     }
 }
 

@@ -3,6 +3,7 @@
 mod backend;
 mod context;
 mod dedicated;
+mod membership;
 mod metrics;
 mod worker;
 
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 use freshledger_client::{Client, ClientParts, HostList, RelayEvent, RelayedRequest};
 use freshledger_gateway::{CallId, ConnectionId, IncomingCall, Statistics};
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
-use freshledger_protocol::{HostRole, Nonce, ShardId, SignedCredential, SignedManifest};
+use freshledger_protocol::{HostRole, Nonce, PublicKey, ShardId, SignedCredential, SignedManifest};
 use freshledger_transport::{FileError, NodeTls};
 use freshledger_verifier::{SavedHeads, TrustedManifest};
 use freshledger_wire::schedule::Class;
@@ -21,6 +22,7 @@ use freshledger_wire::{
 };
 use parking_lot::Mutex;
 use tokio::sync::mpsc::unbounded_channel;
+use tokio::sync::watch;
 
 pub(crate) use self::dedicated::run_gateway;
 pub(crate) use self::metrics::register_statistics;
@@ -34,7 +36,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// connection.
 const LOAD_UNIT_ITEM_COUNT: usize = 128;
 
-/// The way to a node's gateway. It connects to a cell only when a call needs that cell.
+/// The way to a node's gateway.
 pub(crate) struct GatewayHandle {
     /// Each merges the calls of its own share of the connections.
     workers: Vec<Worker>,
@@ -42,6 +44,11 @@ pub(crate) struct GatewayHandle {
     pub(crate) upstream: Client,
     /// The cluster's dedicated gateways.
     endpoints: Mutex<Arc<[Endpoint]>>,
+    root_key: PublicKey,
+    /// The enrollments and removals that the workers have.
+    hosts: Mutex<HostList>,
+    /// Whether [`Self::start_forwarding`] has ended. No credential is forwarded before.
+    is_forwarding: watch::Sender<bool>,
 }
 
 impl GatewayHandle {
@@ -64,7 +71,14 @@ impl GatewayHandle {
         let build_worker =
             |_| Worker::new(parts.clone(), tls.build_gateway_connector(), added_niceness);
         let workers = (0..worker_count.max(1)).map(build_worker).collect::<Result<Vec<_>, _>>()?;
-        Ok(Self { upstream: workers[0].upstream.clone(), workers, endpoints: Mutex::default() })
+        Ok(Self {
+            upstream: workers[0].upstream.clone(),
+            workers,
+            endpoints: Mutex::default(),
+            root_key: config.root_public_key,
+            hosts: Mutex::default(),
+            is_forwarding: watch::Sender::new(false),
+        })
     }
 
     fn list_clients(&self) -> Vec<Client> {
@@ -72,7 +86,7 @@ impl GatewayHandle {
     }
 
     /// Lets the workers take calls.
-    pub(crate) fn spawn_tasks(&self) {
+    fn spawn_tasks(&self) {
         self.workers.iter().for_each(|worker| worker.spawn_task(self.list_clients()));
     }
 
@@ -108,11 +122,6 @@ impl GatewayHandle {
     /// Takes a `manifest` that may be newer than the gateway's.
     pub(crate) fn update_manifest(&self, manifest: &SignedManifest) {
         update_manifests(&self.list_clients(), manifest);
-    }
-
-    /// Takes the `hosts` that may replace the members in the gateway's manifest.
-    fn add_hosts(&self, hosts: &HostList) {
-        self.workers.iter().for_each(|worker| worker.upstream.add_hosts(hosts));
     }
 
     /// Takes the dedicated gateways from a cell's `roster`.
@@ -153,6 +162,7 @@ impl GatewayHandle {
         shard: ShardId,
         credential: &SignedCredential,
     ) -> Result<(), Refusal> {
+        _ = self.is_forwarding.subscribe().wait_for(|is_forwarding| *is_forwarding).await;
         let request = ForwardedRequest::Certified(CertifiedRequest {
             nonce: Nonce(rand::random()),
             manifest_version: self.upstream.manifest().version,
