@@ -4,6 +4,7 @@ use freshledger_cluster::SuccessorOptions;
 use freshledger_protocol::NodeId;
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
+use crate::hosts::{list_hosts_of_role, lose_voters};
 use crate::storage::start_cluster;
 use crate::support::{TIMEOUT, TestCluster, list_field, wait_until};
 
@@ -65,4 +66,35 @@ fn two_members_with_a_damaged_key_are_replaced() {
     cluster.run_script("cluster replace --dir . --node 1; cluster replace --dir . --node 2");
     wait_until(|| list_field(&cluster.read_status()["nodes"], "state") == ["active"; 5]);
     assert_eq!(cluster.check_access("plan user:alice --node 7"), "editor");
+}
+
+#[test]
+fn successors_of_a_replacement_and_a_restore_keep_the_interface_of_the_metrics() {
+    let cluster = TestCluster::start_one_shard();
+    let setting = "metrics_listen_address = \"127.0.0.";
+    let config = cluster.read_file("nodes/1/node.toml");
+    cluster.write_file(
+        "nodes/1/node.toml",
+        config.replace(&format!("{setting}1"), &format!("{setting}2")),
+    );
+    let get_metrics_ip = |node| {
+        cluster.load_node_config(NodeId(node)).unwrap().metrics_listen_address.ip().to_string()
+    };
+    cluster.run_script(&format!("cluster replace --dir . --node 1; {BACKUP}"));
+    assert_eq!(get_metrics_ip(6), "127.0.0.2");
+    lose_all_disks(&cluster);
+    restore_and_start(&cluster);
+    assert_eq!((7..=11).filter(|node| get_metrics_ip(*node) == "127.0.0.2").count(), 1);
+}
+
+#[test]
+fn voter_that_returns_with_only_its_later_identities_is_replaced() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("cluster add-spare --dir . --cell 0 --zone c");
+    lose_voters(&cluster, &[5]);
+    cluster.run_successfully("cluster add-spare --dir . --cell 0 --zone a");
+    cluster.kill_node(NodeId(6)).unwrap();
+    std::fs::remove_dir_all(cluster.node_directory(NodeId(6)).join("identities/6")).unwrap();
+    cluster.start_node(NodeId(6)).unwrap();
+    wait_until(|| list_hosts_of_role(&cluster, "voter").contains(&7));
 }

@@ -73,7 +73,9 @@ impl Consensus {
     /// Lists the spares that have recently reported that they are ready, in ascending order of id.
     pub fn list_ready_spares(&self) -> Vec<ReadySpare> {
         let reports = self.context.learners.spares.reports.iter().filter(|(node, report)| {
-            self.context.tick < report.tick + REPORT_TICKS && self.may_follow(**node)
+            self.context.tick < report.tick + REPORT_TICKS
+                && self.may_follow(**node)
+                && !self.has_seat(**node)
         });
         let spares = reports.filter_map(|(_, report)| {
             report.ready_for.map(|ready_for| ReadySpare {
@@ -83,6 +85,12 @@ impl Consensus {
             })
         });
         spares.collect()
+    }
+
+    /// Returns whether any identity of the host of `node` is a member. The roster then admits no other.
+    /// A host that has lost the keys of its seat runs as a spare with its next identity.
+    fn has_seat(&self, node: NodeId) -> bool {
+        self.context.cell.members.iter().any(|member| member.id.to_host() == node.to_host())
     }
 
     pub(super) fn handle_spare_report(
@@ -117,8 +125,11 @@ impl Consensus {
     /// Claims empty spares until the cell has `spare_count` spares.
     pub fn claim_spares(&mut self, spare_count: usize) {
         let tick = self.context.tick;
-        let count_spares =
-            |pool: &SparePool| pool.reports.len() + pool.list_pending_claims(tick).count();
+        let seated_count =
+            self.context.learners.spares.list_spares().filter(|it| self.has_seat(*it)).count();
+        let count_spares = |pool: &SparePool| {
+            pool.reports.len() - seated_count + pool.list_pending_claims(tick).count()
+        };
         while count_spares(&self.context.learners.spares) < spare_count
             && let Some(host) = self.choose_empty_spare()
         {
