@@ -129,7 +129,11 @@ pub(crate) fn list_missing_records(
     removals.chain(enrollments.cloned().map(MembershipChange::Enroll)).collect()
 }
 
-fn is_enrolled_in_cell(manifest: &Manifest, enrollment: &Enrollment, cell_index: usize) -> bool {
+pub(crate) fn is_enrolled_in_cell(
+    manifest: &Manifest,
+    enrollment: &Enrollment,
+    cell_index: usize,
+) -> bool {
     match enrollment.role {
         HostRole::Voter => manifest.find_host_cell(enrollment.host) == Some(cell_index),
         HostRole::Spare(Some(cell)) | HostRole::Learner(cell) => cell as usize == cell_index,

@@ -2,13 +2,13 @@
 //!
 //! The directory records a host only after a cell has, so two copies of it never enroll one id.
 
+mod removals;
+
 use std::time::Duration;
 
-use freshledger_client::{HostList, TrustedManifest};
+use freshledger_client::HostList;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{
-    Enrollment, HostRole, InputError, Manifest, Member, NodeId, Removal, Signed,
-};
+use freshledger_protocol::{Enrollment, HostRole, InputError, Manifest, Member, NodeId, Signed};
 use freshledger_wire::{CELL_LEARNER_COUNT_MAX, MembershipChange};
 
 use crate::cell_changes::{require_chained, select_host_id};
@@ -300,48 +300,10 @@ impl ClusterDirectory {
         // A cell may have promoted it during the wait.
         require_no_seat(&survey.manifest, id, role)?;
         self.submit_removal(&survey.manifest, cell_index, id, timeout)?;
-        let skipped_cells = self.synchronize_cells(timeout)?;
-        // Each of those cells could still promote an empty spare, or serve a gateway.
-        if host.cell.is_none() && !skipped_cells.is_empty() {
-            let reason = format!(
-                "cells {skipped_cells:?} have no quorum, and may still accept node {id}; stop that node, and repeat this command once they serve"
-            );
-            return Err(ClusterError::Unavailable { reason });
-        }
-        // A cell may have promoted it before the removal.
-        require_no_seat(&*self.load_manifest()?, id, role)?;
+        self.synchronize_cells(timeout)?;
+        let skipped_cells = self.confirm_removal(id, timeout)?;
         self.decommission_node(id)?;
         Ok(HostChange { id, skipped_cells, lost_segment_count })
-    }
-
-    /// Removes `host` in the cell at `cell_index`, and then in the directory.
-    pub(crate) fn submit_removal(
-        &self,
-        manifest: &TrustedManifest,
-        cell_index: usize,
-        host: NodeId,
-        timeout: Duration,
-    ) -> Result<(), ClusterError> {
-        let removal = MembershipChange::Remove(self.sign_removal(host)?);
-        self.submit_change(manifest, cell_index, &removal, timeout)?;
-        self.record_removals([host])
-    }
-
-    pub(crate) fn sign_removal(&self, host: NodeId) -> Result<Signed<Removal>, ClusterError> {
-        let removal = Removal { cluster_id: self.root_key.to_cluster_id(), host: host.to_host() };
-        Ok(Signed::new(removal, &self.load_root_private_key()?.to_signing_key()))
-    }
-
-    /// Adds removals to the directory's copy. The next command gives them to the cells.
-    pub(crate) fn record_removals(
-        &self,
-        hosts: impl IntoIterator<Item = NodeId>,
-    ) -> Result<(), ClusterError> {
-        let mut list = HostList::default();
-        for host in hosts {
-            list.removals.insert(host.to_host(), self.sign_removal(host)?);
-        }
-        self.store_hosts(&list)
     }
 
     /// Like [`Self::record_removals`], for `enrollments`.

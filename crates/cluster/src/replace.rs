@@ -2,10 +2,11 @@
 //!
 //! Each step is idempotent, and the cell's state says which comes next, so repeating a call resumes it:
 //!
-//! 1. Write the successor's files, enroll it, and remove the old host, so that none of its identities returns.
+//! 1. Write the successor's files, remove the old host in every cell, so that none of its identities
+//!    returns, and enroll the successor.
 //! 2. Have the cell decide the replacement, and give the successor the link.
 //! 3. Start the successor on an empty data directory or a learner's, and wait until it holds the whole log.
-//! 4. Stop the retired node and delete its keys.
+//! 4. Stop the retired node, delete its keys, and [confirm](ClusterDirectory::confirm_removal) its removal.
 //!
 //! Before format 5, [a root-signed manifest](crate::old_clusters) takes the place of steps 1 and 2.
 
@@ -34,7 +35,7 @@ use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, Suc
 
 impl ClusterDirectory {
     /// Performs steps 1 and 2 for the member on the host `retired`, and returns its successor. That
-    /// is a former spare if the cell has replaced the member by itself.
+    /// is a former spare if the cell has replaced the member by itself, and `options` are then unused.
     pub fn begin_replacement(
         &self,
         retired: NodeId,
@@ -43,6 +44,9 @@ impl ClusterDirectory {
     ) -> Result<Member, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let (retired, mut survey) = (retired.to_host(), self.survey_cluster()?);
+        if find_seat(&survey.manifest, retired).is_none() {
+            survey = self.remove_unseated_host(survey, retired, timeout)?;
+        }
         if find_seat(&survey.manifest, retired).is_some() {
             let result = match survey.manifest.is_chained {
                 true => self.decide_replacement(survey, retired, options, timeout),
@@ -63,7 +67,7 @@ impl ClusterDirectory {
             }
         }
         let manifest = &survey.manifest;
-        let Some((cell_index, successor)) = find_successor(manifest, retired) else {
+        let Some((_, successor)) = find_successor(manifest, retired) else {
             return Err(get_member(manifest, retired).expect_err("it has no seat").into());
         };
         if self.is_restored_member(successor)? {
@@ -73,12 +77,44 @@ impl ClusterDirectory {
             );
             return Err(InputError::new("node", reason).into());
         }
-        self.require_options(successor, options)?;
-        if manifest.is_chained && survey.hosts.find_host(retired).is_some() {
-            self.submit_removal(manifest, cell_index, retired, timeout)?;
+        if !self.is_former_spare(successor)? {
+            self.require_options(successor, options)?;
         }
         self.update_node_manifest(successor.id, manifest)?;
         Ok(successor.clone())
+    }
+
+    /// Returns whether a cell has chosen `successor` among its spares, and no command has created it.
+    pub fn is_former_spare(&self, successor: &Member) -> Result<bool, ClusterError> {
+        let (host, hosts) = (successor.id.to_host(), self.load_hosts()?);
+        let role = hosts.enrollments.get(&host).map(|it| it.get_unverified().role);
+        Ok(successor.id != host || matches!(role, Some(HostRole::Spare(_))))
+    }
+
+    /// Removes `host` if it has been a voter, or a cell has decided to make it one. In the latter case,
+    /// waits until it has its seat, which only a replacement ends. Returns a later survey.
+    fn remove_unseated_host(
+        &self,
+        mut survey: Survey,
+        host: NodeId,
+        timeout: Duration,
+    ) -> Result<Survey, ClusterError> {
+        let last_cell = find_successor(&survey.manifest, host).map(|(cell_index, _)| cell_index);
+        let Some(cell_index) = survey.find_admitting_cell(host).or(last_cell) else {
+            return Ok(survey);
+        };
+        if survey.manifest.is_chained && survey.hosts.find_host(host).is_some() {
+            self.submit_removal(&survey.manifest, cell_index, host, timeout)?;
+        }
+        wait_until_resolved(timeout, || {
+            survey = self.survey_cluster()?;
+            Ok(survey.find_admitting_cell(host).map(|cell_index| {
+                format!(
+                    "cell {cell_index} has decided to make node {host} a voter, and can replace it only once {QUORUM} other voters have signed that; start the voters that are down"
+                )
+            }))
+        })?;
+        Ok(survey)
     }
 
     pub(crate) fn require_options(
@@ -117,6 +153,7 @@ impl ClusterDirectory {
                 (node.sign_enrollment(&root), node.to_member())
             }
         };
+        self.submit_removal(manifest, cell_index, retired, timeout)?;
         self.synchronize_cell(&survey, cell_index, timeout)?;
         self.submit_change(
             manifest,
@@ -125,7 +162,6 @@ impl ClusterDirectory {
             timeout,
         )?;
         self.record_enrollments([enrollment])?;
-        self.submit_removal(manifest, cell_index, retired, timeout)?;
         let identity = Identity { cluster_id: manifest.cluster_id, member: successor };
         let successor = Signed::new(identity, &root.to_signing_key());
         let change = MembershipChange::Replace { retired: member.id, successor };

@@ -8,6 +8,7 @@ use freshledger_cluster::{Address, SuccessorOptions};
 use freshledger_protocol::NodeId;
 use serde_json::json;
 
+use super::hosts::warn_of_skipped_cells;
 use crate::cluster_arguments::{DirectoryArgument, LocationArguments, build_launcher};
 use crate::output::{Report, print_diagnostic};
 use crate::values::{parse_duration, parse_node_id};
@@ -37,7 +38,11 @@ pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report>
     let options = SuccessorOptions { address, peer_address, zone, learner };
     let successor = cluster.begin_replacement(retired, &options, timeout)?;
     let (retired, id, address) = (retired.to_host(), &successor.id.to_host(), &successor.address);
-    if !address.parse::<Address>()?.is_loopback() {
+    if cluster.is_former_spare(&successor)? {
+        print_diagnostic(&format!(
+            "The cell has already replaced node {retired} by its spare {id}, so this command only removes node {retired}. To use another host, run `cluster add-spare`."
+        ));
+    } else if !address.parse::<Address>()?.is_loopback() {
         let data = learner.map_or("an empty data directory".to_owned(), |learner| format!("the data directory of learner {learner}, after stopping that and deleting its TLS key"));
         print_diagnostic(&format!(
             "Waiting for node {id}. Copy {:?} to its host, and start it at {address} with {data}.",
@@ -53,6 +58,10 @@ pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report>
             "warning: every member lacks {lost_segment_count} or more old log segments. Keep the data of node {retired}, which may hold the last copy."
         ));
     }
+    let skipped_cells = cluster.confirm_removal(retired, timeout).with_context(|| {
+        format!("node {id} has replaced node {retired}, whose removal is unfinished")
+    })?;
+    warn_of_skipped_cells(&skipped_cells);
     let manifest = cluster.load_manifest()?;
     let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
     let keeps_address =
@@ -73,6 +82,6 @@ pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report>
     let config = cluster.node_config_path(*id);
     Ok(Report::new(
         format!("Node {id} at {address} has replaced node {retired}.\n{next_step}"),
-        json!({ "retired": retired, "id": id, "address": address, "config": config, "lost_segment_count": lost_segment_count }),
+        json!({ "retired": retired, "id": id, "address": address, "config": config, "lost_segment_count": lost_segment_count, "skipped_cells": skipped_cells }),
     ))
 }

@@ -24,6 +24,8 @@ pub(super) struct MemberHealth {
     pub(super) has_been_active: bool,
     pub(super) silent_for: Duration,
     pub(super) slow_for: Duration,
+    /// For how long the roster has had the removal of its host.
+    pub(super) removed_for: Duration,
     pub(super) unrecovered_for: Option<Duration>,
     /// The restarts without a shutdown, since the member last ran for the stability timeout.
     pub(super) crash_count: u32,

@@ -1,5 +1,5 @@
-//! Replaces members that are silent, have a hung disk, keep crashing or stay slow, and restores the
-//! spread over zones.
+//! Replaces members that are silent, have a hung disk, keep crashing, stay slow or are removed, and
+//! restores the spread over zones.
 //!
 //! Each member reports its suspicions, and the ordering shard's leader proposes what the policy chooses.
 //! No promise depends on this: silence only prompts a decision, and a quorum of the old members signs it.
@@ -45,11 +45,13 @@ impl Consensus {
             || self.context.manifest.get_unverified().move_phase != MovePhase::Complete;
         let result = if is_held { Err(HealingBlocker::Hold) } else { view.choose_replacement() };
         let status = summarize_view(&view, result.err());
+        let due_count =
+            view.members.iter().filter(|it| it.suspicion.is_some() || it.is_removed).count();
         let previous = self.healing.status.replace(status.clone()).unwrap_or_default();
         if !self.may_decide() {
             return;
         }
-        self.claim_spares(if is_held { 0 } else { status.suspects.len() });
+        self.claim_spares(if is_held { 0 } else { due_count });
         for suspect @ (member, reason) in &status.suspects {
             if !previous.suspects.contains(suspect) || status.blocker != previous.blocker {
                 let blocker = status.blocker.map(tracing::field::display);
@@ -98,6 +100,8 @@ impl Consensus {
             let is_slow = context.slow_members.is_slow(id);
             health.silent_for = extend(health.silent_for, is_silent(id)).unwrap_or_default();
             health.slow_for = extend(health.slow_for, is_slow).unwrap_or_default();
+            let is_removed = context.roster.removals.contains_key(&id.to_host());
+            health.removed_for = extend(health.removed_for, is_removed).unwrap_or_default();
             health.extend_stability(interval, &Timeouts::new(&context.tuning));
             health.unrecovered_for =
                 extend(health.unrecovered_for.unwrap_or_default(), is_unrecovered);
@@ -173,13 +177,14 @@ impl Consensus {
     }
 
     fn build_view<'a>(&'a self, spares: &'a [ReadySpare]) -> CellView<'a> {
-        let context = &self.context;
+        let (context, timeouts) = (&self.context, Timeouts::new(&self.context.tuning));
         let members = context.cell.members.iter().map(|member| MemberView {
             member,
             is_active: self.is_reported_active(member.id),
             unrecovered_for: self.healing.members[&member.id].unrecovered_for,
             suspicion: self.find_shared_suspicion(member.id),
             delay: context.slow_members.get_delay(member.id),
+            is_removed: self.healing.members[&member.id].removed_for >= timeouts.removal,
             has_further_identity: context
                 .roster
                 .find_host(member.id)
@@ -195,7 +200,7 @@ impl Consensus {
             spares: spares.collect(),
             decisions: &context.roster.decisions,
             now_ms: context.clock.get_timestamp().unwrap_or(context.now.unix_ms),
-            timeouts: Timeouts::new(&context.tuning),
+            timeouts,
         }
     }
 

@@ -25,6 +25,8 @@ pub(super) struct Timeouts {
     pub(super) shutdown: Duration,
     /// Of a successor, or a member with a damaged disk, that is not active.
     recovery: Duration,
+    /// Of a member whose host is removed. `cluster replace` names its own successor before that.
+    pub(super) removal: Duration,
     /// Of a slow member.
     pub(super) slowness: Duration,
     /// For how long a member must run before its crashes are forgotten.
@@ -46,6 +48,7 @@ impl Timeouts {
             failure: second * 8,
             shutdown: second * 300,
             recovery: second * 30,
+            removal: second * 30,
             slowness: second * 60,
             stability: second * 60,
             slow_successor: second * 3_600,
@@ -68,6 +71,8 @@ pub(super) struct MemberView<'a> {
     pub(super) delay: Duration,
     /// Whether its host becomes a spare once it is retired.
     pub(super) has_further_identity: bool,
+    /// Whether its host has been removed for [`Timeouts::removal`].
+    pub(super) is_removed: bool,
 }
 
 pub(super) struct SpareView<'a> {
@@ -101,7 +106,7 @@ impl CellView<'_> {
         match suspects.min_by_key(|(reason, _)| *reason) {
             Some((TransitionReason::Slow, slow)) => self.replace_slow_member(slow).map(Some),
             Some((_, failed)) => self.replace_failed_member(failed).map(Some),
-            None => Ok(self.restore_spread()),
+            None => Ok(self.replace_removed_member().or_else(|| self.restore_spread())),
         }
     }
 
@@ -136,15 +141,28 @@ impl CellView<'_> {
             return Err(HealingBlocker::NoSpare);
         }
         let is_suitable = |spare: &SpareView| {
-            let keeps_spread = spare.member.zone == slow.member.zone
-                || self.count_zone_members(spare.member) < QUORUM - 1;
             // A spare that has lagged under the same load would be slow too.
-            keeps_spread
+            self.keeps_spread(slow.member, spare.member)
                 && spare.ready_for >= self.timeouts.failure
                 && spare.delay <= HEALTHY_DELAY_MAX.max(slow.delay / 2)
         };
         self.choose_successor(slow.member, TransitionReason::Slow, is_suitable)
             .ok_or(HealingBlocker::NoSpare)
+    }
+
+    /// A decision from before a host's removal can still admit it, and `cluster replace` can be killed.
+    /// Each removal causes at most one such replacement, so it takes no token.
+    fn replace_removed_member(&self) -> Option<Choice> {
+        let removed = self.members.iter().find(|it| it.is_removed)?.member;
+        let are_all_active = self.members.iter().all(|it| it.is_active);
+        self.choose_successor(removed, TransitionReason::Operator, |spare| {
+            are_all_active && self.keeps_spread(removed, spare.member)
+        })
+    }
+
+    /// Returns whether `successor` in place of `retired` gives no further zone a majority.
+    fn keeps_spread(&self, retired: &Member, successor: &Member) -> bool {
+        successor.zone == retired.zone || self.count_zone_members(successor) < QUORUM - 1
     }
 
     fn restore_spread(&self) -> Option<Choice> {

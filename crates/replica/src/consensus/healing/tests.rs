@@ -54,6 +54,7 @@ struct Case {
     has_further_identity: bool,
     suspects: Vec<(u32, TransitionReason)>,
     inactive_ids: Vec<u32>,
+    removed_id: Option<u32>,
     /// A member, and for how many seconds.
     unrecovered: Option<(u32, u64)>,
     decisions: Vec<Decision>,
@@ -70,6 +71,7 @@ impl Case {
             has_further_identity: true,
             suspects: suspects.to_vec(),
             inactive_ids: failed.map(|(id, _)| *id).collect(),
+            removed_id: None,
             unrecovered: None,
             decisions: Vec::new(),
         }
@@ -83,6 +85,7 @@ impl Case {
             member,
             delay: Duration::from_millis(100),
             has_further_identity: self.has_further_identity,
+            is_removed: self.removed_id == Some(member.id.0),
             is_active: !self.inactive_ids.contains(&member.id.0),
             unrecovered_for: (self.unrecovered.filter(|it| it.0 == member.id.0))
                 .map(|it| Duration::from_secs(it.1)),
@@ -114,6 +117,15 @@ fn a_failed_member_is_replaced_from_the_zone_with_the_fewest_members() {
     assert_eq!(lost_zone.choose_replacement(), Ok(Some((1, 7, Silent))));
     assert_eq!(Case::new(&[(1, Slow), (3, Silent)]).choose_replacement(), Ok(Some((3, 7, Silent))));
     assert_eq!(Case { spare_zones: "", ..lost_zone }.choose_replacement(), Err(NoSpare));
+}
+
+#[test]
+fn a_removed_member_is_replaced_after_any_failed_one_and_only_while_all_are_active() {
+    let build_case = |suspects| Case { removed_id: Some(5), ..Case::new(suspects) };
+    assert_eq!(build_case(&[]).choose_replacement(), Ok(Some((5, 8, Operator))));
+    assert_eq!(build_case(&[(1, Silent)]).choose_replacement(), Ok(Some((1, 6, Silent))));
+    assert_eq!(Case { inactive_ids: vec![1], ..build_case(&[]) }.choose_replacement(), Ok(None));
+    assert_eq!(Case { spare_zones: "ab", ..build_case(&[]) }.choose_replacement(), Ok(None));
 }
 
 #[test]
