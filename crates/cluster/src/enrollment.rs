@@ -2,8 +2,6 @@
 //!
 //! The directory records a host only after a cell has, so two copies of it never enroll one id.
 
-mod removals;
-
 use std::time::Duration;
 
 use freshledger_client::HostList;

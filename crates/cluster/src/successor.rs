@@ -1,7 +1,5 @@
 //! The addresses, directories and settings of a node that replaces another.
 
-mod listen_ips;
-
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -9,9 +7,9 @@ use freshledger_protocol::{InputError, Manifest, Member, NodeId};
 use freshledger_server::NodeConfig;
 use freshledger_wire::NodeLocation;
 
-pub(crate) use self::listen_ips::ListenIps;
 use crate::directory::get_member;
 use crate::files::{is_present, read_toml};
+use crate::listen_ips::ListenIps;
 use crate::ports::probe_address;
 use crate::topology::{Placement, count_zone_nodes};
 use crate::{Address, ClusterDirectory, ClusterError};

@@ -8,7 +8,7 @@ use freshledger_protocol::{Identifier, InputError};
 use serde::Deserialize;
 
 use crate::files::read_toml;
-use crate::successor::ListenIps;
+use crate::listen_ips::ListenIps;
 use crate::{Address, ClusterError};
 
 const LOOPBACK_ZONES: [&str; 3] = ["a", "b", "c"];
