@@ -104,7 +104,7 @@ def test_each_shard_continues_from_the_disk_with_its_newest_head() -> None:
         operator.lose_disks([8, 9, 10])
         for node_id, shard in ((6, "01"), (7, "00")):
             shutil.rmtree(operator.get_node_path(node_id, f"data/shards/{shard}"))
-        result = operator.recover_cell(0)
+        result = operator.recover_cell(0, "--from-nodes", "6,7")
         assert [it["source_nodes"] for it in result["shards"]] == [[6], [7]]
         assert [operator.get_decision(it, "user:bob") for it in documents] == ["denied"] * 2
 

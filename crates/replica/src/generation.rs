@@ -62,12 +62,10 @@ impl ShardSurvey {
                 .take(ROOT_SAMPLE_COUNT as usize)
                 .map(move |it| it << shift)
         });
-        let sizes = BTreeSet::from_iter(sizes.chain([committed_size])).into_iter();
-        let read_root = |size| Some((size, log::read_frontier(reader, size).ok()?.root()));
         let last_leaf = head.size.checked_sub(1).and_then(|index| {
             decode::<Leaf>(reader.read_leaves(index, 1, usize::MAX).ok()?.first()?).ok()
         });
-        Self {
+        let mut survey = Self {
             head,
             position,
             committed_size,
@@ -75,8 +73,34 @@ impl ShardSurvey {
             format_version: last_leaf.map(|leaf| leaf.format_version).unwrap_or_default(),
             roster: Roster::clone(&version.roster),
             is_activated,
-            log_roots: sizes.filter_map(read_root).collect(),
+            log_roots: BTreeMap::new(),
+        };
+        survey.add_roots(BTreeSet::from_iter(sizes.chain([committed_size])), reader);
+        survey
+    }
+
+    /// Adds the readable roots at those of `sizes` that the log in `reader` has reached.
+    pub fn add_roots(
+        &mut self,
+        sizes: impl IntoIterator<Item = u64>,
+        reader: &(impl LeafReader + ?Sized),
+    ) {
+        let read_root = |size| Some((size, log::read_frontier(reader, size).ok()?.root()));
+        let sizes = sizes.into_iter().filter(|size| *size <= self.head.size);
+        self.log_roots.extend(sizes.filter_map(read_root));
+    }
+
+    /// Adds the roots of `other`, if that has the same head.
+    pub fn merge_roots(&mut self, other: &Self) {
+        if self.head == other.head {
+            self.log_roots.extend(&other.log_roots);
         }
+    }
+
+    /// Lists the sizes at which this survey needs a root to decide whether it contains `other`.
+    pub fn list_missing_sizes(&self, other: &Self) -> impl Iterator<Item = u64> {
+        let is_missing = |size: &u64| *size < self.head.size && !self.log_roots.contains_key(size);
+        [other.committed_size, other.head.size].into_iter().filter(is_missing)
     }
 
     /// Returns the survey with the most advanced Raft log. Within one history, that log has every
@@ -96,8 +120,9 @@ impl ShardSurvey {
         size > self.head.size || other.log_roots.range(..=size).any(differs)
     }
 
-    fn extends(&self, head: &Head) -> bool {
-        self.log_roots.get(&head.size) == Some(&head.log_root)
+    /// Returns whether this log provably has every leaf of `head`.
+    pub fn extends(&self, head: &Head) -> bool {
+        self.head == *head || self.log_roots.get(&head.size) == Some(&head.log_root)
     }
 }
 

@@ -182,7 +182,7 @@ fn open_or_reset_wal(config: &NodeConfig) -> Result<(Wal, wal::WalReplay), NodeE
         }
         result => return Ok(result?),
     }
-    let damaged_directory = directory.with_extension("damaged");
+    let damaged_directory = get_damaged_wal_directory(config);
     let reserve_bytes = u64::from(config.storage.disk_reserve_mib) << 20;
     let is_kept = crate::shards::can_keep_wal(&config.data_directory, reserve_bytes);
     wal::discard_segments(&directory, is_kept.then_some(&damaged_directory))?;
@@ -205,6 +205,10 @@ pub(crate) fn watch_disk_space(config: &NodeConfig, context: &NodeContext) {
 /// Returns the directory that [`format_node`] creates.
 pub fn get_wal_directory(config: &NodeConfig) -> PathBuf {
     config.data_directory.join("wal")
+}
+
+pub(crate) fn get_damaged_wal_directory(config: &NodeConfig) -> PathBuf {
+    get_wal_directory(config).with_extension("damaged")
 }
 
 pub(crate) fn build_directory_error(config: &NodeConfig, reason: impl ToString) -> NodeError {

@@ -1,12 +1,13 @@
 //! A host's two steps in `cluster recover`: the survey of its stopped disk, and its first start in the
 //! new generation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    ClusterId, Epoch, FormatVersion, Manifest, NodeId, ShardId, SignedManifest,
+    ClusterId, Epoch, FormatVersion, Manifest, NodeId, ShardId, ShardMask, SignedManifest,
 };
+use freshledger_replica::RaftPosition;
 use freshledger_replica::consensus::{StartupError, WalReplay};
 use freshledger_replica::generation::{ShardStart, ShardSurvey};
 use freshledger_storage::file::sync_parent_directory;
@@ -14,11 +15,13 @@ use freshledger_storage::wal;
 use freshledger_transport::{FileAccess, FileError, TextFile};
 
 use crate::data_directory::{
-    build_directory_error, format_wal, get_wal_directory, lock_data_directory, replay_wal,
+    build_directory_error, format_wal, get_damaged_wal_directory, get_wal_directory,
+    lock_data_directory, replay_wal,
 };
 use crate::host::load_optional;
 use crate::host_share::HostShare;
 use crate::marker_file::GENERATION_FILE;
+use crate::predecessors::HostHistory;
 use crate::shards::{ShardsConfig, StoppedShards};
 use crate::{NodeConfig, NodeError};
 
@@ -31,10 +34,16 @@ pub struct DiskSurvey {
     pub manifests: Vec<SignedManifest>,
     /// Whether a client has proven that this disk lacks certified writes.
     pub is_fenced: bool,
+    /// Whether that holds for any disk of this host. This one may then be from between the rollback and
+    /// its fence.
+    pub has_fenced_host: bool,
     /// The version that the node has activated.
     pub format_version: FormatVersion,
     /// The shards that are neither empty nor unreadable.
     pub shards: BTreeMap<ShardId, ShardSurvey>,
+    /// The shards of which the disk may have held more than `shards` shows, with the position that the
+    /// WAL has reached in each. That is the default one if the WAL does not tell.
+    pub damaged_shards: BTreeMap<ShardId, RaftPosition>,
 }
 
 impl TextFile for DiskSurvey {
@@ -61,22 +70,47 @@ impl TextFile for GenerationStart {
 }
 
 /// Reads the data directory of the stopped node of `config`. It changes no more than a start does
-/// before the node joins its cell.
-pub fn survey_disk(config: &NodeConfig) -> Result<DiskSurvey, NodeError> {
+/// before the node joins its cell. The survey also has the roots of the logs at `sizes`.
+pub fn survey_disk(
+    config: &NodeConfig,
+    sizes: &BTreeSet<(ShardId, u64)>,
+) -> Result<DiskSurvey, NodeError> {
     let signed = SignedManifest::load(&config.manifest_file)?;
     let manifest = signed
         .open(&config.root_public_key)
         .map_err(|error| FileError::new(&config.manifest_file, error))?;
     let _lock = lock_data_directory(config)?;
     let wal = load_cluster_wal(config)?;
-    let shards = open_shards(config, manifest, &wal)?.survey_shards()?;
+    let (shards, mut damaged_shards) = open_shards(config, manifest, &wal)?.survey_shards(sizes)?;
+    // A corrupt WAL has been set aside, with the entries after each checkpoint.
+    if wal.find_owner().is_none() && get_damaged_wal_directory(config).exists() {
+        damaged_shards =
+            damaged_shards | ShardMask::from_iter(shards.iter().map(|it| it.head.shard));
+    }
+    let manifests = Vec::from_iter([&signed].into_iter().chain(wal.find_manifest()).cloned());
     Ok(DiskSurvey {
         host: config.id,
         is_fenced: wal.is_fenced(),
+        has_fenced_host: wal.is_fenced() || has_fence_marker(config, &manifests)?,
         format_version: wal.get_format_version(),
         shards: shards.into_iter().map(|it| (it.head.shard, it)).collect(),
-        manifests: [signed.clone()].into_iter().chain(wal.find_manifest().cloned()).collect(),
+        damaged_shards: damaged_shards.iter().map(|it| (it, wal.get_last_position(it))).collect(),
+        manifests,
     })
+}
+
+/// Returns whether a member of this host was fenced. A disk from before that does not record it.
+fn has_fence_marker(config: &NodeConfig, manifests: &[SignedManifest]) -> Result<bool, FileError> {
+    let cells = manifests.iter().flat_map(|it| &it.get_unverified().cells);
+    let members = cells
+        .flat_map(|cell| cell.members.iter().chain(cell.replacements.iter().map(|it| &it.retired)));
+    for member in members.filter(|it| it.id.to_host() == config.id.to_host()) {
+        let config = NodeConfig { id: member.id, ..config.clone() };
+        if HostHistory::load(&config, member.public_key)?.is_fenced {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Carries out the host's [`GenerationStart`], if it has one. The caller holds the data directory's lock.

@@ -3,10 +3,10 @@
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::Args;
 use freshledger_cluster::{get_node_pid, list_silent_hosts, run_node_process, vouch_for_node};
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, ShardId};
 use freshledger_server::{NodeConfig, initialize_archive, survey_disk};
 use freshledger_transport::TextFile;
 use serde_json::json;
@@ -36,6 +36,14 @@ pub(crate) struct SurveyArguments {
     /// Where to write the survey
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// Sizes of other disks' logs to compare with, as `cluster recover` asks for them
+    #[arg(long, value_name = "SHARD:SIZE,...", value_delimiter = ',', value_parser = parse_size)]
+    sizes: Vec<(ShardId, u64)>,
+}
+
+fn parse_size(text: &str) -> anyhow::Result<(ShardId, u64)> {
+    let (shard, size) = text.split_once(':').context("expected SHARD:SIZE")?;
+    Ok((ShardId(shard.parse()?), size.parse()?))
 }
 
 pub(crate) fn run_node(arguments: &NodeArguments) -> anyhow::Result<Report> {
@@ -85,9 +93,9 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
 }
 
 pub(crate) fn run_survey(
-    SurveyArguments { node, output }: &SurveyArguments,
+    SurveyArguments { node, output, sizes }: &SurveyArguments,
 ) -> anyhow::Result<Report> {
-    let survey = survey_disk(&NodeConfig::load(&node.config)?)?;
+    let survey = survey_disk(&NodeConfig::load(&node.config)?, &sizes.iter().copied().collect())?;
     survey.save(output)?;
     let (id, heads) = (survey.host, Vec::from_iter(survey.shards.values().map(|it| it.head)));
     let text = format!(
@@ -95,7 +103,14 @@ pub(crate) fn run_survey(
          keep the node stopped.",
         heads.len()
     );
-    Ok(Report::new(text, json!({ "id": id, "is_fenced": survey.is_fenced, "heads": heads })))
+    let damaged_shards = Vec::from_iter(survey.damaged_shards.keys());
+    let json = json!({
+        "id": id,
+        "is_fenced": survey.is_fenced,
+        "heads": heads,
+        "damaged_shards": damaged_shards,
+    });
+    Ok(Report::new(text, json))
 }
 
 fn format_current_disk_warning(id: NodeId, data_directory: &Path) -> String {

@@ -48,7 +48,7 @@ fn two_current_disks_recover_three_empty_ones() {
 }
 
 /// Returns a stopped cell in which only node 4 and node 5 have disks. That of node 5 lacks so many
-/// leaves that no survey proves its log a prefix.
+/// leaves that the saved survey of node 4 does not prove its log a prefix.
 fn keep_current_and_lagging_disk() -> TestCluster {
     let cluster = TestCluster::start_one_shard();
     let mut grants = (0..).map(|index| format!("grant plan user:{index} editor --node 5"));
@@ -63,6 +63,7 @@ fn keep_current_and_lagging_disk() -> TestCluster {
     (1..=3).for_each(|node| {
         fs::remove_dir_all(cluster.path().join(format!("nodes/{node}/data"))).unwrap()
     });
+    cluster.run_command("survey --config nodes/4/node.toml --output nodes/4/survey").expect_code(0);
     cluster
 }
 
@@ -73,9 +74,10 @@ fn get_discarded_directory(cluster: &TestCluster) -> PathBuf {
 #[test]
 fn lagging_disk_recovers_its_shard_after_the_source_of_a_recovery_fails() {
     let cluster = keep_current_and_lagging_disk();
-    cluster.run_command("survey --config nodes/4/node.toml --output nodes/4/survey").expect_code(0);
     fs::remove_dir_all(cluster.path().join("nodes/4/data")).unwrap();
-    cluster.run_command("cluster recover --dir . --cell 0 --yes --timeout 1s").expect_code(3);
+    cluster
+        .run_command("cluster recover --dir . --cell 0 --from-nodes 4 --yes --timeout 1s")
+        .expect_code(3);
     wait_until(|| !cluster.path().join("nodes/10/generation").exists());
 
     fs::remove_file(cluster.get_recovery_path()).unwrap();
@@ -88,7 +90,7 @@ fn lagging_disk_recovers_its_shard_after_the_source_of_a_recovery_fails() {
 #[test]
 fn discarded_store_is_deleted_once_a_snapshot_has_replaced_it() {
     let cluster = keep_current_and_lagging_disk();
-    recover_cells(&cluster, "0", "");
+    recover_cells(&cluster, "0", "--from-nodes 4");
     assert_eq!(cluster.check_access("late user:b --node 10"), "editor");
     let directory = get_discarded_directory(&cluster);
     wait_until(|| !directory.exists());

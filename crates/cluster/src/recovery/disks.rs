@@ -1,6 +1,6 @@
 //! Finds every host that may hold a key or a disk of the recovered cells, and reads its survey.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::{InputError, Manifest, MovePhase, NodeId};
@@ -45,7 +45,8 @@ impl ClusterDirectory {
             let new_hosts =
                 Vec::from_iter(hosts.iter().filter(|it| !visited.contains(&it.id)).cloned());
             if new_hosts.is_empty() {
-                return Ok(Disks { manifest, surveys, hosts });
+                let mut disks = Disks { manifest, surveys, hosts };
+                return self.complete_roots(&mut disks).map(|()| disks);
             }
             visited.extend(new_hosts.iter().map(|host| host.id));
             self.require_stopped(&manifest, new_hosts.clone(), &options.destroyed_nodes)?;
@@ -86,7 +87,7 @@ impl ClusterDirectory {
     fn load_disk_survey(&self, host: &Host) -> Result<DiskSurvey, ClusterError> {
         let (id, path) = (host.id, self.node_directory(host.id).join(SURVEY_FILE));
         if !is_present(&path)? {
-            return Ok(survey_disk(&self.load_node_config(id)?)?);
+            return Ok(survey_disk(&self.load_node_config(id)?, &BTreeSet::new())?);
         }
         let survey = Some(DiskSurvey::load(&path)?).filter(|survey| {
             let cluster_id = self.root_key.to_cluster_id();

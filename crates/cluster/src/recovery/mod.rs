@@ -3,6 +3,7 @@
 
 mod commit;
 mod confirmation;
+mod containment;
 mod disks;
 mod other_cells;
 mod plan;
@@ -21,6 +22,6 @@ pub struct RecoveryOptions {
     pub cells: BTreeSet<usize>,
     /// The hosts that no longer exist, with their disks and keys.
     pub destroyed_nodes: Vec<NodeId>,
-    /// The only hosts whose logs may continue. If it is empty, all disks must agree and be unfenced.
+    /// The only hosts whose logs may continue. If it is empty, all disks must provably agree, and be intact and unfenced.
     pub source_nodes: Vec<NodeId>,
 }

@@ -28,8 +28,14 @@ pub struct RecoveredShard {
     pub last_write_ms: Option<u64>,
     /// The hosts whose disks have that head.
     pub source_nodes: Vec<NodeId>,
+    /// Whether one of them was fenced, on this disk or on another.
+    pub has_fenced_source: bool,
     /// The hosts whose disks have leaves that the head lacks.
     pub conflicting_nodes: Vec<NodeId>,
+    /// The hosts whose disks may have such leaves, because no survey has a root to compare them with.
+    pub unproven_nodes: Vec<NodeId>,
+    /// The hosts whose damaged disks may have held such leaves.
+    pub damaged_nodes: Vec<NodeId>,
     pub(super) survey: ShardSurvey,
 }
 
@@ -102,7 +108,7 @@ impl ClusterDirectory {
         let others = self.read_other_cells(&running, other_cells)?;
         let recovered_shards = ShardMask::from_iter(shards.iter().map(|it| it.head.shard));
         let fenced_shards = recovered_shards.iter().filter(|shard| {
-            disks.list_surveys(*shard).any(|(host, _)| disks.surveys[&host].is_fenced)
+            disks.list_surveys(*shard).any(|(host, _)| disks.surveys[&host].has_fenced_host)
         });
         let moved_shards =
             find_rolled_back_shards(&manifest, fenced_shards.collect()) - recovered_shards;
@@ -207,18 +213,29 @@ impl Disks {
         {
             return Err(self.build_choice_error(shard, "has conflicting histories"));
         }
+        let (unproven_nodes, damaged_nodes) =
+            (self.list_unproven_nodes(survey), self.list_damaged_nodes(shard, cell_index));
+        if named_nodes.is_empty()
+            && let Some(doubts) = self.describe_doubts(survey, &unproven_nodes, &damaged_nodes)
+        {
+            return Err(self.build_choice_error(shard, &format!("may lose writes: {doubts}")));
+        }
         if self.manifest.find_epoch_cell(shard, head.epoch).is_none_or(|it| it.epoch < head.epoch) {
             let reason =
                 format!("shard {shard} is in epoch {}, which no known manifest has", head.epoch);
             return Err(InputError::new("manifest", reason));
         }
-        let has_time = survey.timestamp_ms > 0 && !source_nodes.iter().any(is_fenced);
+        let has_fenced_source = source_nodes.iter().any(|it| self.surveys[it].has_fenced_host);
+        let has_time = survey.timestamp_ms > 0 && !has_fenced_source;
         let last_write_ms = has_time.then_some(survey.timestamp_ms);
         Ok(RecoveredShard {
             head,
             last_write_ms,
             source_nodes,
+            has_fenced_source,
             conflicting_nodes,
+            unproven_nodes,
+            damaged_nodes,
             survey: survey.clone(),
         })
     }

@@ -171,6 +171,11 @@ impl WalReplay {
         self.shards.contains_key(&shard)
     }
 
+    /// Returns the position that the Raft log of `shard` has reached, or the default one.
+    pub fn get_last_position(&self, shard: ShardId) -> RaftPosition {
+        self.shards.get(&shard).map(|it| it.log.last_position()).unwrap_or_default()
+    }
+
     /// Lists the entries of `shard` that follow a checkpoint at `position`: those that are known to be
     /// committed, and the others.
     pub fn list_entries(&self, shard: ShardId, position: RaftPosition) -> [Vec<CommittedEntry>; 2] {

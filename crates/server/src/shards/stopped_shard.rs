@@ -1,9 +1,10 @@
 //! Surveys the shards of a stopped node, and takes them into a new [generation](freshledger_replica::generation).
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use freshledger_protocol::{Epoch, ShardId};
+use freshledger_protocol::{Epoch, ShardId, ShardMask};
 use freshledger_replica::consensus::WalReplay;
 use freshledger_replica::generation::{ShardStart, ShardSurvey, StoreAction};
 use freshledger_replica::state_machine::StateMachine;
@@ -43,6 +44,19 @@ impl ReplayedShard {
         (position.index > RaftIndex(0)).then_some(position)
     }
 
+    /// Opening a corrupt store resets it, so this uses only evidence that a second survey finds too: a
+    /// WAL that reaches `wal_position`, and the leaves from before the reset.
+    fn is_damaged(&self, wal_position: RaftPosition) -> Result<bool, ShardError> {
+        Ok(match self.find_position() {
+            Some(position) => position < wal_position,
+            None => {
+                self.machine.is_none()
+                    || wal_position.index > RaftIndex(0)
+                    || self.shard.log.has_previous_leaves()?
+            }
+        })
+    }
+
     /// Makes a readable state durable, and closes the store.
     fn save_checkpoint(self) -> Result<(), ShardError> {
         self.machine.map_or(Ok(()), |machine| self.shard.install_machine(machine).map(drop))
@@ -66,15 +80,31 @@ impl<'a> StoppedShards<'a> {
         Ok(Self { config, wal, archive, cache: PageCache::new(CACHE_BYTES), _runtime: runtime })
     }
 
-    /// Omits the shards that are empty or unreadable.
-    pub(crate) fn survey_shards(&self) -> Result<Vec<ShardSurvey>, ShardError> {
-        let surveys = map_at_low_priority(self.config.shards, |id| {
-            let ReplayedShard { shard, machine, committed_size } = self.replay_newest_store(id)?.0;
+    /// Returns the surveys of the shards that are neither empty nor unreadable, with their roots at
+    /// `sizes`. Also returns the damaged shards, of which the disk has held more than its survey shows.
+    pub(crate) fn survey_shards(
+        &self,
+        sizes: &BTreeSet<(ShardId, u64)>,
+    ) -> Result<(Vec<ShardSurvey>, ShardMask), ShardError> {
+        let results = map_at_low_priority(self.config.shards, |id| {
+            let replayed = self.replay_newest_store(id)?.0;
+            let is_damaged = replayed.is_damaged(self.wal.get_last_position(id))?;
+            let ReplayedShard { shard, machine, committed_size } = replayed;
             let version = machine.as_ref().map(StateMachine::version);
-            let version = version.filter(|it| it.position.index > RaftIndex(0));
-            Ok(version.map(|it| ShardSurvey::new(it, committed_size, &shard.log.blocking_reader())))
+            let survey = version.filter(|it| it.position.index > RaftIndex(0)).map(|version| {
+                let reader = shard.log.blocking_reader();
+                let mut survey = ShardSurvey::new(version, committed_size, &reader);
+                survey.add_roots(sizes.range((id, 0)..=(id, u64::MAX)).map(|it| it.1), &reader);
+                survey
+            });
+            Ok((survey, is_damaged.then_some(id)))
         });
-        surveys.into_iter().filter_map(Result::transpose).collect()
+        let (surveys, damaged_shards): (Vec<_>, Vec<_>) =
+            results.into_iter().collect::<Result<_, ShardError>>()?;
+        Ok((
+            surveys.into_iter().flatten().collect(),
+            damaged_shards.into_iter().flatten().collect(),
+        ))
     }
 
     /// Carries out the result of `find_start` for each shard that is before the returned epoch. Any

@@ -12,7 +12,8 @@ use super::{Log, SEGMENT_LEAF_COUNT};
 use crate::StorageError;
 use crate::error::{WithPath, ignore_corruption};
 use crate::file::{
-    LEAVES_EXTENSION, list_numbered_files, remove_file_if_present, sync_parent_directory, sync_path,
+    HEADER_BYTES, LEAVES_EXTENSION, list_numbered_files, remove_file_if_present,
+    sync_parent_directory, sync_path,
 };
 
 /// Durably moves the leaves from `first_segment` on out of the closed log in `log_directory`.
@@ -61,6 +62,16 @@ impl Log {
     /// Returns whether a previous file exists for `segment`.
     pub fn has_previous_segment(&self, segment: u64) -> bool {
         self.get_previous_path(segment).exists()
+    }
+
+    /// Returns whether any previous file has data. A crash during a store's creation leaves an empty one.
+    pub fn has_previous_leaves(&self) -> Result<bool, StorageError> {
+        for segment in list_leaves_files(&get_previous_directory(&self.shared.directory))? {
+            if read_file_length(&self.get_previous_path(segment))? > Some(HEADER_BYTES as u64) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Removes each previous file whose segment lies below `checkpoint_size` and has a verified

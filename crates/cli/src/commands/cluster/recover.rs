@@ -22,6 +22,8 @@ use crate::values::{parse_duration, parse_node_id};
 
 const LOSS_WARNING: &str = "A recovery loses every write that only the other disks held. Afterward, repeat every narrowing \
     and move of these shards since their last write; see docs/guide/runbook.md.";
+const FENCE_WARNING: &str = "These hosts were fenced. Unless their disks are those from just before the rollback, repeat the \
+    writes since the snapshot.";
 const OLD_FORMAT_WARNING: &str = "Stop any job that purges deleted documents until then. Before `cluster upgrade`, a lost move can make a \
     document count as deleted.";
 const CONFIRMATION_REQUEST: &str = "Nothing was changed. Destroy every copy of the old members' signing.key, tls.pem and identities/ outside \
@@ -50,7 +52,7 @@ pub(crate) struct RecoverArguments {
     /// Nodes that no longer exist, with their disks and keys
     #[arg(long, value_name = "ID,...", value_delimiter = ',', value_parser = parse_node_id)]
     destroyed: Vec<NodeId>,
-    /// If a disk is fenced or has another history, the nodes whose disks hold the one to keep
+    /// If a disk is fenced or damaged, or may have another history, the nodes whose disks hold the one to keep
     #[arg(long, value_name = "ID,...", value_delimiter = ',', value_parser = parse_node_id)]
     from_nodes: Vec<NodeId>,
     /// How long to wait for the new members, and for each later step
@@ -180,18 +182,33 @@ fn describe_plan(plan: &RecoveryPlan) -> (Vec<String>, Value) {
     let mut lines =
         vec![format_table("SHARD\tSIZE\tLAST WRITE\tON NODES", rows), LOSS_WARNING.to_owned()];
     lines.extend((!plan.withholds_deletions()).then(|| OLD_FORMAT_WARNING.to_owned()));
+    lines.extend(
+        plan.shards.iter().any(|it| it.has_fenced_source).then(|| FENCE_WARNING.to_owned()),
+    );
     let mut rows = Vec::new();
-    for RecoveredShard { head, last_write_ms, source_nodes, conflicting_nodes, .. } in &plan.shards
-    {
-        if !conflicting_nodes.is_empty() {
-            let (nodes, shard) = (join_values(conflicting_nodes), head.shard);
-            lines.push(format!("Nodes {nodes} hold writes of shard {shard} that are DISCARDED."));
+    for shard in &plan.shards {
+        let RecoveredShard { head, last_write_ms, source_nodes, .. } = shard;
+        let RecoveredShard { conflicting_nodes, unproven_nodes, damaged_nodes, .. } = shard;
+        for (nodes, verb) in [
+            (conflicting_nodes, "hold"),
+            (unproven_nodes, "cannot be compared, and may hold"),
+            (damaged_nodes, "are damaged, and may hold"),
+        ] {
+            if !nodes.is_empty() {
+                let (nodes, shard) = (join_values(nodes), head.shard);
+                lines.push(format!(
+                    "Nodes {nodes} {verb} writes of shard {shard} that are DISCARDED."
+                ));
+            }
         }
         rows.push(json!({
             "head": head,
             "last_write_time": last_write_ms.map(format_time),
             "source_nodes": source_nodes,
+            "has_fenced_source": shard.has_fenced_source,
             "conflicting_nodes": conflicting_nodes,
+            "unproven_nodes": unproven_nodes,
+            "damaged_nodes": damaged_nodes,
         }));
     }
     for (shard, head) in &plan.rolled_back_shards {
@@ -204,6 +221,8 @@ fn describe_plan(plan: &RecoveryPlan) -> (Vec<String>, Value) {
             "last_write_time": null,
             "source_nodes": [],
             "conflicting_nodes": [],
+            "unproven_nodes": [],
+            "damaged_nodes": [],
         }));
     }
     lines.extend(

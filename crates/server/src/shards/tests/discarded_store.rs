@@ -15,7 +15,8 @@ const DISCARDED_DIRECTORY: &str = "../00.before-epoch-6";
 
 fn survey_disk(disk: &Disk) -> Option<ShardSurvey> {
     let wal = WalReplay::default();
-    StoppedShards::open(disk.build_config(), &wal).unwrap().survey_shards().unwrap().pop()
+    let shards = StoppedShards::open(disk.build_config(), &wal).unwrap();
+    shards.survey_shards(&Default::default()).unwrap().0.pop()
 }
 
 fn start_generation(
@@ -78,4 +79,20 @@ fn more_advanced_replacement_takes_over_the_leaves_of_a_discarded_store() {
     assert!(!disk.get_path(DISCARDED_DIRECTORY).exists());
     let node = disk.start_node(0);
     wait_until(|| node.is_log_complete());
+}
+
+#[test]
+fn store_without_a_checkpoint_is_damaged_only_if_it_had_leaves() {
+    for index in [0, 5] {
+        let disk = Disk::new();
+        drop(disk.start_node(index));
+        fs::remove_file(disk.get_path("state/checkpoint")).unwrap();
+        for _ in 0..2 {
+            let wal = WalReplay::default();
+            let shards = StoppedShards::open(disk.build_config(), &wal).unwrap();
+            let (surveys, damaged_shards) = shards.survey_shards(&Default::default()).unwrap();
+            assert!(surveys.is_empty());
+            assert_eq!(damaged_shards.is_empty(), index == 0);
+        }
+    }
 }
