@@ -53,7 +53,7 @@ def test_disk_far_behind_the_newest_is_proven_contained_or_forked(is_forked):
         reboot_on_disks(operator, "older" if is_forked else "newer", FIRST_CELL)
         # Each election raises the term, so that the longer history becomes the newest.
         client = operator.create_client()
-        for _ in range(3):
+        for _ in range(6):
             client.run_client("grant", "notes", "user:bob", "viewer")
             operator.stop_nodes(FIRST_CELL)
             operator.run_command("cluster", "up")
@@ -77,7 +77,7 @@ def test_disk_far_behind_the_newest_is_proven_contained_or_forked(is_forked):
         assert preview_shard(operator, "--from-nodes", "3,4,5")["unproven_nodes"] == [1, 2]
         refusal = get_refusal(operator)
         assert "contains that of nodes 1,2" in refusal
-        save_surveys(operator, [3], "--sizes", re.search("--sizes ([0-9:,]+)", refusal)[1])
+        save_surveys(operator, [3], "--sizes", re.findall("--sizes ([0-9:,]+)", refusal)[0])
         expect_decision()
 
 
