@@ -19,6 +19,12 @@ Making the check itself decide `deleted` in an invalid chain was rejected. Saved
 
 Replacing the check in `document-status` altogether was rejected too. A check isolates a stopped cell, and the reader of chains waits for all of its documents.
 
+## A regression
+
+An independent model trashed a document and then restored its folder during the call, and got `active` in a quarter of its trials. 0.4.0 had that race in under 1%, inside its check. I had proven only a trash or a deletion at one instant,
+and paired the first header with later ancestors. An active status now needs every link of its chain at one instant, in the check, in the whole chain and in `reconcile`. A new client takes one more round trip for that.
+`document_that_is_trashed_before_its_folder_leaves_the_trash_is_never_active` shows it.
+
 ## Tests
 
 - `ancestry.rs` compares 200 random graphs with a naive walk and with checks, and counts one visit for each document in a chain of 3,000 below a cycle.

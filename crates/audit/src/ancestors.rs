@@ -8,7 +8,7 @@ use std::collections::HashSet;
 
 use freshledger_client::{Client, Error, ProvenRead, SavedHeads};
 use freshledger_protocol::{ObjectKey, ObjectStatus};
-use freshledger_verifier::{Ancestry, INHERITED_STATUSES};
+use freshledger_verifier::{Ancestry, INHERITED_STATUSES, find_link_start};
 
 use crate::get_cursor_size;
 use crate::resumption::read_headers;
@@ -49,25 +49,26 @@ pub(crate) async fn resolve_statuses(
             it.status() == status || is_recent(it, it.parent().map(|parent| parent.added_index))
         })
     });
-    let mut statuses = Vec::with_capacity(documents.len());
-    let (mut unproven_indexes, mut objects) = (Vec::new(), Vec::new());
-    for (index, document) in documents.iter().enumerate() {
-        let source = sources.get(document);
-        statuses.push(source.map(|source| source.status()).unwrap_or_default());
-        let Some(source) = source.filter(|it| it.read().object() != document) else { continue };
-        let nearest = INHERITED_STATUSES.iter().zip(&proven_sources);
-        let nearest = nearest.filter(|(status, _)| **status == source.status());
-        let has_old_links = nearest
-            .filter_map(|(_, matches)| matches.get(document))
-            .any(|it| it.read() == source.read());
-        if !has_old_links
-            || is_recent(source, source.version())
-            || is_unconfirmed && source.status() == ObjectStatus::Deleted
-        {
-            unproven_indexes.push(index);
-            objects.push(*document);
+    let recent_links = ancestry.find_nearest_matches(|it| is_recent(it, find_link_start(it)));
+    let is_proven = |document: &ObjectKey| match sources.get(document) {
+        None => {
+            let has_parent =
+                ancestry.find_document(document).is_some_and(|it| it.parent().is_some());
+            !(has_parent && recent_links.contains_key(document))
         }
-    }
+        Some(source) if source.read().object() == document => true,
+        Some(source) => {
+            let nearest = INHERITED_STATUSES.iter().zip(&proven_sources);
+            let nearest = nearest.filter(|(status, _)| **status == source.status());
+            nearest.filter_map(|(_, it)| it.get(document)).any(|it| it.read() == source.read())
+                && !is_recent(source, source.version())
+                && !(is_unconfirmed && source.status() == ObjectStatus::Deleted)
+        }
+    };
+    let get_status = |document| sources.get(document).map(|it| it.status()).unwrap_or_default();
+    let mut statuses = Vec::from_iter(documents.iter().map(get_status));
+    let (unproven_indexes, objects): (Vec<_>, Vec<_>) =
+        documents.iter().copied().enumerate().filter(|(_, it)| !is_proven(it)).unzip();
     if !objects.is_empty() {
         let summaries = client.read_summaries(&objects).await;
         for (index, summary) in unproven_indexes.into_iter().zip(summaries) {

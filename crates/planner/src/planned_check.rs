@@ -46,7 +46,7 @@ impl PlannedCheck {
 
     /// Starts a check that finds out whether `document` is trashed or deleted through an ancestor.
     pub fn for_status(document: ObjectKey) -> Self {
-        Self::for_query(Query::for_document(document, Principal::Anyone, Goals::SAVED))
+        Self::for_query(Query::for_status(document))
     }
 
     /// Starts a check that allows if `principal` is an active account and a member of `group`.

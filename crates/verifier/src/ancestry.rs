@@ -106,3 +106,14 @@ pub fn list_early_status_reads<'a>(
     let links = links.iter().map(|link| Witness::for_parent(link));
     list_early_reads(&Vec::from_iter(links.chain([Witness::for_version(source)])))
 }
+
+/// Lists the reads to repeat before the documents of `chain` are proven to have been active, each with its
+/// parent, at one instant.
+pub fn list_early_active_reads<'a>(chain: &[&'a ProvenRead]) -> Vec<&'a Read> {
+    list_early_reads(&Vec::from_iter(chain.iter().map(|document| Witness::for_link(document))))
+}
+
+/// Returns a leaf since which `document` has had its parent or none, and has not left the trash.
+pub fn find_link_start(document: &ProvenRead) -> Option<u64> {
+    Witness::for_link(document).start_index
+}

@@ -53,7 +53,10 @@ mod unlinked_heads;
 mod write_conditions;
 mod write_request;
 
-pub use ancestry::{Ancestry, ChainMatches, INHERITED_STATUSES, list_early_status_reads};
+pub use ancestry::{
+    Ancestry, ChainMatches, INHERITED_STATUSES, find_link_start, list_early_active_reads,
+    list_early_status_reads,
+};
 pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
 pub use broken_variant::BrokenVariant;
 pub use call::{PendingCall, RemainingProofs, VerifiedPart};

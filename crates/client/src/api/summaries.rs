@@ -5,7 +5,8 @@ use std::collections::{BTreeSet, HashMap};
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::{Header, Identifier, ObjectKey, ObjectStatus, Read, ShardId, Version};
 use freshledger_verifier::{
-    Ancestry, CheckResult, Decision, DenialReason, ProvenRead, list_early_status_reads,
+    Ancestry, CheckResult, Decision, DenialReason, ProvenRead, list_early_active_reads,
+    list_early_status_reads,
 };
 use itertools::Itertools;
 use serde::Serialize;
@@ -141,12 +142,20 @@ impl WholeChains<'_> {
                 continue;
             }
             let document = self.ancestry.find_document(object).expect("its header was read");
-            let source = sources.get(object).copied().unwrap_or(document);
-            let links = self.ancestry.list_links(object, source);
-            let reads = list_early_status_reads(&links, source);
-            if reads.is_empty() {
-                *outcome = Some(self.build_summary(document, &links, source));
-            }
+            let (links, reads, summary) = match sources.get(object) {
+                Some(source) => {
+                    let links = self.ancestry.list_links(object, source);
+                    let reads = list_early_status_reads(&links, source);
+                    let summary = self.build_summary(document, &links, source);
+                    (links, reads, summary)
+                }
+                None => {
+                    let chain = self.ancestry.list_with_ancestors([object].into_iter());
+                    let reads = list_early_active_reads(&chain);
+                    (chain, reads, Ok(ObjectSummary::new(document)))
+                }
+            };
+            *outcome = reads.is_empty().then_some(summary);
             early_reads.extend(reads);
             link_count += links.len();
             // In a simulator, an evaluation takes no time.

@@ -57,6 +57,7 @@ pub struct Evaluation<'a, Proof> {
     /// The result of a [`Read::Time`], if an expiry needs it.
     pub time: Option<&'a ReadResult<Proof>>,
     pub(crate) goals: Goals,
+    is_status_required: bool,
 }
 
 /// Evaluates `query` at the time `now`. `subject` is the result of [`Query::get_subject_read`], and
@@ -132,6 +133,7 @@ pub(crate) fn evaluate_with_entries<'a, Proof>(
         paths,
         time,
         goals: query.goals,
+        is_status_required: query.is_status_required,
     }
 }
 
@@ -169,6 +171,9 @@ impl<'a, Proof> Evaluation<'a, Proof> {
         let (depth, cause) = match (self.chain.end, self.find_denying_block()) {
             (ChainEnd::Invalid(_), _) => (usize::MAX, None),
             (_, Some((depth, block))) => (depth, Some(Witness::for_block(block))),
+            _ if self.is_status_required && self.chain.find_status().0 == ObjectStatus::Active => {
+                (usize::MAX, None)
+            }
             (_, None) => {
                 let depth = self.chain.find_status().1;
                 (depth, self.chain.list_documents().nth(depth).map(Witness::for_version))

@@ -42,6 +42,8 @@ pub struct Query {
     account: Option<ObjectKey>,
     /// The account or the group whose memberships count.
     member: Option<ObjectKey>,
+    /// Whether an active status must have held at one instant, also for a denial.
+    pub(super) is_status_required: bool,
 }
 
 impl Query {
@@ -58,7 +60,21 @@ impl Query {
             Principal::Group(group) => Some(ObjectKey::for_group(group)),
             _ => account,
         };
-        Self { principal, goals, position, subject_read, account, member }
+        Self {
+            principal,
+            goals,
+            position,
+            subject_read,
+            account,
+            member,
+            is_status_required: false,
+        }
+    }
+
+    /// Asks whether `document` is active, or trashed or deleted, possibly through an ancestor.
+    pub fn for_status(document: ObjectKey) -> Self {
+        let query = Self::for_document(document, Principal::Anyone, Goals::SAVED);
+        Self { is_status_required: true, ..query }
     }
 
     /// Asks whether `principal` is a member of `group`. A member is allowed, with the lowest role.

@@ -56,7 +56,7 @@ impl<'a, Proof> Witness<'a, Proof> {
 
     /// Returns the fact that `document` has its present parent or none, is restricted as it is now, and
     /// is active if it is now.
-    pub(super) fn for_link(document: &'a ReadResult<Proof>) -> Self {
+    pub(crate) fn for_link(document: &'a ReadResult<Proof>) -> Self {
         let move_index = document.parent().map(|parent| parent.added_index);
         let untrash_index = match (document.get_extension(), document.read()) {
             _ if document.read().object().kind == ObjectKind::Group => None,
