@@ -18,6 +18,8 @@ It also works for a suspended account, so the suspension now comes first and end
 
 `stored_grants_are_listed_whatever_denies_their_access` compares it with a model, and `test_app_server_offboards_grants_that_give_no_access_now` runs the procedure.
 
+An independent model then stopped the example's loop by deleting a listed document. It now skips that rejection.
+
 ## The example's owner
 
 Another model found that sharing a document with its own owner demoted her, because a grant replaces the earlier role. Nobody could then unshare or delete it. The example now ignores that request, and refuses an owner's block or

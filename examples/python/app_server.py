@@ -6,6 +6,7 @@ A folder is a document that is the parent of others. X-Link-Token holds the toke
 """
 
 import argparse
+import contextlib
 import json
 import secrets
 import sqlite3
@@ -20,7 +21,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
-from ledger import InvalidInputError, Ledger, LedgerError, RejectedError
+from ledger import DocumentDeletedError, InvalidInputError, Ledger, LedgerError, RejectedError
 
 # Its members may offboard a user.
 ADMIN_GROUP = "group:admins"
@@ -131,7 +132,9 @@ class DocumentStore:
         # This also finds the documents that were created after a restored backup.
         query = {"principal": user, "stored": True}
         for item in self._ledger.list_items("/v1/list-documents", "documents", **query):
-            self._ledger.write("/v1/revoke", document=item["document"], **removal)
+            # A document that was deleted since the listing has no grants.
+            with contextlib.suppress(DocumentDeletedError):
+                self._ledger.write("/v1/revoke", document=item["document"], **removal)
 
     def add_viewer(self, user: str, document: str, viewer: str, **fields: str) -> None:
         # Unlike the check, `require_role` also stops a user who loses the role meanwhile.

@@ -18,6 +18,10 @@ class RejectedError(LedgerError):
     """The ledger proved that the write had no effect."""
 
 
+class DocumentDeletedError(RejectedError):
+    """The write's document is deleted."""
+
+
 class InvalidInputError(LedgerError):
     """The agent refused the request, which had no effect."""
 
@@ -26,6 +30,7 @@ class InvalidInputError(LedgerError):
 ERROR_TYPES: dict[str, type[LedgerError]] = {
     "bad_input": InvalidInputError,
     "rejected": RejectedError,
+    "document_deleted": DocumentDeletedError,
 }
 
 
@@ -73,6 +78,9 @@ class Ledger:
             raise LedgerError(f"no response from {self._socket_path}: {error}") from error
         if response.status != 200:
             is_json = response.headers.get_content_type() == "application/json"
-            error_type = ERROR_TYPES.get(json.loads(body)["error"] if is_json else "", LedgerError)
+            reply = json.loads(body) if is_json else {}
+            error_type = ERROR_TYPES.get(reply.get("error", ""), LedgerError)
+            if error_type is RejectedError:
+                error_type = ERROR_TYPES.get(reply.get("rejection", ""), error_type)
             raise error_type(f"{path} returned status {response.status}: {body.decode()}")
         return body

@@ -404,3 +404,25 @@ def test_app_server_refuses_to_create_a_document_with_a_used_id(
     with pytest.raises(app_server.RejectedError):
         store.create_document("user:alice", b"salaries")
     assert query_column(tmp_path / "app.db", "SELECT id FROM documents") == set()
+
+
+def test_app_server_offboards_beside_the_deletion_of_a_listed_document(
+    agent: Agent, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.syspath_prepend(REPOSITORY / "examples/python")
+    app_server, user = importlib.import_module("app_server"), "user:departed"
+    agent.post("/v1/group/add", group="group:admins", principal="user:root")
+    for _ in range(2):
+        agent.post("/v1/grant", document=uuid.uuid4().hex, principal=user, role="viewer")
+    ledger = app_server.Ledger(str(agent.socket_path))
+    list_items = ledger.list_items
+
+    def list_and_delete(path: str, field: str, **fields: object) -> list[dict[str, str]]:
+        items: list[dict[str, str]] = list_items(path, field, **fields)
+        if field == "documents":
+            agent.post("/v1/delete", document=items[0]["document"])
+        return items
+
+    monkeypatch.setattr(ledger, "list_items", list_and_delete)
+    app_server.DocumentStore(str(tmp_path / "app.db"), ledger).offboard_user("user:root", user)
+    assert agent.post("/v1/list-documents", principal=user, stored=True) == {"documents": []}
