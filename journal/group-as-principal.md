@@ -17,6 +17,8 @@ Refusing such checks was simpler, but AuthZEN's subject search returns groups, a
 A denial that 0.4.0 saved for a subgroup does not follow from its reads by the new rule, and saved proofs must stay valid. So a file for a group now has version 5, and an earlier one verifies by the old rule.
 The version is not signed, so `verify` prints a `limitation` for such a file.
 
+An independent model lowered the version of an allow, and got a valid denial with that limitation. Binding the nonce to the version would stop that edit, but not a file that a program of 0.4.0 saves today, which has the same bytes as an old one.
+
 ## Tests
 
 `group_has_the_access_of_the_groups_above_it_on_both_routes` compares random graphs with the reference model, which had always followed a group's memberships but was never asked.

@@ -33,6 +33,17 @@ I expected the order of digests to end a listing by itself. It does, but after e
 With a bound of 8,192 new items it had not ended after as many pages either, because the final pass took all that had been added for old ones.
 So a listing now fails once its new items outnumber the others by 2,048. That test used to end with exactly the old items. No rule can keep that result, because a new record and a rewritten one have the same bytes.
 
+## Found afterwards
+
+An independent model tried to break this.
+
+- **A regression.** With 20,000 public documents and ten moves a second among them, 40 of 40 listings failed, where 0.4.0 had completed. I had merged the nested roots into the first 2,048 documents, so every moved root was in doubt.
+  The token now also has the first 1,024 old roots that descents have listed, and a moved root is in doubt only beyond those. My first version recorded a root before its page had room for it, which the model test found at its first seed.
+- **A handover within one page** emptied a listing, as in 0.4.0: the reverse records were read before the user joined one group, and the edge after she had left the other. A page now repeats its reads once if one
+  shows an absent membership, an inactive document or a block in an object that has changed since the page began. A check that finds no grant for a candidate is repeated too.
+  A handover whose late read shows nothing, such as a pruned reverse record of a subgroup, can still be missed, as a check can deny then.
+- Beyond 2,048 documents, the omission below also covers a move within one shared folder, and a folder that is moved or restricted while its grant or membership is rewritten. The known issue had understated that.
+
 ## What remains
 
 A document can pass from a granting document ahead of the cursor to one behind it, and leaves no record in the place that is read later. A listing can notice that only by another pass, and can drop that pass's repetitions only if it remembers every item.
@@ -47,6 +58,7 @@ the old rules need a full token now, so they moved there, and the simulator dete
 
 ## Cost
 
-- A token of `list-documents` grows by 11 characters for each document, up to 22 KB. A token of 0.4.0 continues as a full one. I first refused those, and the fixture of that release showed that they are stored data.
+- A token of `list-documents` grows by 11 characters for each document, up to 33 KB. A token of 0.4.0 continues as a full one. I first refused those, and the fixture of that release showed that they are stored data.
 - A listing of several pages and under 2,048 documents reads them twice if the ledger was written meanwhile. Its last page may be empty.
-- A listing can fail: after a renewal that affects over 2,048 more items than it has listed, under constant growth, or if a directly shared document moves beyond the first 2,048.
+- A listing can fail: after a renewal that affects over 2,048 more items than it has listed, under constant growth, or if a directly shared document moves once 2,048 are listed and 1,024 of them were nested.
+  For such a user, other users' moves of public documents can fail every attempt.

@@ -7,6 +7,7 @@ import pytest
 
 from independent_verifier.check_rules import Decision
 from independent_verifier.primitives import VerificationError
+from known_issue import expect_result, known_issue
 from local_cluster import run_program, start_cluster
 from test_saved_proofs import SavedProof
 
@@ -88,3 +89,14 @@ def test_denial_of_a_subgroup_by_release_0_4_0_verifies_with_its_limitation(tmp_
     assert "ignores the groups above" in json.loads(run_program(*arguments).stdout)["limitation"]
     path.write_text(json.dumps(saved["proof"] | {"format_version": 5}))
     run_program(*arguments, exit_codes=(4,))
+
+
+@known_issue
+def test_allow_of_a_subgroup_is_no_denial_of_version_4(save_proof, tmp_path):
+    proof, path = save_proof("plan group:emea"), tmp_path / "proof.json"
+    steps = {name: proof.content[name][:2] for name in ("steps", "reads")}
+    claim = {"format_version": 4, "decision": "denied", "role": None}
+    path.write_text(json.dumps(proof.content | steps | claim))
+    options = "--root-key", proof.root_key.hex(), "--nonce", proof.nonce.hex()
+    result = run_program("verify", path, *options, exit_codes=(0, 4))
+    expect_result(result.returncode, right=4, known=0)

@@ -50,6 +50,8 @@ pub const GROUP_COUNT_MAX: usize = 16_384;
 pub const TOKEN_FOLDER_COUNT_MAX: usize = 8_192;
 /// The first documents of a listing, which its page token records as listed.
 pub const TOKEN_DOCUMENT_COUNT_MAX: usize = 2_048;
+/// The documents with a grant of their own that a page token records as listed within a shared folder.
+pub const TOKEN_NESTED_ROOT_COUNT_MAX: usize = 1_024;
 /// How far the items that a listing finds only through new records may outnumber its other items.
 pub const NEW_ITEM_EXCESS_MAX: i64 = 2_048;
 
@@ -83,7 +85,7 @@ pub fn evaluate_listing<'a, Proof: 'a>(
 ) -> Result<PageStep, ListingError> {
     let Position { start, cursor, progress } = &request.position;
     let records = Records::new(start, &find_result);
-    let mut page = PageBuilder::new(request.limit, cursor.clone());
+    let mut page = PageBuilder::new(request.limit, cursor.clone(), progress.nested_roots.clone());
     let flow = match &request.query {
         ListingQuery::Documents(query) => {
             documents::list_documents(&records, query, now, &mut page)?
@@ -104,7 +106,8 @@ pub fn evaluate_listing<'a, Proof: 'a>(
     if page.is_ambiguous || flow.is_break() && new_item_excess > NEW_ITEM_EXCESS_MAX {
         return Err(ListingError::ConcurrentWrites);
     }
-    let progress = Progress { new_item_excess, ..progress.clone() };
+    let progress =
+        Progress { new_item_excess, nested_roots: page.nested_roots, ..progress.clone() };
     let mut next = Position { start: start.clone(), cursor: page.cursor, progress };
     next.cursor.record_documents(page.listed_documents);
     let is_descent = matches!(&request.query, ListingQuery::Documents(query) if !query.is_shared);

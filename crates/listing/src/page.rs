@@ -73,6 +73,8 @@ fn serialize_group<S: Serializer>(group: &Identifier, serializer: S) -> Result<S
 pub(crate) struct PageBuilder {
     pub(crate) limit: u32,
     pub(crate) cursor: Cursor,
+    /// See [`Progress::nested_roots`](crate::position::Progress).
+    pub(crate) nested_roots: BTreeSet<u64>,
     pub(crate) candidates: Vec<Candidate>,
     /// The number of `candidates` without a path of old records, minus that of the others.
     pub(crate) new_item_excess: i64,
@@ -86,12 +88,13 @@ pub(crate) struct PageBuilder {
 }
 
 impl PageBuilder {
-    pub(crate) fn new(limit: u32, cursor: Cursor) -> Self {
+    pub(crate) fn new(limit: u32, cursor: Cursor, nested_roots: BTreeSet<u64>) -> Self {
         let remaining_record_count = RECORD_COUNT_MIN + RECORD_COUNT_PER_ITEM * limit as usize;
         let (candidates, new_item_excess, listed_documents, is_ambiguous) = Default::default();
         Self {
             limit,
             cursor,
+            nested_roots,
             candidates,
             new_item_excess,
             listed_documents,

@@ -21,12 +21,14 @@ pub struct Position {
     pub(crate) progress: Progress,
 }
 
-/// The part of a [`Position`] that selects no read. A page token has it, and a gateway does not.
+/// The part of a [`Position`] that rarely selects a read. A page token has it, and a gateway does not.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Progress {
     /// See [`NEW_ITEM_EXCESS_MAX`](crate::NEW_ITEM_EXCESS_MAX).
     pub(crate) new_item_excess: i64,
     pub(crate) is_final_pass: bool,
+    /// The fingerprints of the first old roots that a descent has listed.
+    pub(crate) nested_roots: BTreeSet<u64>,
     /// A fresh size of each shard from before the present page, unless that is the first.
     #[borsh(skip)]
     pub(crate) page_sizes: Option<Vec<u64>>,
@@ -131,7 +133,11 @@ impl Position {
         (cursor.has_all_documents() && !progress.is_final_pass).then(|| Self {
             start: Start { sizes, ..start },
             cursor: Cursor { listed_documents: cursor.listed_documents, ..Cursor::default() },
-            progress: Progress { is_final_pass: true, page_sizes: None, ..progress },
+            progress: Progress {
+                new_item_excess: progress.new_item_excess,
+                is_final_pass: true,
+                ..Progress::default()
+            },
         })
     }
 

@@ -24,6 +24,7 @@ fn decode_fields(bytes: &[u8]) -> Option<Fields> {
             let mut fields: Fields =
                 decode(&[bytes, &encode(&Progress::default())].concat()).ok()?;
             fields.3.cursor.listed_documents.insert(UNRECORDED_DOCUMENTS);
+            fields.4.nested_roots.insert(UNRECORDED_DOCUMENTS);
             Some(fields)
         }
         _ => None,

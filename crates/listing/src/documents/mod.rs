@@ -7,8 +7,8 @@
 //!
 //! - **Complete.** A document that stays a root is reached by the scan, however its grants and the
 //!   memberships are rewritten. It is then in an expanded subtree, or in the one that is expanded next.
-//! - **No duplicate.** The cursor remembers each expanded folder, and the first listed documents. Once it
-//!   lacks some, an expansion can meet a listed one only below a new root or a new link. The listing then
+//! - **No duplicate.** The cursor remembers each expanded folder, the first listed documents, and the
+//!   first old roots that descents have listed. Once it lacks some documents, an expansion can meet a listed one only below a new root or a new link. The listing then
 //!   fails, unless the document's own records show whether it was listed.
 //! - **A document that changes its root** may go from a subtree ahead of the cursor to one behind it, and
 //!   leaves no record there. If the cursor has all listed documents, a final pass over a newer forest
@@ -28,9 +28,9 @@ use self::access::{Access, Node};
 use crate::children::build_children_read;
 use crate::merge::{Merge, compute_remaining_share};
 use crate::page::{Flow, MeanYield, PageBuilder};
-use crate::position::increment_digest;
+use crate::position::{UNRECORDED_DOCUMENTS, increment_digest};
 use crate::records::Records;
-use crate::{Candidate, DocumentQuery, ListingError};
+use crate::{Candidate, DocumentQuery, ListingError, TOKEN_NESTED_ROOT_COUNT_MAX};
 
 /// A smaller rest of a folder tells too little about its size.
 const RESUMED_SHARE_MIN: f64 = 0.1;
@@ -181,7 +181,7 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
     where
         'a: 'c,
     {
-        let (mut highest, mut has_old_root, mut has_new_link) = ((id, start), false, false);
+        let (mut highest, mut old_root, mut has_new_link) = ((id, start), None, false);
         for node in self.access.list_granting_nodes(start) {
             if self.is_expanded(node) {
                 return ControlFlow::Continue(None);
@@ -189,7 +189,7 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
             if node.is_root {
                 highest = (id, node);
             }
-            has_old_root |= node.is_old_root;
+            old_root = Some(node).filter(|it| it.is_old_root).or(old_root);
             has_new_link = !self.records.has_old_link(node.record);
             if has_new_link {
                 break;
@@ -201,12 +201,22 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
         let may_be_listed = has_new_link
             && !(cursor.has_all_documents() || cursor.expanded_roots.is_empty())
             && !BrokenVariant::RelistedMovedRoot.is_enabled();
-        match may_be_listed {
-            false => ControlFlow::Continue(Some(highest)),
+        let is_nested = |root| self.page.nested_roots.contains(&self.compute_fingerprint(root));
+        match old_root {
+            _ if !may_be_listed => ControlFlow::Continue(Some(highest)),
             // Each new document in a folder has a new link, and must not fail the listing.
-            true if !has_old_root || self.is_listed(highest.1) => ControlFlow::Continue(None),
-            true => self.page.fail_listing(),
+            None => ControlFlow::Continue(None),
+            Some(root) if is_nested(root) || self.is_listed(highest.1) => {
+                ControlFlow::Continue(None)
+            }
+            Some(_) if self.has_all_nested_roots() => ControlFlow::Continue(Some(highest)),
+            Some(_) => self.page.fail_listing(),
         }
+    }
+
+    fn has_all_nested_roots(&self) -> bool {
+        let roots = &self.page.nested_roots;
+        roots.len() < TOKEN_NESTED_ROOT_COUNT_MAX && !roots.contains(&UNRECORDED_DOCUMENTS)
     }
 
     fn is_expanded(&self, node: Node<'a, Proof>) -> bool {
@@ -299,12 +309,14 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
         let may_be_listed = !(cursor.has_all_documents() || node.has_old_root_above)
             && (shard.0, digest) < (cursor.phase, cursor.next_digest);
         if !may_be_listed || self.access.was_never_root(node) {
-            self.add_document(document, node)
-        } else if node.is_old_root || self.is_listed(node) {
-            Flow::Continue(())
-        } else {
-            self.page.fail_listing()
+            self.add_document(document, node)?;
+        } else if !(node.is_old_root || self.is_listed(node)) {
+            return self.page.fail_listing();
         }
+        if node.is_old_root && !self.page.cursor.is_single_descent && self.has_all_nested_roots() {
+            self.page.nested_roots.insert(self.compute_fingerprint(node));
+        }
+        Flow::Continue(())
     }
 
     /// Adds `document`, whose node is `node`, if it is in scope, has a sufficient role and is unlisted.

@@ -117,6 +117,28 @@ fn long_listing_continues_after_renewals_promotions_and_new_documents() {
     }
 }
 
+/// Lists `public_count` public documents, and a shared folder of `nested_count` that have their own grants.
+/// With a full cursor, all public documents move once the folder is listed.
+fn list_beside_moved_roots(public_count: usize, nested_count: usize) -> Result<usize, String> {
+    let public = repeat_script(public_count, |it| format!("grant p{it} anyone viewer"));
+    let nested = repeat_script(nested_count, |it| {
+        format!("add-child n{it} f; set-parent n{it} f; grant n{it} user:u owner")
+    });
+    let mut run = Run::new(&format!("grant f user:u owner; {public}; {nested}"));
+    run.free_document_count = Some(0);
+    let mut script = repeat_script(public_count, |it| format!("set-parent p{it} archive"));
+    let items = run.list_items((&build_query("user:u"), 100), |run| {
+        run.ledger.apply_script(&std::mem::take(&mut script));
+    });
+    Ok(items?.len())
+}
+
+#[test]
+fn long_listing_has_moved_documents_with_their_own_grants_unless_too_many_are_nested() {
+    assert_eq!(list_beside_moved_roots(500, 100), Ok(601));
+    assert_eq!(list_beside_moved_roots(500, TOKEN_NESTED_ROOT_COUNT_MAX), Err(RESTART.to_owned()));
+}
+
 /// A known issue: no record shows that a document has left a folder for one that was listed already.
 #[test]
 #[should_panic(expected = "omits moved documents")]
@@ -124,6 +146,29 @@ fn long_listing_has_the_documents_that_move_between_its_folders() {
     let moves = repeat_script(100, |it| format!("add-child d{it} f0; set-parent d{it} f0"));
     let result = list_folders_with_full_cursor(&moves);
     assert!(result == Ok(120) || result == Err(RESTART.to_owned()), "it omits moved documents");
+}
+
+#[test]
+fn listing_has_all_items_if_they_are_added_as_fast_as_it_reads() {
+    let build_script = |it| {
+        format!(
+            "grant d{it} user:u viewer; add-child c{it} f; set-parent c{it} f; join g user:m{it}"
+        )
+    };
+    let script =
+        format!("grant f group:g viewer; join g user:u; {}", repeat_script(20, build_script));
+    for query in [
+        build_query("user:u"),
+        ListingQuery::Children(build_id("f")),
+        ListingQuery::Principals(PrincipalQuery::new(build_id("f"))),
+    ] {
+        let (mut run, mut indexes) = (Run::new(&script), 20..);
+        let first_items = run.list_items((&query, 100), |_| {}).unwrap();
+        let add_items =
+            |run: &mut Run| run.ledger.apply_script(&build_script(indexes.next().unwrap()));
+        let items = run.list_items((&query, 2), add_items).unwrap();
+        assert!(first_items.len() >= 20 && first_items.keys().all(|it| items.contains_key(it)));
+    }
 }
 
 #[test]

@@ -9,10 +9,12 @@ use freshledger_listing::{
 };
 use freshledger_planner::PlannedCheck;
 use freshledger_protocol::{
-    CredentialRole, ObjectKey, ObjectStatus, Principal, Read, Role, ShardId, UnixTime, encode,
+    CredentialRole, ObjectKey, ObjectKind, ObjectStatus, Principal, Read, Role, ShardId, UnixTime,
+    encode,
 };
 use freshledger_verifier::{
-    CheckDriver, CheckResult, CheckStep, DecidingGrant, Goals, Query, ResultSet,
+    CheckDriver, CheckResult, CheckStep, DecidingGrant, DenialReason, Goals, ProvenRead, Query,
+    ResultSet,
 };
 use freshledger_wire::schedule::Class;
 
@@ -61,12 +63,17 @@ impl<'a> PageCall<'a> {
         let fill_deadline =
             runtime.get_time() + (deadline - runtime.get_time()) / FILL_TIME_DIVISOR;
         let deletion_filter = DeletionFilter::new(self.context.state);
-        let (position, now) = self.begin_page(position).await?;
+        let (position, now, sizes) = self.begin_page(position).await?;
         self.context.has_started = true;
         let mut request = PageRequest { query: self.query.clone(), position, limit: self.limit };
         let mut items = Vec::new();
         loop {
-            let (candidates, next, results) = self.find_candidates(&request, now).await?;
+            let (mut candidates, mut next, mut results) =
+                self.find_candidates(&request, now).await?;
+            // The records that have replaced that access may follow an earlier read, but not a later one.
+            if results.list_results().any(|it| may_have_ended_access(it, &sizes)) {
+                (candidates, next, results) = self.find_candidates(&request, now).await?;
+            }
             let grants = self.check_candidates(&candidates, &results).await?;
             let pairs = candidates.into_iter().zip(grants);
             items.extend(pairs.filter_map(|(candidate, grant)| build_item(candidate, grant)));
@@ -93,9 +100,12 @@ impl<'a> PageCall<'a> {
         }
     }
 
-    /// Returns the valid position of the page, and the latest of the clocks. Every old record is then
-    /// below a head of this client, so that the checks need no second step.
-    async fn begin_page(&self, position: Option<&Position>) -> Result<(Position, UnixTime), Error> {
+    /// Returns the valid position of the page, the latest of the clocks, and each shard's size. Every old
+    /// record is then below a head of this client, so that the checks need no second step.
+    async fn begin_page(
+        &self,
+        position: Option<&Position>,
+    ) -> Result<(Position, UnixTime, Vec<u64>), Error> {
         let CallContext { state, runtime, .. } = self.context;
         state.check_role(CredentialRole::Reader)?;
         let mut reads = list_start_reads(state.shard_count);
@@ -106,10 +116,11 @@ impl<'a> PageCall<'a> {
         let times = results.iter().filter_map(|result| result.signers_time());
         let now = times.fold(runtime.get_unix_time(), Ord::max);
         let states = &results[..state.shard_count.into()];
-        match position {
-            Some(position) => Ok((position.resume_listing(states)?, now)),
-            None => Ok((Position::new(states, now)?, now)),
-        }
+        let position = match position {
+            Some(position) => position.resume_listing(states)?,
+            None => Position::new(states, now)?,
+        };
+        Ok((position, now, states.iter().map(|state| state.size()).collect()))
     }
 
     async fn find_candidates(
@@ -156,13 +167,16 @@ impl<'a> PageCall<'a> {
                 return Ok(vec![None; candidates.len()]);
             }
         };
+        // A check can miss every grant while access moves between two paths, so such a denial is repeated.
+        let mut has_no_grant = vec![false; candidates.len()];
         for is_decision in [true, false] {
             let open = candidates.iter().enumerate().filter(|(index, _)| grants[*index].is_none());
             let checks = open.filter_map(|(index, candidate)| {
                 let (query, role) = self.build_decision_query(candidate)?;
                 let query = match is_decision {
                     true => query,
-                    false => (role > required_role).then(|| query.with_goals(Goals::RESTORE))?,
+                    false => (role > required_role || has_no_grant[index])
+                        .then(|| query.with_goals(Goals::RESTORE))?,
                 };
                 Some((index, PlannedCheck::for_query(query)))
             });
@@ -171,6 +185,7 @@ impl<'a> PageCall<'a> {
                 let results =
                     collect_results(CheckCall::new(self.context, checks).run_steps().await)?;
                 for (index, result) in indexes.into_iter().zip(results) {
+                    has_no_grant[index] = result.reason == Some(DenialReason::NoGrant);
                     grants[index] = find_allowing_grant(result, required_role);
                 }
             }
@@ -219,6 +234,19 @@ impl<'a> PageCall<'a> {
             find_allowing_grant(result, *role)
         }))
     }
+}
+
+/// Returns whether `result` shows no membership, an inactive document or a block, and its object has
+/// changed since its shard had the size in `sizes`.
+fn may_have_ended_access(result: &ProvenRead, sizes: &[u64]) -> bool {
+    let is_denying = match result.read() {
+        Read::Entry { object, .. } if object.kind == ObjectKind::Group => {
+            result.entries().is_empty()
+        }
+        Read::Access { .. } => result.status() != ObjectStatus::Active,
+        _ => result.block().is_some_and(|block| block.is_blocked),
+    };
+    is_denying && result.version() >= Some(sizes[result.shard().index()])
 }
 
 fn find_allowing_grant(result: CheckResult, required_role: Role) -> Option<Box<DecidingGrant>> {
