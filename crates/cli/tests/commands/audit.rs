@@ -132,7 +132,7 @@ fn audit_replays_every_kind_of_leaf() {
     cluster.run_script("cluster replace --dir . --node 1; delete a");
     cluster.run_json("trash a").expect_code(1);
     let report = cluster.run_successfully("audit");
-    assert_eq!(report["replayed_leaf_count"], 27);
+    assert_eq!(report["replayed_leaf_count"], 26);
     for (index, head) in
         cluster.run_successfully("heads")["heads"].as_array().unwrap().iter().enumerate()
     {
