@@ -13,3 +13,8 @@ which [now has every cell's removals](removals-hold.md). A gateway also refuses 
 sends two queries a second. A cluster of one cell sends none. A gateway that reaches no current node still cannot know of a removal.
 
 **Test.** `gateway_of_a_restarted_voter_sends_no_credential_to_a_removed_voter_of_another_cell` in `removed_nodes.rs`.
+
+## A regression
+
+The polls counted in `request_seconds` as reads, so an idle cluster showed ten a second, and `test_first_call_and_readiness_share_one_certificate` failed now and then.
+Answers with a manifest or a roster no longer count there.

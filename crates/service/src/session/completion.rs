@@ -239,7 +239,9 @@ impl<Address: Clone> Session<Address> {
                 self.service.admission.record_latency(now - certified_at);
             }
         }
-        if self.release_shards(handle, shards) {
+        // Every gateway polls for these, which would dilute the rates and latencies of clients' reads.
+        let is_membership = matches!(response, Response::Manifest(_) | Response::Roster(_));
+        if self.release_shards(handle, shards) && !is_membership {
             if core_times.is_some() {
                 self.service.admission.record_service_time(class, now - admitted_at);
             }
