@@ -29,6 +29,7 @@ An entry whose decision was replaced says so below its title.
 | [one-evaluator](one-evaluator.md) | One pure function decides every check. | The prediction of reads is outside the trusted code. |
 | [hierarchy-checks](hierarchy-checks.md) | A decision proves one path, and a denial goes up from the account. | Beside 256 groups it takes 780 bytes instead of 91 KB. |
 | [listing-indexes](listing-indexes.md) | Each shard indexes its own grants in its state tree. | Listings are proven complete, and the state is 1.7 times as large. |
+| [batch-plan](batch-plan.md) | One dependency graph orders a batch, and withholds what needs a failed write. | It replaced six rules. Each level of dependent moves takes four round trips. |
 | [format-5](format-5.md) | One command activates a format, in two steps. | A running cluster upgrades, and no older client can ignore a block. |
 
 ## Measurements of the whole system
@@ -103,6 +104,11 @@ Bugs:
 - [proof-after-expiry](proof-after-expiry.md): a check with a proof allowed an expired grant.
 - [expiry-units](expiry-units.md): `--expires 30M` granted for 30 months.
 - [stray-grants-and-folders](stray-grants-and-folders.md): narrowings that stray characters still made miss.
+- [required-deadlines](required-deadlines.md): a proxy on the Unix socket delayed a grant past a revocation.
+- [paused-client-deadlines](paused-client-deadlines.md): a paused virtual machine's grant undid a revocation.
+- [required-role-pacing](required-role-pacing.md): batches with a required role expired in every attempt.
+- [revoke-all-last-grant](revoke-all-last-grant.md): a group member's grants outlasted `revoke-all --require-role`.
+- [stray-block](stray-block.md): a block with stray characters missed a folder.
 
 ## Checks, hierarchies and listings
 
@@ -131,6 +137,17 @@ Bugs:
 - [check-batch-deadline](check-batch-deadline.md): a batch of checks that never returned.
 - [shared-ancestor-budget](shared-ancestor-budget.md): a batch of nested documents timed out on a healthy cluster.
 - [fenced-ancestor-abort](fenced-ancestor-abort.md): a check without an account aborted the agent.
+- [batch-deleted-moved-document](batch-deleted-moved-document.md): a batch deleted what it was to move out of a folder.
+- [batch-group-cycle](batch-group-cycle.md): a batch formed a cycle of groups, and valid memberships were refused.
+- [batch-quadratic-planning](batch-quadratic-planning.md): planning 10,000 moves or subgroups stalled the agent.
+- [batch-stack-overflow](batch-stack-overflow.md): a batch of dependent moves aborted the agent.
+- [late-move-into-deleted-folder](late-move-into-deleted-folder.md): a move landed in a folder after its deletion.
+- [records-of-failed-moves](records-of-failed-moves.md): a failed move blocked its folder's deletion.
+- [restriction-lost-in-move](restriction-lost-in-move.md): a move ended a restriction, and format 6.
+- [group-as-principal](group-as-principal.md): a check for a group ignored the groups above it.
+- [listing-changed-records](listing-changed-records.md): listings omitted items whose records changed between two pages.
+- [one-status-rule](one-status-rule.md): one rule for the status of a chain.
+- [version-of-an-answer](version-of-an-answer.md): answers reported a version at which they did not hold.
 
 ## Gateways
 
@@ -183,6 +200,7 @@ Bugs:
 - [head-file-outage](head-file-outage.md): a shared head file during one cell's outage.
 - [audit-forgotten-fork](audit-forgotten-fork.md): a client kept answering after `verify_saved_heads` had proven a rollback.
 - [certificate-reload](certificate-reload.md): a renewed certificate was not loaded after one error.
+- [duplicate-claims](duplicate-claims.md): `verify` accepted a false claim that a duplicate field followed.
 
 ## Membership, spares and learners
 
@@ -215,6 +233,11 @@ Bugs:
 - [newer-learner-list](newer-learner-list.md): a current `learners` file locked out a client with an old manifest.
 - [stale-learner](stale-learner.md): a learner that missed five replacements never caught up.
 - [reserved-ids](reserved-ids.md): a canceled `add-cell` made clients trust removed learners.
+- [removals-hold](removals-hold.md): a removal holds in every cell, or its command fails.
+- [seated-spare](seated-spare.md): a voter that ran as a spare blocked healing.
+- [last-copies-of-segments](last-copies-of-segments.md): healing retired the last copies of old log segments.
+- [inherited-interfaces](inherited-interfaces.md): new nodes reopened restricted ports.
+- [gateway-membership](gateway-membership.md): a voter's gateway sent credentials to a removed node.
 
 ## Moving shards
 
@@ -261,6 +284,11 @@ Bugs:
 - [lost-filter-marks](lost-filter-marks.md): a recovered cell allowed a deleted account.
 - [paused-filter-writes](paused-filter-writes.md): a deletion or an activation that was paused across a recovery.
 - [stored-writes](stored-writes.md): a stored write could undo a revocation after a recovery.
+- [discarded-stores](discarded-stores.md): a recovery erased a healthy disk before any copy existed.
+- [evidence-of-a-host](evidence-of-a-host.md): restored disks went unnoticed after a host had changed its identity.
+- [unproven-disks](unproven-disks.md): a recovery dropped a surviving revocation without a word.
+- [revocations-from-logs](revocations-from-logs.md): a recovery from an older directory revived a revoked credential.
+- [indexes-after-a-loss](indexes-after-a-loss.md): an index counted as complete after a recovery or a restore.
 
 ## Backup and restore
 
@@ -290,6 +318,9 @@ Bugs:
 - [restore-report-omissions](restore-report-omissions.md): two omissions in a restore's report.
 - [restore-time-after-rollback](restore-time-after-rollback.md): after a fence, a restore reported a time after revocations that the backup lacked.
 - [clients-after-restore-order](clients-after-restore-order.md): the manual's steps for clients after a restore stopped the agent.
+- [loss-times](loss-times.md): a restore or a recovery reported a time after writes that it lacked.
+- [twice-killed-restore](twice-killed-restore.md): a twice-killed restore could not be repeated.
+- [uncertain-parents-in-the-trash](uncertain-parents-in-the-trash.md): the guide's repetition of moves lifted deletions and blocks.
 
 ## State storage
 
@@ -343,6 +374,9 @@ Bugs:
 - [slow-archive](slow-archive.md): a slow object store failed every read.
 - [s3-statuses](s3-statuses.md): S3 statuses that were misread.
 - [unsynced-copies](unsynced-copies.md): a power loss emptied files that had just been copied to a host.
+- [archive-initialization](archive-initialization.md): a node archives only to an initialized directory.
+- [moved-and-copied-directories](moved-and-copied-directories.md): a power loss could lose a moved data directory or a copied archive.
+- [discarded-segments-in-an-archive](discarded-segments-in-an-archive.md): after a recovery, the audit reports a shared archive as altered.
 
 ## Formats and upgrades
 
@@ -406,6 +440,13 @@ Bugs:
 - [import-unlisted-descendants](import-unlisted-descendants.md): an import allowed an unlisted document whose chain was overlong.
 - [import-withheld-advice](import-withheld-advice.md): an import that withheld rows for a skipped move gave the wrong advice.
 - [import-write-order](import-write-order.md): an unfinished or partly rejected import gave access that no state gave.
+- [import-block-barrier](import-block-barrier.md): a blocked actor's writes applied after the block's import.
+- [import-common-ancestors](import-common-ancestors.md): an import took documents out of a folder's deletion or block.
+- [import-group-cycles](import-group-cycles.md): an import wrote cycles and overlong chains of groups.
+- [import-keeps-restrictions](import-keeps-restrictions.md): an import without `no_inherit` lifted restrictions.
+- [import-ordinary-files](import-ordinary-files.md): an import refused ordinary files.
+- [import-partial-cursor](import-partial-cursor.md): an import undid revocations that its cursor did not cover.
+- [import-unapplied-narrowings](import-unapplied-narrowings.md): an import widened access after a narrowing had not applied.
 
 ## Audit and reconciliation
 
@@ -430,6 +471,7 @@ Bugs:
 - [reconcile-returned-cursors](reconcile-returned-cursors.md): the first cursor of a split `/v1/reconcile` still skipped changes.
 - [reconcile-shared-head-file](reconcile-shared-head-file.md): `reconcile` did not outlast an outage beside an agent.
 - [reconcile-stray-principals](reconcile-stray-principals.md): `reconcile --principals` skipped an account whose line had stray characters.
+- [feed-inherited-changes](feed-inherited-changes.md): `changes` lost what an unlisted document inherits from a listed folder.
 
 ## Command line and local clusters
 
@@ -478,3 +520,4 @@ Bugs:
 - [slow-node-scenarios](slow-node-scenarios.md): the slow-node scenarios failed on a saturated host.
 - [unreproduced-leads](unreproduced-leads.md): leads that nobody had reproduced.
 - [contradictions](contradictions.md): thirteen contradictions in the manual of 0.2.0.
+- [ids-and-offboarding](ids-and-offboarding.md): following the manual leaked or purged documents.
