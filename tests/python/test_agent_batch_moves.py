@@ -20,9 +20,10 @@ def test_move_that_depends_on_an_earlier_one_waits_for_it(agent, document, is_fi
         build_write(inner, {"action": "clear_parent"}) | condition,
         build_write(outer, {"action": "set_parent", "parent": inner}),
         build_write(outer, build_grant("user:bob")),
+        build_write(document, build_grant("user:bob")),
     ]
     results = agent.post("/v1/writes", 409 if is_first_rejected else 200, writes=writes)["results"]
-    expected = ["rejected", "bad_input", None] if is_first_rejected else [None] * 3
+    expected = ["rejected", "bad_input", "bad_input", None] if is_first_rejected else [None] * 4
     assert [result.get("error") for result in results] == expected
     assert agent.get_decision(outer, "user:ann") == "allowed"
 
@@ -48,7 +49,7 @@ def test_example_claims_no_effect_only_if_there_was_none(agent, document):
 def test_earlier_move_hides_no_unread_ancestor(
     cluster, manifest, agent, config_path, document, unread_index
 ):
-    *chain, outer = find_documents(manifest.cells[0], document, 3)
+    *chain, outer, other = find_documents(manifest.cells[0], document, 4)
     (chain[unread_index],) = find_documents(manifest.cells[1], document, 1)
     inner, middle = chain
     agent.post("/v1/grant", document=outer, principal="user:ann", role="owner")
@@ -58,9 +59,11 @@ def test_earlier_move_hides_no_unread_ancestor(
         build_write(inner, {"action": "clear_parent"}) | {"if_version": None},
         build_write(outer, {"action": "set_parent", "parent": inner}),
         build_write(outer, build_grant("user:bob")),
+        build_write(other, build_grant("user:bob")),
     ]
     send_beside_stopped_cell(cluster, config_path, writes)
-    assert [agent.get_decision(outer, it) for it in ("user:ann", "user:bob")] == ["allowed"] * 2
+    assert agent.get_decision(outer, "user:ann") == "allowed"
+    assert [agent.get_decision(it, "user:bob") for it in (inner, other)] == ["denied", "allowed"]
 
 
 def test_deletion_follows_earlier_moves_and_is_final_for_later_ones(agent, document):
