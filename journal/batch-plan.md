@@ -1,5 +1,7 @@
 # One dependency plan orders a batch
 
+[batch-exposure-after-failure.md](batch-exposure-after-failure.md) replaces its rule for the moves out of a subtree, and its decision on a grant after such a move.
+
 It replaces the ordering of [batch-move-cycle.md](batch-move-cycle.md) and [batch-cycle-in-outage.md](batch-cycle-in-outage.md), the batch's
 phases in [final-deletions.md](final-deletions.md), and the repeated reads in [batch-outage-coupling.md](batch-outage-coupling.md).
 

@@ -1,33 +1,42 @@
 //! Reads the hierarchies that a batch changes, and adds their dependencies to its plan.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 
 use freshledger_protocol::limits::OLD_ANCESTORS_MAX;
 use freshledger_protocol::{Identifier, ShardId, UnixTime, WriteBody};
 use freshledger_verifier::WriteRequest;
-use futures_util::future::{join, select_ok};
+use futures_util::future::{join, join_all, select_ok};
 use itertools::Itertools;
 
 use super::chain_reads::{ChainReader, KnownChains};
 use super::group_reads::{Direction, Graph};
 use super::object_order::{ObjectOrder, list_actors, names_actor};
-use super::parents::{MoveOrder, MoveRules};
+use super::parents::{Effect, MoveOrder, MoveRules};
 use super::subgroups::{SubgroupOrder, list_subgroup_changes};
 use super::write_batches::{Batch, Event};
 use super::write_bodies::{find_deleted_document, find_guarded_move};
 use super::write_pipeline::WritePipeline;
 use crate::{DeletionPolicy, Error};
 
-/// The moves and deletions of a batch.
+/// A write to a document that has a part in the plan of the chains.
+enum ChainWrite {
+    /// It depends on the chains.
+    Held { is_actor_named: bool },
+    /// It depends on no read, and so may be sent during them. Later writes may depend on it.
+    Unheld { document: Identifier, effect: Effect, is_deletion: bool },
+}
+
+/// The writes of a batch whose order depends on the chains of their documents.
 #[derive(Default)]
 pub(super) struct MoveWrites {
-    /// Those before all others depend on no read, and so have no hold.
-    early_deletions: Vec<(usize, Identifier)>,
-    /// The index of each other, and whether it changes an actor's grant or block.
-    held_writes: Vec<(usize, bool)>,
+    /// With their indexes, in ascending order.
+    items: Vec<(usize, ChainWrite)>,
     /// Whether they include the writes that require a role, and those that change one.
     orders_roles: bool,
     has_old_limit: bool,
+    /// The widened documents that have no child. They are read only if a chain cannot be.
+    childless_documents: BTreeSet<Identifier>,
 }
 
 /// The changes of subgroups in a batch, and the edges around them.
@@ -75,29 +84,53 @@ impl<'a> Batch<'a> {
         let actors = list_actors(requests());
         writes.orders_roles = requests().any(|it| names_actor(it.body(), &actors))
             && !requests().filter_map(|it| it.body().find_document()).all_equal();
+        // The indexes of the last widening, and of the last that changes more than grants.
+        let (mut last_widening, mut last_other_widening) = (0, 0);
+        for (index, body) in requests().map(WriteRequest::body).enumerate() {
+            if body.find_document().is_some() && !body.is_only_narrowing() {
+                last_widening = index;
+                if Effect::from_body(body) != Effect::Grants {
+                    last_other_widening = index;
+                }
+            }
+            self.pacer.count_item(body.list_assignments().count()).await;
+        }
+        let (mut has_write, mut has_other_effect, mut holds_deletions) = (false, false, false);
+        let (mut shards, mut widened_documents) = (BTreeSet::new(), BTreeSet::new());
         for (index, request) in requests().enumerate() {
             let body = request.body();
             self.pacer.count_item(body.list_assignments().count()).await;
+            let Some(id) = body.find_document() else { continue };
+            let (effect, is_deletion) =
+                (Effect::from_body(body), find_deleted_document(body).is_some());
+            let (follows_conflict, precedes_conflict) = match effect {
+                Effect::Grants => (has_other_effect, index < last_other_widening),
+                _ => (has_write, index < last_widening),
+            };
+            (has_write, has_other_effect) = (true, has_other_effect || effect != Effect::Grants);
             let is_actor_named = writes.orders_roles && names_actor(body, &actors);
             let uses_role = writes.orders_roles && request.get_required_role().is_some();
-            if let Some((id, parent)) = find_guarded_move(body) {
+            let is_ordered = effect == Effect::Move || is_actor_named || uses_role;
+            holds_deletions |= is_ordered;
+            let is_dependent_widening = follows_conflict && !body.is_only_narrowing();
+            widened_documents.extend(is_dependent_widening.then(|| id.clone()));
+            let is_dependent = is_ordered || is_dependent_widening;
+            if is_dependent || precedes_conflict {
+                let parent = find_guarded_move(body).and_then(|(_, parent)| parent);
                 documents.extend(parent.into_iter().chain([id]).cloned());
-            } else if is_actor_named || uses_role {
-                documents.extend(body.find_document().cloned());
-            } else {
-                let Some(id) = find_deleted_document(body) else { continue };
-                if documents.is_empty() {
-                    writes.early_deletions.push((index, id.clone()));
-                    continue;
-                }
             }
-            self.plan.add_hold(index);
-            writes.held_writes.push((index, is_actor_named));
+            if is_dependent || is_deletion && holds_deletions {
+                self.plan.add_hold(index);
+                shards.insert(self.shards[index]);
+                writes.items.push((index, ChainWrite::Held { is_actor_named }));
+            } else if is_deletion || precedes_conflict {
+                let document = id.clone();
+                writes.items.push((index, ChainWrite::Unheld { document, effect, is_deletion }));
+            }
         }
         if documents.is_empty() {
             return;
         }
-        let shards = BTreeSet::from_iter(writes.held_writes.iter().map(|it| self.shards[it.0]));
         let (pipeline, context) = (self.pipeline, self.build_reader().context);
         self.tasks.push(Box::pin(async move {
             let started_at = context.runtime.get_time();
@@ -105,6 +138,11 @@ impl<'a> Batch<'a> {
             let headers = reader.read_chains(documents).await;
             writes.has_old_limit = headers.len() > OLD_ANCESTORS_MAX
                 && pipeline.with_context(pipeline.halve_timeout()).lacks_index(shards).await;
+            if headers.values().any(Result::is_err) {
+                widened_documents.retain(|id| headers[id].is_ok());
+                let reader = pipeline.with_context(pipeline.halve_timeout());
+                writes.childless_documents = reader.find_childless(widened_documents).await;
+            }
             Event::ChainsRead(writes, KnownChains { headers, started_at })
         }));
     }
@@ -149,17 +187,26 @@ impl<'a> Batch<'a> {
             has_exact_ids: self.pipeline.has_exact_ids,
             has_old_limit: writes.has_old_limit,
         };
-        let mut order = MoveOrder::new(&chains.headers, rules);
-        writes.early_deletions.iter().for_each(|(index, id)| order.record_deletion(*index, id));
-        for (index, is_actor_named) in writes.held_writes {
-            let request = self.requests[index].as_mut().expect("a write with a hold is unsent");
-            let result = self.pacer.check_deadline().and_then(|()| {
-                if writes.orders_roles {
-                    order.plan_roles(&mut self.plan, index, request, is_actor_named);
+        let mut order = MoveOrder::new(&chains.headers, &writes.childless_documents, rules);
+        for (index, write) in writes.items {
+            match write {
+                ChainWrite::Unheld { document, effect, is_deletion } => {
+                    if self.pacer.check_deadline().is_ok() {
+                        order.record_write(index, &document, effect, is_deletion);
+                    }
                 }
-                order.plan_write(&mut self.plan, index, request, self.results[index].is_some())
-            });
-            self.release_write(index, result);
+                ChainWrite::Held { is_actor_named } => {
+                    let request = self.requests[index].as_mut().expect("a held write is unsent");
+                    let result = self.pacer.check_deadline().and_then(|()| {
+                        if writes.orders_roles {
+                            order.plan_roles(&mut self.plan, index, request, is_actor_named);
+                        }
+                        let is_refused = self.results[index].is_some();
+                        order.plan_write(&mut self.plan, index, request, is_refused)
+                    });
+                    self.release_write(index, result);
+                }
+            }
             self.pacer.count_item(std::mem::take(&mut order.step_count)).await;
         }
     }
@@ -195,6 +242,14 @@ impl<'a> Batch<'a> {
 }
 
 impl WritePipeline<'_> {
+    /// Returns those of `documents` that the index proves to have no child.
+    async fn find_childless(self, documents: BTreeSet<Identifier>) -> BTreeSet<Identifier> {
+        let results = join_all(documents.iter().map(|id| self.needs_barrier(id))).await;
+        let has_index = self.context.state.has_index.load(Ordering::Relaxed);
+        let pairs = documents.into_iter().zip(results);
+        pairs.filter(|(_, result)| has_index && *result == Ok(false)).map(|(id, _)| id).collect()
+    }
+
     /// Returns whether the first cell that answers for one of `shards` is below format version 5.
     async fn lacks_index(self, shards: BTreeSet<ShardId>) -> bool {
         let get_cell_index = |shard| self.context.state.get_cell_index(shard);

@@ -1,26 +1,59 @@
-//! Finds the dependencies between a batch's moves and deletions, and refuses a move that would form a
+//! Finds the dependencies between a batch's writes to documents above and below each other, and refuses a move that would form a
 //! cycle or too long a chain.
 //!
 //! It applies the writes in order to the parents that were read. A move then depends on the success of
 //! the last move or deletion of each document on its two chains, so it is sent only if those chains are
-//! as planned. A move or a deletion of a folder follows the earlier moves through it, and depends on
-//! the success of those that leave it.
+//! as planned. A move or a deletion of a folder follows the earlier moves through it.
+//!
+//! A widening depends on the success of every earlier write to its document, to an ancestor and to a
+//! descendant, unless both change only grants. A deletion depends on that of the moves of descendants.
+//! A document whose chain cannot be read counts as a descendant of any that may have a child.
 //!
 //! If a batch changes an actor's own grant or block, the writes that require its role keep their order
 //! with those changes, and with the moves and deletions, on their ancestors.
 //!
 //! No safety rule depends on the refusal. Concurrent moves can pass it, and checks then deny.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use freshledger_protocol::limits::{ANCESTORS_MAX, OLD_ANCESTORS_MAX};
-use freshledger_protocol::{Identifier, InputError, NewParent, ObjectStatus};
+use freshledger_protocol::{
+    Assignment, Identifier, InputError, NewParent, ObjectStatus, WriteBody,
+};
 use freshledger_verifier::{ProvenRead, WriteRequest};
 
 use super::batch_plan::{AccessOrder, BatchPlan, Dependency};
 use super::chain_reads::AncestorHeaders;
-use super::write_bodies::{find_deleted_document, find_move};
+use super::write_bodies::{find_deleted_document, find_guarded_move, find_move};
 use crate::{DeletionPolicy, Error};
+
+/// What a write to a document can change. Any of them can end some access: a grant may lower a role.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Effect {
+    /// Only grants. Roles add up, so two such writes give nothing that neither gives alone.
+    Grants,
+    /// The status or a block, and no parent.
+    Visibility,
+    Move,
+}
+
+impl Effect {
+    pub(super) fn from_body(body: &WriteBody) -> Self {
+        match body.list_assignments().all(|it| matches!(it, Assignment::Entry(..))) {
+            true => Self::Grants,
+            false if find_guarded_move(body).is_some() => Self::Move,
+            false => Self::Visibility,
+        }
+    }
+
+    /// Lists the effects of the earlier writes that a widening with this effect depends on.
+    fn list_conflicts(self) -> &'static [Self] {
+        match self {
+            Self::Grants => &[Self::Visibility, Self::Move],
+            _ => &[Self::Grants, Self::Visibility, Self::Move],
+        }
+    }
+}
 
 /// A document whose header was requested. Others refer to it by its index.
 struct Document<'h> {
@@ -30,8 +63,10 @@ struct Document<'h> {
     link: Link<'h>,
     order: AccessOrder,
     actor_roles: AccessOrder,
-    /// The moves that take a document out of its subtree.
-    leaving_moves: Vec<usize>,
+    /// The writes to it, by their [`Effect`].
+    own_writes: [Vec<usize>; 3],
+    /// The writes to documents that were below it before the write, by their [`Effect`].
+    descendant_writes: [Vec<usize>; 3],
     /// The number of the last chain that has had it.
     chain_number: usize,
 }
@@ -72,6 +107,11 @@ pub(super) struct MoveOrder<'h> {
     unlocated_moves: Vec<usize>,
     /// Their document, if all have the same.
     unlocated_document: Option<usize>,
+    /// The writes whose chain has a failed read, by their [`Effect`].
+    unread_writes: [Vec<usize>; 3],
+    /// All writes, by their [`Effect`].
+    all_writes: [Vec<usize>; 3],
+    childless_documents: &'h BTreeSet<Identifier>,
     chain_count: usize,
     /// The documents that it has visited since a caller has reset this.
     pub(super) step_count: usize,
@@ -79,7 +119,11 @@ pub(super) struct MoveOrder<'h> {
 
 impl<'h> MoveOrder<'h> {
     /// `headers` must have each moved document and each new parent.
-    pub(super) fn new(headers: &'h AncestorHeaders, rules: MoveRules) -> Self {
+    pub(super) fn new(
+        headers: &'h AncestorHeaders,
+        childless_documents: &'h BTreeSet<Identifier>,
+        rules: MoveRules,
+    ) -> Self {
         let indexes = HashMap::from_iter(headers.keys().zip(0..));
         let documents = headers.iter().map(|(id, header)| Document {
             id,
@@ -94,7 +138,8 @@ impl<'h> MoveOrder<'h> {
             },
             order: AccessOrder::default(),
             actor_roles: AccessOrder::default(),
-            leaving_moves: Vec::new(),
+            own_writes: Default::default(),
+            descendant_writes: Default::default(),
             chain_number: 0,
         });
         Self {
@@ -103,6 +148,9 @@ impl<'h> MoveOrder<'h> {
             indexes,
             unlocated_moves: Vec::new(),
             unlocated_document: None,
+            unread_writes: Default::default(),
+            all_writes: Default::default(),
+            childless_documents,
             chain_count: 0,
             step_count: 0,
         }
@@ -121,7 +169,10 @@ impl<'h> MoveOrder<'h> {
             self.plan_deletion(plan, index, id, is_refused);
             return Ok(());
         }
-        let Some((id, parent)) = find_move(request.body()) else { return Ok(()) };
+        let Some((id, parent)) = find_move(request.body()) else {
+            self.plan_without_move(plan, index, request.body());
+            return Ok(());
+        };
         let (document, parent) = (self.indexes[id], parent.map(|it| self.indexes[it]));
         let (old_chain, new_chain) = (self.list_chain(Some(document)), self.list_chain(parent));
         let result = self.validate_move(document, &old_chain, &new_chain);
@@ -142,13 +193,9 @@ impl<'h> MoveOrder<'h> {
             }
             return result;
         }
-        self.add_writer(plan, index, document, Dependency::Success);
-        for &ancestor in &old_chain.documents[1..] {
-            let ancestor = &mut self.documents[ancestor];
-            if parent.is_none() || ancestor.chain_number != self.chain_count {
-                ancestor.leaving_moves.push(index);
-            }
-        }
+        self.documents[document].order.add_writer(plan, index, Dependency::Success);
+        self.plan_widening(plan, index, Effect::Move, &old_chain, &new_chain.documents);
+        self.record_effect(index, Effect::Move, &old_chain);
         // A mistyped id has none of the ancestors of the document that it resembles.
         let is_stray = !self.rules.has_exact_ids && id.remove_stray_characters().is_some();
         if old_chain.is_partial || is_stray {
@@ -192,11 +239,93 @@ impl<'h> MoveOrder<'h> {
         }
     }
 
-    /// Takes a deletion that precedes all other writes, and may have been sent.
-    pub(super) fn record_deletion(&mut self, index: usize, id: &Identifier) {
-        if let Some(document) = self.indexes.get(id).map(|it| &mut self.documents[*it]) {
-            document.order.last_writer = Some(index);
-            document.link = Link::Deleted;
+    /// Takes a write to `id` that depends on no chain, and may have been sent. If it `is_deletion`, no
+    /// move precedes it.
+    pub(super) fn record_write(
+        &mut self,
+        index: usize,
+        id: &Identifier,
+        effect: Effect,
+        is_deletion: bool,
+    ) {
+        let Some(&document) = self.indexes.get(id) else { return };
+        let chain = self.list_chain(Some(document));
+        self.record_effect(index, effect, &chain);
+        if is_deletion {
+            self.documents[document].order.last_writer = Some(index);
+            self.documents[document].link = Link::Deleted;
+        }
+    }
+
+    /// Plans `body`, which is neither a move nor a deletion.
+    fn plan_without_move(&mut self, plan: &mut BatchPlan, index: usize, body: &WriteBody) {
+        let Some(&document) = body.find_document().and_then(|id| self.indexes.get(id)) else {
+            return;
+        };
+        let (effect, chain) = (Effect::from_body(body), self.list_chain(Some(document)));
+        if !body.is_only_narrowing() {
+            self.plan_widening(plan, index, effect, &chain, &chain.documents[1..]);
+        }
+        self.record_effect(index, effect, &chain);
+    }
+
+    /// `chain` is that of the write at `index` before it, and `ancestors` are its document's after it.
+    fn plan_widening(
+        &mut self,
+        plan: &mut BatchPlan,
+        index: usize,
+        effect: Effect,
+        chain: &Chain,
+        ancestors: &[usize],
+    ) {
+        let document = chain.documents[0];
+        let may_have_child = !self.childless_documents.contains(self.documents[document].id);
+        for &conflict in effect.list_conflicts() {
+            // Otherwise any grant in a stopped cell would withhold the move of every folder.
+            let affects_descendant = conflict != Effect::Grants
+                || effect == Effect::Visibility
+                || self.may_deny(&chain.documents[1..]);
+            if may_have_child && affects_descendant {
+                plan.require_all(&mut self.unread_writes[conflict as usize], index);
+            }
+            if effect != Effect::Move && matches!(chain.end, Link::Unknown(_)) {
+                plan.require_all(&mut self.all_writes[conflict as usize], index);
+            }
+            let Document { own_writes, descendant_writes, .. } = &mut self.documents[document];
+            plan.require_all(&mut descendant_writes[conflict as usize], index);
+            plan.require_all(&mut own_writes[conflict as usize], index);
+            for &ancestor in ancestors {
+                plan.require_all(
+                    &mut self.documents[ancestor].own_writes[conflict as usize],
+                    index,
+                );
+            }
+        }
+    }
+
+    /// Returns whether one of `ancestors` may be in the trash or have a block, which overrides the grants
+    /// below it.
+    fn may_deny(&self, ancestors: &[usize]) -> bool {
+        ancestors.iter().map(|it| &self.documents[*it]).any(
+            |Document { header, own_writes, .. }| {
+                !own_writes[Effect::Visibility as usize].is_empty()
+                    || header.iter().any(|it| {
+                        it.status() != ObjectStatus::Active
+                            || it.header().is_some_and(|header| header.has_blocks())
+                    })
+            },
+        )
+    }
+
+    /// `chain` begins with the document of the write at `index`, and is from before that write.
+    fn record_effect(&mut self, index: usize, effect: Effect, chain: &Chain) {
+        self.all_writes[effect as usize].push(index);
+        if matches!(chain.end, Link::Unknown(_)) {
+            self.unread_writes[effect as usize].push(index);
+        }
+        self.documents[chain.documents[0]].own_writes[effect as usize].push(index);
+        for &ancestor in &chain.documents[1..] {
+            self.documents[ancestor].descendant_writes[effect as usize].push(index);
         }
     }
 
@@ -213,7 +342,11 @@ impl<'h> MoveOrder<'h> {
         }
         let Some(document) = document else { return };
         // It has the same subtree wherever its own move has left it.
-        self.add_writer(plan, index, document, Dependency::Order);
+        let Document { order, descendant_writes, .. } = &mut self.documents[document];
+        order.add_writer(plan, index, Dependency::Order);
+        plan.require_all(&mut descendant_writes[Effect::Move as usize], index);
+        let chain = self.list_chain(Some(document));
+        self.record_effect(index, Effect::Visibility, &chain);
         if !is_refused {
             self.documents[document].link = Link::Deleted;
         }
@@ -221,18 +354,6 @@ impl<'h> MoveOrder<'h> {
 
     fn is_unlocated(&self, document: usize) -> bool {
         self.unlocated_document == Some(document)
-    }
-
-    fn add_writer(
-        &mut self,
-        plan: &mut BatchPlan,
-        index: usize,
-        document: usize,
-        kind: Dependency,
-    ) {
-        let Document { order, leaving_moves, .. } = &mut self.documents[document];
-        order.add_writer(plan, index, kind);
-        plan.require_all(leaving_moves, index);
     }
 
     /// Lists `first` and up to [`ANCESTORS_MAX`] ancestors, each once, and gives them a new chain number.

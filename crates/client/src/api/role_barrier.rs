@@ -89,7 +89,7 @@ impl WritePipeline<'_> {
     }
 
     /// Returns whether `document` may have a child, in a ledger whose writes can require a role.
-    async fn needs_barrier(self, document: &Identifier) -> Result<bool, Error> {
+    pub(super) async fn needs_barrier(self, document: &Identifier) -> Result<bool, Error> {
         let state = self.context.state;
         if !state.has_index.load(Ordering::Relaxed) {
             let shard = ObjectKey::for_document(document).compute_shard(state.shard_count);

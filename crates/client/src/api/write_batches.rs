@@ -230,7 +230,15 @@ impl<'a> Batch<'a> {
             (Some(error), None | Some(Failure { kind: FailureKind::Planned, .. })) => {
                 add_cause(error)
             }
-            (_, Some(cause)) => Some((build_withheld_error(body, cause), Some(cause))),
+            (_, Some(cause)) => {
+                // The plan has assumed this write, even if it has refused the cause.
+                let kind = if cause.kind == FailureKind::Planned {
+                    FailureKind::Final
+                } else {
+                    cause.kind
+                };
+                Some((build_withheld_error(body, cause), Some(Failure { kind, ..cause })))
+            }
             (None, None) => Some((self.pacer.check_deadline().err()?, None)),
         }
     }

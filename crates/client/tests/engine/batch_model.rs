@@ -10,6 +10,7 @@ use freshledger_protocol::{
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::final_deletions::run_writes;
 use crate::harness::{Harness, TIMEOUT_MS};
 use crate::ledger::{build_id, build_user};
 
@@ -23,7 +24,10 @@ const REMOTE_SHARD: ShardId = ShardId(2);
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Change {
     Move(usize, Option<usize>),
+    /// Moves a document, which then inherits no role. A later move keeps that.
+    Restrict(usize, usize),
     Delete(usize),
+    SetTrash(usize, bool),
     /// Grants or revokes one user's role.
     SetGrant(usize, bool),
     /// Adds the second group to the first, or removes it.
@@ -54,10 +58,28 @@ impl Change {
         }
     }
 
+    /// Generates a change of a document, of any kind that decides the user's access.
+    fn generate_access_change(generator: &mut SmallRng) -> Self {
+        let [document, parent] = [(); 2].map(|()| generator.random_range(0..DOCUMENT_COUNT));
+        match generator.random_range(0..14) {
+            0..6 => Self::Move(document, Some(parent)),
+            6 => Self::Move(document, None),
+            7 => Self::Restrict(document, parent),
+            8 => Self::Delete(document),
+            9 => Self::SetTrash(document, generator.random()),
+            _ => Self::SetGrant(document, generator.random_bool(0.4)),
+        }
+    }
+
     fn to_body(self) -> WriteBody {
         let (document, change) = match self {
             Self::Move(id, parent) => (id, DocumentChange::for_parent(parent.map(build_id))),
+            Self::Restrict(id, parent) => {
+                (id, DocumentChange::for_move(Some(build_id(parent)), true))
+            }
             Self::Delete(id) => (id, DocumentChange::Delete),
+            Self::SetTrash(id, true) => (id, DocumentChange::Trash),
+            Self::SetTrash(id, false) => (id, DocumentChange::Untrash),
             Self::SetGrant(id, true) => (id, DocumentChange::Grant(build_user(0), Role::Viewer)),
             Self::SetGrant(id, false) => (id, DocumentChange::Revoke(build_user(0))),
             Self::SetSubgroup(group, subgroup, is_added) => {
@@ -74,7 +96,10 @@ impl Change {
     }
 
     fn is_revocation(self) -> bool {
-        matches!(self, Self::SetGrant(_, false) | Self::SetSubgroup(_, _, false))
+        matches!(
+            self,
+            Self::SetGrant(_, false) | Self::SetSubgroup(_, _, false) | Self::SetTrash(_, true)
+        )
     }
 }
 
@@ -82,6 +107,8 @@ impl Change {
 struct Model {
     parents: BTreeMap<usize, usize>,
     deleted: BTreeSet<usize>,
+    trashed: BTreeSet<usize>,
+    restricted: BTreeSet<usize>,
     granted: BTreeSet<usize>,
     subgroups: BTreeSet<(usize, usize)>,
 }
@@ -103,7 +130,10 @@ impl Model {
                 !new_chain.contains(&id)
                     && !old_chain.iter().chain(&new_chain).any(|it| self.deleted.contains(it))
             }
-            Change::Delete(id) | Change::SetGrant(id, _) => !self.deleted.contains(&id),
+            Change::Restrict(id, parent) => self.is_valid(Change::Move(id, Some(parent))),
+            Change::Delete(id) | Change::SetGrant(id, _) | Change::SetTrash(id, _) => {
+                !self.deleted.contains(&id)
+            }
             Change::SetSubgroup(group, subgroup, is_added) => {
                 !is_added || !self.contains_group(subgroup, group)
             }
@@ -118,7 +148,15 @@ impl Model {
                 self.deleted.insert(id);
                 self.parents.remove(&id);
                 self.granted.remove(&id);
+                self.trashed.remove(&id);
+                self.restricted.remove(&id);
             }
+            Change::Restrict(id, parent) => {
+                self.parents.insert(id, parent);
+                self.restricted.insert(id);
+            }
+            Change::SetTrash(id, true) => _ = self.trashed.insert(id),
+            Change::SetTrash(id, false) => _ = self.trashed.remove(&id),
             Change::SetGrant(id, true) => _ = self.granted.insert(id),
             Change::SetGrant(id, false) => _ = self.granted.remove(&id),
             Change::SetSubgroup(group, other, true) => _ = self.subgroups.insert((group, other)),
@@ -129,6 +167,16 @@ impl Model {
     fn is_deleted(&self, id: usize) -> bool {
         self.list_chain(Some(id)).iter().any(|it| self.deleted.contains(it))
     }
+
+    /// Lists the documents that the user may read.
+    fn list_allowed(&self) -> impl Iterator<Item = usize> {
+        (0..DOCUMENT_COUNT).filter(|id| {
+            let chain = self.list_chain(Some(*id));
+            let decides = |it: &&usize| self.granted.contains(it) || self.restricted.contains(it);
+            chain.iter().find(decides).is_some_and(|it| self.granted.contains(it))
+                && !chain.iter().any(|it| self.trashed.contains(it) || self.deleted.contains(it))
+        })
+    }
 }
 
 /// The environment of a batch.
@@ -137,6 +185,8 @@ struct Faults {
     has_failing_items: bool,
     has_stopped_cell: bool,
     has_other_writers: bool,
+    /// Whether its changes come from [`Change::generate_access_change`].
+    has_access_changes: bool,
 }
 
 struct Scenario {
@@ -146,6 +196,13 @@ struct Scenario {
 }
 
 impl Scenario {
+    fn generate_change(&mut self) -> Change {
+        match self.faults.has_access_changes {
+            true => Change::generate_access_change(&mut self.generator),
+            false => Change::generate(&mut self.generator),
+        }
+    }
+
     /// Answers the requests of `call` in random order, and runs `interfere` before each.
     fn run_call<T: 'static>(
         &mut self,
@@ -202,6 +259,8 @@ impl Scenario {
                 |it: &usize| read.parent().is_some_and(|parent| parent.document == build_id(*it));
             model.parents.extend((0..DOCUMENT_COUNT).find(is_parent).map(|parent| (id, parent)));
             model.deleted.extend((read.status() == ObjectStatus::Deleted).then_some(id));
+            model.trashed.extend((read.status() == ObjectStatus::Trashed).then_some(id));
+            model.restricted.extend(read.header().filter(|it| it.is_restricted()).map(|_| id));
             model.granted.extend(read.entries().first().map(|_| id));
         }
         let edges = pairs.zip(&results[DOCUMENT_COUNT..]);
@@ -212,7 +271,7 @@ impl Scenario {
     fn write_first_state(&mut self) -> Model {
         let mut model = Model::default();
         for _ in 0..24 {
-            let change = Change::generate(&mut self.generator);
+            let change = self.generate_change();
             if model.is_valid(change) && !matches!(change, Change::Delete(_)) {
                 model.apply_change(change);
                 let call = async move |client: freshledger_client::Client| {
@@ -221,6 +280,10 @@ impl Scenario {
                 match change {
                     // Only the client writes the reverse record of a subgroup.
                     Change::SetSubgroup(..) => _ = self.run_call(false, |_, _| {}, call).unwrap(),
+                    // It also writes that of a child, and keeps a restriction.
+                    Change::Move(..) | Change::Restrict(..) => {
+                        run_writes(&mut self.harness, vec![change.to_body()]).remove(0).unwrap();
+                    }
                     _ => self.harness.ledger.write(change.to_body()),
                 }
             }
@@ -231,7 +294,7 @@ impl Scenario {
     fn generate_items(&mut self, mut model: Model) -> Vec<Item> {
         let (mut items, mut objects) = (Vec::new(), BTreeSet::new());
         while items.len() < 12 {
-            let change = Change::generate(&mut self.generator);
+            let change = self.generate_change();
             let may_fail = self.faults.has_failing_items && self.generator.random_bool(0.25);
             if !model.is_valid(change) && !may_fail {
                 continue;
@@ -370,10 +433,35 @@ fn check_results(
     Ok(())
 }
 
+/// Compares `last_model` with the states that `model` takes if no condition fails. A batch is not atomic,
+/// so it may stop in any of them.
+fn check_failure_effects(
+    mut model: Model,
+    items: &[Item],
+    results: &[Result<Receipt, Error>],
+    last_model: &Model,
+) -> Result<(), (usize, &'static str)> {
+    let mut permitted = BTreeSet::from_iter(model.list_allowed());
+    for (&(change, _), result) in items.iter().zip(results) {
+        if model.is_valid(change) {
+            model.apply_change(change);
+            permitted.extend(model.list_allowed());
+        } else if result.is_ok() && matches!(change, Change::Move(..) | Change::Restrict(..)) {
+            // Only a failure has made this move valid, so the batch has no intended result.
+            return Ok(());
+        }
+    }
+    let lost = (0..DOCUMENT_COUNT).find(|id| last_model.is_deleted(*id) && !model.is_deleted(*id));
+    let exposed = last_model.list_allowed().find(|id| !permitted.contains(id));
+    let violation = lost.map(|id| (id, "a failure has deleted this document"));
+    violation.or(exposed.map(|id| (id, "a failure has exposed this document"))).map_or(Ok(()), Err)
+}
+
 /// Returns the counts of applied and of withheld writes.
 fn run_seeds(faults: Faults) -> [usize; 2] {
     let mut counts = [0; 2];
-    for seed in 0..SEED_COUNT {
+    let seed_count = if faults.has_access_changes { 4 * SEED_COUNT } else { SEED_COUNT };
+    for seed in 0..seed_count {
         let generator = SmallRng::seed_from_u64(seed);
         let mut scenario = Scenario { harness: Harness::new(seed), generator, faults };
         let first_model = scenario.write_first_state();
@@ -387,6 +475,8 @@ fn run_seeds(faults: Faults) -> [usize; 2] {
         };
         assert_eq!(check_results(&mut model, &items, &results, faults), Ok(()), "{}", describe());
         assert_eq!(scenario.read_model(), model, "{}", describe());
+        let effects = check_failure_effects(first_model.clone(), &items, &results, &model);
+        assert_eq!(effects, Ok(()), "{}", describe());
         counts[0] += results.iter().flatten().count();
         counts[1] += results.iter().filter_map(|it| find_cause(it.as_ref().err()?)).count();
     }
@@ -416,4 +506,29 @@ fn stopped_cell_withholds_the_deletions_and_widenings_that_depend_on_it() {
     let faults = Faults { has_failing_items: true, has_stopped_cell: true, ..Faults::default() };
     let counts = run_seeds(faults);
     assert!(counts[0] > 300 && counts[1] > 100, "{counts:?}");
+}
+
+#[test]
+fn failed_write_deletes_and_exposes_no_document() {
+    let faults = Faults { has_failing_items: true, has_access_changes: true, ..Faults::default() };
+    let counts = run_seeds(faults);
+    assert!(counts[0] > 2_400 && counts[1] > 400, "{counts:?}");
+}
+
+#[test]
+fn stopped_cell_deletes_and_exposes_no_document() {
+    let faults = Faults {
+        has_failing_items: true,
+        has_stopped_cell: true,
+        has_access_changes: true,
+        ..Faults::default()
+    };
+    let counts = run_seeds(faults);
+    assert!(counts[0] > 800 && counts[1] > 400, "{counts:?}");
+}
+
+#[test]
+fn valid_batch_of_access_changes_applies_completely() {
+    let faults = Faults { has_access_changes: true, ..Faults::default() };
+    assert_eq!(run_seeds(faults), [48 * SEED_COUNT as usize, 0]);
 }

@@ -214,6 +214,99 @@ fn deletion_is_withheld_after_a_move_that_a_failed_deletion_has_withheld() {
     assert!(results[1..].iter().all(|it| get_message(it).contains("write at index 0")));
 }
 
+#[test]
+fn deletion_is_withheld_after_a_failed_move_into_a_subfolder_that_leaves() {
+    let mut harness = Harness::new(0);
+    let [report, subfolder, project, archive] = [0, 1, 2, 3];
+    [report, subfolder]
+        .into_iter()
+        .for_each(|it| harness.ledger.write(build_move(it, Some(project))));
+    let requests = vec![
+        WriteRequest::from(build_move(report, Some(subfolder))).if_version(None),
+        build_move(subfolder, Some(archive)).into(),
+        build_change(&build_id(project), DocumentChange::Delete).into(),
+    ];
+    let results = run_requests(&mut harness, requests);
+    assert!(results[1].is_ok(), "{results:?}");
+    assert!(get_message(&results[2]).contains("write at index 0"), "{results:?}");
+}
+
+#[test]
+fn failed_narrowing_withholds_the_widenings_above_and_below_it_and_no_other_write() {
+    let [child, document, folder, sibling, other] = [0, 1, 2, 3, 4];
+    let narrowings = [
+        DocumentChange::for_move(Some(build_id(folder)), true),
+        DocumentChange::Block(build_user(0)),
+        DocumentChange::Trash,
+        DocumentChange::Delete,
+    ];
+    let cases = [
+        (build_move(folder, Some(other)), false),
+        (build_move(other, Some(child)), false),
+        (build_grant(folder, 0), false),
+        (build_grant(child, 0), false),
+        (build_grant(sibling, 0), true),
+        (build_move(sibling, Some(other)), true),
+        (build_change(&build_id(folder), DocumentChange::Revoke(build_user(0))), true),
+    ];
+    for narrowing in narrowings {
+        for (body, expected) in &cases {
+            let mut harness = Harness::new(0);
+            for (id, parent) in [(child, document), (document, folder), (sibling, folder)] {
+                harness.ledger.write(build_move(id, Some(parent)));
+            }
+            let first = WriteRequest::from(build_change(&build_id(document), narrowing.clone()));
+            let results =
+                run_requests(&mut harness, vec![first.if_version(None), body.clone().into()]);
+            assert_eq!(results[0], Err(Error::Rejected(Rejection::VersionMismatch)));
+            assert_eq!(results[1].is_ok(), *expected, "{narrowing:?} {body:?} {results:?}");
+        }
+    }
+}
+
+#[test]
+fn write_to_a_stopped_cell_withholds_only_the_widenings_of_folders() {
+    for (change, expected) in
+        [(DocumentChange::Trash, false), (DocumentChange::Revoke(build_user(0)), true)]
+    {
+        let mut harness = Harness::new(0);
+        let mut local_ids = list_documents(0);
+        let [folder, child, document, parent] = [(); 4].map(|()| local_ids.next().unwrap());
+        let build_link = |id, parent: &Identifier| {
+            build_change(id, DocumentChange::for_parent(Some(parent.clone())))
+        };
+        run_writes(&mut harness, vec![build_link(&child, &folder)]).remove(0).unwrap();
+        let bodies = vec![
+            build_change(&list_documents(2).next().unwrap(), change),
+            build_link(&document, &parent),
+            build_change(&document, DocumentChange::Grant(build_user(0), Role::Viewer)),
+            build_link(&folder, &parent),
+        ];
+        let results = start_writes(&mut harness, bodies);
+        answer_first_cell(&mut harness);
+        let results = results.take().unwrap();
+        assert_eq!(
+            Vec::from_iter(results.iter().map(Result::is_ok)),
+            [false, true, true, expected]
+        );
+    }
+}
+
+/// A known issue: the plan does not know which documents a group can read.
+#[test]
+#[should_panic(expected = "the grant has applied")]
+fn grant_to_a_group_is_withheld_after_a_failed_removal_of_its_member() {
+    let mut harness = Harness::new(0);
+    let build_member = |change| WriteBody::Group { group: build_id(0), changes: vec![change] };
+    harness.ledger.write(build_member(GroupChange::Add(build_user(0))));
+    let grant = DocumentChange::Grant(Principal::Group(build_id(0)), Role::Viewer);
+    let removal = WriteRequest::from(build_member(GroupChange::Remove(build_user(0))));
+    let requests = vec![removal.if_version(None), build_change(&build_id(1), grant).into()];
+    let results = run_requests(&mut harness, requests);
+    assert_eq!(results[0], Err(Error::Rejected(Rejection::VersionMismatch)));
+    assert!(results[1].is_err(), "the grant has applied");
+}
+
 fn get_first_size(harness: &Harness) -> u64 {
     harness.ledger.shards[0].machine.version().head.size
 }
