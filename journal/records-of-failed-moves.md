@@ -1,5 +1,7 @@
 # A failed move blocked its folder's deletion
 
+A [background task](records-of-timed-out-moves.md) now retries the removal too.
+
 Found by an independent model, on real processes. A `set-parent` was rejected for its `if_version`. Any time later, the document's cell lost its majority, and the deletion of its old folder on a healthy cell failed
 for the whole outage.
 

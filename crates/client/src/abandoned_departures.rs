@@ -1,4 +1,5 @@
-//! The departure records that a client's ended calls have not removed. Its later moves retry that.
+//! The departure records that a client's ended calls have not removed. A background task and its later
+//! moves retry that.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -6,9 +7,7 @@ use std::time::{Duration, Instant};
 use freshledger_protocol::Identifier;
 
 /// A deletion removes the records that exceed this, like those of a client that was killed.
-const RECORD_COUNT_MAX: usize = 16_384;
-/// The records that one call adds to its own.
-const RETRIED_COUNT_MAX: usize = 256;
+const RECORD_COUNT_MAX: usize = 131_072;
 /// Keeps a call from repeating the removal that has just failed.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -29,15 +28,16 @@ impl AbandonedDepartures {
         self.0.extend(keys.map(|key| (key, now)));
     }
 
-    /// Takes records that are due at `now`, and whose two documents satisfy `is_reachable`.
+    /// Takes up to `count_max` records that are due at `now`, and whose two documents satisfy `is_reachable`.
     pub(crate) fn take_due_records(
         &mut self,
         now: Instant,
+        count_max: usize,
         is_reachable: impl Fn(&Identifier) -> bool,
     ) -> Vec<DepartureKey> {
         let due = self.0.extract_if(.., |(ancestor, document), failed_at| {
             now >= *failed_at + RETRY_DELAY && is_reachable(document) && is_reachable(ancestor)
         });
-        due.take(RETRIED_COUNT_MAX).map(|(key, _)| key).collect()
+        due.take(count_max).map(|(key, _)| key).collect()
     }
 }

@@ -46,7 +46,8 @@ pub(crate) type CallerCheck = dyn Fn() -> bool + Send + Sync;
 pub struct Client {
     state: Arc<ClientState>,
     runtime: Arc<dyn Runtime>,
-    /// With the task that flushes it and reloads the credential, which ends with the last clone.
+    /// With the task that flushes it, reloads the credential and removes abandoned records, which ends
+    /// with the last clone.
     head_store: Option<(Arc<HeadStore>, Arc<AbortOnDropHandle<()>>)>,
     timeout: Duration,
     deadline: Option<Instant>,
@@ -90,7 +91,8 @@ impl Client {
         let flushes = Arc::clone(&head_store)
             .flush_periodically(Arc::clone(&client.state), Arc::clone(&client.runtime));
         let reloads = reload_periodically(Arc::clone(&client.state), config.clone());
-        let task = tokio::spawn(async { _ = tokio::join!(flushes, reloads) });
+        let cleanups = client.clone().remove_records_periodically();
+        let task = tokio::spawn(async { _ = tokio::join!(flushes, reloads, cleanups) });
         client.head_store = Some((head_store, Arc::new(AbortOnDropHandle::new(task))));
         Ok(client)
     }

@@ -10,6 +10,7 @@ use freshledger_protocol::{
 use freshledger_verifier::PendingWrite;
 use futures_util::future::{OptionFuture, join, join_all};
 
+use super::departures::Departure;
 use super::move_guard::{GuardedMoves, MoveGuard};
 use super::move_records::MoveRecords;
 use super::reverse_index::{KnownSizes, SharedRecords};
@@ -27,6 +28,10 @@ const CONFLICT_BACKOFF: Backoff = Backoff::from_millis(5, 200);
 /// and its leaf doubles the interval in which another write to its key rejects it.
 const STALE_COUNT_MAX: u32 = 2;
 
+/// The departure records of one attempt of all shards' queues. Further moves wait for the next attempt,
+/// because a batch whose records take its whole timeout would never apply a move.
+const ATTEMPT_RECORDS_MAX: usize = 32_768;
+
 /// What the steps remember about one shard's queue.
 pub(super) struct HierarchySteps<'s> {
     shard: ShardId,
@@ -40,6 +45,8 @@ pub(super) struct HierarchySteps<'s> {
     /// The indexes of the additions whose records are permanent.
     permanent_indexes: BTreeSet<usize>,
     move_records: MoveRecords<'s>,
+    /// The length of a chunk whose records fit in one attempt, judged by the last chunk.
+    chunk_length_max: usize,
     /// A size of the shard from after the present attempt's records, if a move's identity is its caller's.
     departed_size: Option<u64>,
     blocked_writes: Vec<BlockedWrite>,
@@ -85,6 +92,7 @@ impl<'s> HierarchySteps<'s> {
             stale_counts: BTreeMap::new(),
             permanent_indexes: BTreeSet::new(),
             move_records: MoveRecords::new(context),
+            chunk_length_max: usize::MAX,
             departed_size: None,
             blocked_writes: Vec::new(),
             has_version_6: false,
@@ -97,6 +105,11 @@ impl<'s> HierarchySteps<'s> {
     pub(super) fn is_needed(&self, chunk: &[PendingWrite]) -> bool {
         self.move_guard.is_needed(chunk)
             || chunk.iter().any(|it| adds_edge(it.body()) || it.needs_version_6())
+    }
+
+    /// Lowers `length_max` for the next chunk, which saves the reads for moves that would be deferred.
+    pub(super) fn limit_chunk_length(&mut self, length_max: usize) -> usize {
+        length_max.min(std::mem::replace(&mut self.chunk_length_max, usize::MAX))
     }
 
     /// Chooses the base of `chunk`, writes its records, and keeps the writes that may be attempted now.
@@ -124,6 +137,8 @@ impl<'s> HierarchySteps<'s> {
             departures.retain(|index, _| !errors.contains_key(index));
         }
         let sender = build_sender();
+        let record_count_max = ATTEMPT_RECORDS_MAX / usize::from(sender.context.state.shard_count);
+        let excess_moves = self.take_excess_moves(chunk, &mut departures, record_count_max);
         // A later base could follow another move of a document, or the begin of a backfill.
         let index_size = index.as_ref().ok().and_then(|index| index.size);
         let size = size.into_iter().chain(index_size).min().or(fresh_size);
@@ -151,7 +166,7 @@ impl<'s> HierarchySteps<'s> {
         }
         chunk.retain(|pending| !errors.contains_key(&pending.index()));
         let is_outdated = |pending: &mut PendingWrite| outdated_indexes.contains(&pending.index());
-        let deferred_writes = Vec::from_iter(chunk.extract_if(.., is_outdated));
+        let mut deferred_writes = Vec::from_iter(chunk.extract_if(.., is_outdated));
         self.departed_size = None;
         if chunk.iter().any(|it| !it.needs_base() && self.move_records.has_records(it.index())) {
             let head = build_sender().context.get_base_size(self.shard, Duration::ZERO).await;
@@ -160,7 +175,29 @@ impl<'s> HierarchySteps<'s> {
         if chunk.is_empty() && !deferred_writes.is_empty() {
             self.wait_after_conflict(sender).await;
         }
+        deferred_writes.extend(excess_moves);
         Preparation { base, refusals: errors, deferred_writes }
+    }
+
+    /// Removes the moves from `chunk` and `departures` that follow its first `record_count_max` records.
+    fn take_excess_moves(
+        &mut self,
+        chunk: &mut Vec<PendingWrite>,
+        departures: &mut BTreeMap<usize, Departure>,
+        record_count_max: usize,
+    ) -> Vec<PendingWrite> {
+        let (length, mut record_count) = (chunk.len(), 0);
+        let excess_moves = Vec::from_iter(chunk.extract_if(.., |pending| {
+            let Some(departure) = departures.get(&pending.index()) else { return false };
+            let is_excess = record_count >= record_count_max;
+            record_count += departure.list_ancestors().count();
+            is_excess && departures.remove(&pending.index()).is_some()
+        }));
+        self.chunk_length_max = match record_count {
+            0 => usize::MAX,
+            _ => (length * record_count_max).div_ceil(record_count),
+        };
+        excess_moves
     }
 
     /// Below format version 6, removes the writes of `chunk` that need it, and returns their errors. A

@@ -10,6 +10,7 @@ mod chain_reads;
 mod check_budget;
 mod checks;
 mod deletion_filter;
+mod departure_cleanup;
 mod departures;
 mod document_backfill;
 mod entry_pages;

@@ -15,6 +15,9 @@ use crate::abandoned_departures::DepartureKey;
 use crate::call::CallContext;
 use crate::shard_growth::RECENT_BASE_AGE;
 
+/// The abandoned records that one queue removes with its own.
+const RETRIED_COUNT_MAX: usize = 256;
+
 /// The records of all attempts of one move.
 struct Move {
     document: Identifier,
@@ -129,7 +132,11 @@ impl<'a> MoveRecords<'a> {
         self.remaining_keys.extend(skipped_keys);
         let cells = self.list_answering_cells();
         let is_reachable = |id: &Identifier| cells.contains(&find_cell(id));
-        keys.extend(state.abandoned_departures.lock().take_due_records(now, is_reachable));
+        keys.extend(state.abandoned_departures.lock().take_due_records(
+            now,
+            RETRIED_COUNT_MAX,
+            is_reachable,
+        ));
         if !keys.is_empty() {
             let length = self.remaining_keys.len();
             self.remaining_keys.extend_from_slice(&keys);

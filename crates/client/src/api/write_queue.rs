@@ -89,7 +89,7 @@ impl WritePipeline<'_> {
         let mut steps = HierarchySteps::new(self.context, shard, move_guard, shared);
         while !queue.is_empty() {
             take_results(&mut results);
-            let mut chunk = take_chunk(&mut queue, count_max, &pacing);
+            let mut chunk = take_chunk(&mut queue, steps.limit_chunk_length(count_max), &pacing);
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
             let (started_at, cell_index) = (self.read_clocks(), state.get_cell_index(shard));
             if chunk.iter().any(PendingWrite::is_fixed_reissue) {

@@ -510,3 +510,71 @@ fn later_move_removes_the_records_of_one_that_failed_in_an_outage() {
     harness.build_response(&late_request);
     assert_eq!(get_decision(&mut harness, &document), Decision::Denied);
 }
+
+/// The 300,000 records of all moves could take the whole timeout.
+#[test]
+fn batch_of_moves_into_a_deep_folder_applies_some_before_it_writes_all_records() {
+    let mut harness = Harness::new(0);
+    let chain = Vec::from_iter((0..100).map(build_id));
+    chain.windows(2).for_each(|it| harness.ledger.write(build_move(&it[0], Some(&it[1]))));
+    let bodies = (1_000..4_000).map(|it| build_move(&build_id(it), Some(&chain[0])));
+    let (_results, mut record_count) = (start_writes(&mut harness, bodies.collect()), 0);
+    loop {
+        let request = wait_for_write(&mut harness);
+        for write in request.list_shard_requests().iter().flat_map(|it| &it.writes) {
+            match &write.body {
+                WriteBody::Index(write) => {
+                    if let IndexWrite::Depart { documents, .. } = &**write {
+                        record_count += documents.len();
+                    }
+                }
+                _ => return assert!((100..34_000).contains(&record_count), "{record_count}"),
+            }
+        }
+        harness.send_answer(&request);
+    }
+}
+
+#[test]
+fn client_removes_the_records_of_timed_out_moves_without_another_move() {
+    let mut harness = Harness::new(0);
+    let folder = list_documents(0).next().unwrap();
+    let documents = list_documents(1).take(300).chain(list_documents(2).take(1));
+    let results =
+        start_writes(&mut harness, documents.map(|it| build_move(&it, Some(&folder))).collect());
+    while let Some(request) = harness.requests.pop_front() {
+        let mut writes = request.list_shard_requests().iter().flat_map(|it| &it.writes);
+        if !writes.any(|write| matches!(write.body, WriteBody::Document { .. })) {
+            harness.send_answer(&request);
+        }
+    }
+    (0..TIMEOUT_MS / 100 + 30).for_each(|_| harness.advance_ms(100));
+    assert!(results.take().unwrap().iter().all(Result::is_err));
+    harness.requests.clear();
+    assert_eq!(count_departures(&mut harness, &folder), 301);
+    let _cleanup = harness.start_call(async |client| client.remove_abandoned_records().await);
+    answer_first_cell(&mut harness);
+    assert_eq!(count_departures(&mut harness, &folder), 1, "only the stopped cell's remains");
+    harness.advance_ms(2_000);
+    let _cleanup = harness.start_call(async |client| client.remove_abandoned_records().await);
+    (0..100).for_each(|_| {
+        harness.answer_requests();
+        harness.advance_ms(10);
+    });
+    assert_eq!(count_departures(&mut harness, &folder), 0);
+}
+
+/// A known issue: only the document's cell knows whether its move can still apply.
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn move_of_an_ended_process_does_not_block_a_deletion_during_an_outage() {
+    let mut mover = Harness::new(0);
+    let (document, folder) = (list_documents(2).next().unwrap(), list_documents(0).next().unwrap());
+    let _results = start_writes(&mut mover, vec![build_move(&document, Some(&folder))]);
+    wait_for_move(&mut mover);
+    let mut harness = Harness::new(0);
+    std::mem::swap(&mut harness.ledger, &mut mover.ledger);
+    let results = start_writes(&mut harness, vec![build_deletion(&folder)]);
+    answer_first_cell(&mut harness);
+    results.take().unwrap().remove(0).unwrap();
+}
