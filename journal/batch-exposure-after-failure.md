@@ -31,7 +31,8 @@ a folder's move only if that leaves a trash or a block.
 The model also found a false refusal. A write that was withheld after a planned refusal counted as planned itself, so a later move was refused for a cycle with it. It is now withheld.
 
 ## Tests
-`batch_model.rs` has the invariants, with rejected writes and with a stopped cell. `batch_order.rs` has the first case, a table of narrowings and widenings, and the stopped cell.
+`batch_model.rs` has the invariants, with rejected writes and with a stopped cell. Its random batches showed only exposures in the old plan, so it also enumerates 675 batches of
+a rejected move, another move and a deletion, which show the loss. `batch_order.rs` has the first case, a table of narrowings and widenings, and the stopped cell.
 Two tests in `test_agent_batch_moves.py` required a grant on a folder after the failed move of a document out of it, which is this exposure. They now require that of an unrelated grant.
 
 ## Cost

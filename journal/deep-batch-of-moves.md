@@ -12,5 +12,5 @@ repeated after it has applied needs no record.
 `batch_of_moves_into_a_deep_folder_applies_some_before_it_writes_all_records` counts the records before the first move.
 
 ## Cost
-The records themselves remain, so such a batch is much slower than in 0.4.0. At depth 90, with five nodes and the agent on three busy cores, a request of 5 s applied about 2,700 moves.
+The records themselves remain, so such a batch is much slower than in 0.4.0. At depth 90, with five nodes and the agent on three busy cores, a request of 5 s applied 1,900 to 2,700 moves, and at depth 30 about 6,500.
 One record for the folder on each higher ancestor would remove that cost, but the ledger would then have to refuse a confirmation of a document that has records, which is a new rule of the format.

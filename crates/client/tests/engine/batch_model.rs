@@ -532,3 +532,29 @@ fn valid_batch_of_access_changes_applies_completely() {
     let faults = Faults { has_access_changes: true, ..Faults::default() };
     assert_eq!(run_seeds(faults), [48 * SEED_COUNT as usize, 0]);
 }
+
+/// Random batches seldom have one failure, moves that build on it, and then a deletion.
+#[test]
+fn no_deletion_after_a_rejected_move_and_another_loses_a_document() {
+    let mut first_model = Model::default();
+    let first_moves = [(1, 0), (2, 0), (3, 1)].map(|(id, parent)| Change::Move(id, Some(parent)));
+    first_moves.into_iter().for_each(|change| first_model.apply_change(change));
+    let parents = || (0..4).map(Some).chain([None]);
+    let moves = (1..4).flat_map(|id| parents().map(move |parent| Change::Move(id, parent)));
+    for (first, second) in moves.clone().flat_map(|it| moves.clone().map(move |other| (it, other)))
+    {
+        for folder in 0..3 {
+            let (generator, faults) = (SmallRng::seed_from_u64(0), Faults::default());
+            let mut scenario = Scenario { harness: Harness::new(0), generator, faults };
+            first_moves.iter().for_each(|change| scenario.harness.ledger.write(change.to_body()));
+            let items = [
+                (first, Condition::WrongVersion),
+                (second, Condition::None),
+                (Change::Delete(folder), Condition::None),
+            ];
+            let (results, last_model) = (scenario.run_batch(&items), scenario.read_model());
+            let effects = check_failure_effects(first_model.clone(), &items, &results, &last_model);
+            assert_eq!(effects, Ok(()), "{items:?} {results:?}");
+        }
+    }
+}
