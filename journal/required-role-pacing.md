@@ -1,5 +1,7 @@
 # Batches with a required role expired in every attempt
 
+> [role-chunk-growth.md](role-chunk-growth.md) replaces the growth of chunks and the fixed waits for an outage.
+
 Found by independent models, in three ways.
 
 ## How it showed

@@ -27,6 +27,8 @@ use crate::call::CallContext;
 
 /// A cell that certifies no head in this time, while another does, counts as stopped.
 const OUTAGE_SILENCE_MIN: Duration = Duration::from_millis(500);
+/// The detection of an outage takes at most this fraction of a call's timeout.
+const OUTAGE_DETECTION_FRACTION_MAX: f64 = 0.2;
 
 impl WritePipeline<'_> {
     /// Keeps the writes of `chunk` whose actors have any required role. Returns the index and the error of
@@ -39,6 +41,8 @@ impl WritePipeline<'_> {
         pacing: &mut RolePacing,
     ) -> Vec<(usize, Error)> {
         let mut errors = Vec::new();
+        let remaining_time = self.context.deadline - self.context.runtime.get_time();
+        let timeout = *pacing.initial_timeout.get_or_insert(remaining_time);
         while chunk.iter().any(|it| it.get_required_role().is_some()) {
             let is_only_work = queue.is_empty()
                 && !self.has_successors
@@ -50,7 +54,7 @@ impl WritePipeline<'_> {
             let results = tokio::select! {
                 biased;
                 results = CheckCall::new(checker.context, checks).run_steps() => results,
-                () = self.wait_for_outage(shard), if detects_outage => {
+                () = self.wait_for_outage(shard, timeout), if detects_outage => {
                     pacing.has_seen_outage = true;
                     errors.extend(self.remove_uncheckable_writes(chunk, queue).await);
                     continue;
@@ -72,16 +76,20 @@ impl WritePipeline<'_> {
     }
 
     /// Returns if checks that begin now have expired, and a cell is then silent although that of `shard` answers.
-    /// Checks can also be slow from their own load, which more checks would increase.
-    async fn wait_for_outage(self, shard: ShardId) {
+    /// Checks can also be slow from their own load, which more checks would increase. A short `timeout`
+    /// shortens both waits.
+    async fn wait_for_outage(self, shard: ShardId, timeout: Duration) {
         let (runtime, state) = (self.context.runtime, self.context.state);
         let mut shards = vec![shard];
         let manifest = state.get_manifest();
         let other_cells = manifest.cells.iter().filter(|cell| !cell.shards.contains(shard));
         shards.extend(other_cells.filter_map(|cell| cell.shards.iter().next()));
         if shards.len() > 1 {
-            runtime.sleep_until(runtime.get_time() + ATTEMPT_LIFETIME_MAX).await;
-            let deadline = self.context.deadline.min(runtime.get_time() + OUTAGE_SILENCE_MIN);
+            let ratio = timeout.div_duration_f64(ATTEMPT_LIFETIME_MAX + OUTAGE_SILENCE_MIN);
+            let scale = (OUTAGE_DETECTION_FRACTION_MAX * ratio).min(1.0);
+            let add_wait = |wait: Duration| runtime.get_time() + wait.mul_f64(scale);
+            runtime.sleep_until(add_wait(ATTEMPT_LIFETIME_MAX)).await;
+            let deadline = self.context.deadline.min(add_wait(OUTAGE_SILENCE_MIN));
             let context = CallContext { deadline, ..self.context };
             let heads = shards.iter().map(|it| context.certify_request(ShardRequest::new(*it, 0)));
             let heads = join_all(heads).await;

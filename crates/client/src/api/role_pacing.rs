@@ -14,26 +14,33 @@ use super::write_pipeline::{ProofResult, WritePipeline, find_receipt};
 /// The checks in the first chunks of all shards together.
 const INITIAL_CHECK_COUNT: usize = 128;
 const CHUNK_CHECK_COUNT_MAX: usize = 32;
-/// Chunks grow until an attempt takes this long. Its checks expire after 400 ms.
+/// Chunks grow at once while an attempt would stay below this. Its checks expire after 400 ms.
 const ATTEMPT_LATENCY_TARGET: Duration = Duration::from_millis(250);
 /// Keeps the backoff from vanishing if the ledger rejects each attempt at once.
 const BACKOFF_UNIT_MIN: Duration = Duration::from_millis(50);
 const BACKOFF_MAX: Duration = Duration::from_secs(8);
 
+#[derive(Default)]
 pub(super) struct RolePacing {
     /// The writes with a required role that the next chunk may have.
     pub(super) check_count_max: usize,
     /// Whether the writes whose checks need a stopped cell were removed.
     pub(super) has_seen_outage: bool,
+    /// The call's remaining time at the first check.
+    pub(super) initial_timeout: Option<Duration>,
     /// The consecutive attempts in which a check has expired.
     expired_count: u32,
+    /// The attempts without an expiry since the last with one.
+    unexpired_count: u32,
+    /// The `unexpired_count` above which chunks grow at any latency, which may be nearly all round trips.
+    growth_threshold: u32,
 }
 
 impl RolePacing {
     pub(super) fn new(shard_count: u8) -> Self {
         let check_count = INITIAL_CHECK_COUNT / usize::from(shard_count);
         let check_count_max = check_count.clamp(1, CHUNK_CHECK_COUNT_MAX);
-        Self { check_count_max, has_seen_outage: false, expired_count: 0 }
+        Self { check_count_max, ..Self::default() }
     }
 
     /// Takes the `proofs` for an attempt of `chunk`, which took `latency` with its checks. Returns when the
@@ -55,9 +62,15 @@ impl RolePacing {
         let mut receipts = proofs.iter().filter_map(find_receipt);
         if !receipts.any(|it| it.outcome == Outcome::Rejected(Rejection::Expired)) {
             let count_max = (2 * self.check_count_max).min(CHUNK_CHECK_COUNT_MAX);
-            self.check_count_max = fitting_count.clamp(self.check_count_max, count_max);
-            self.expired_count = 0;
+            (self.expired_count, self.unexpired_count) = (0, self.unexpired_count + 1);
+            let is_growth_due = self.unexpired_count > self.growth_threshold;
+            let count = if is_growth_due { 2 * check_count } else { 0 }.max(fitting_count);
+            self.check_count_max = count.clamp(self.check_count_max, count_max);
             return None;
+        }
+        // If the checks cause the latency, ever fewer chunks are too long.
+        if std::mem::take(&mut self.unexpired_count) > 0 {
+            self.growth_threshold = 2 * self.growth_threshold + 2;
         }
         self.check_count_max = fitting_count.min(check_count / 2).max(1);
         self.expired_count += 1;

@@ -1,5 +1,6 @@
 //! Writes with a required role under load, beside a stopped cell and beside a slow clock.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use freshledger_client::{Client, Error, Receipt, WriteRequest};
@@ -121,7 +122,7 @@ fn slow_signer_beside_a_slow_client_costs_one_expired_attempt() {
 
 #[test]
 fn stopped_cell_of_a_parent_fails_only_the_writes_below_it() {
-    for write_count in [4, 400] {
+    for (write_count, timeout_ms) in [(4, 5_000), (400, 5_000), (400, 1_500), (100, 600)] {
         let mut harness = Harness::new(0);
         let folder = (0..).find(|index| find_shard(*index) == 2).unwrap();
         let indexes = (0..).filter(|index| find_shard(*index) == 0).take(write_count);
@@ -133,7 +134,7 @@ fn stopped_cell_of_a_parent_fails_only_the_writes_below_it() {
             let result = harness.start_call(call);
             run_to_end(&mut harness, &result, |_| Some(0)).0.unwrap();
         }
-        let result = start_revocations(&mut harness, &documents, 5_000);
+        let result = start_revocations(&mut harness, &documents, timeout_ms);
         let (results, _) =
             run_to_end(&mut harness, &result, |request| (request.node.0 <= 5).then_some(10));
         for (index, result) in results.iter().enumerate() {
@@ -143,5 +144,25 @@ fn stopped_cell_of_a_parent_fails_only_the_writes_below_it() {
                 "index {index} of {write_count}: {result:?}"
             );
         }
+    }
+}
+
+#[test]
+fn chunks_grow_if_the_latency_does_not_depend_on_their_length() {
+    const WRITE_COUNT: usize = 300;
+    for round_trip_ms in [10, 70, 90] {
+        let mut harness = Harness::new(0);
+        let indexes = (0..).filter(|index| find_shard(*index) == 0).take(WRITE_COUNT);
+        let documents = build_owned_documents(&mut harness, indexes);
+        let result = start_revocations(&mut harness, &documents, 10 * TIMEOUT_MS);
+        let attempt_count = Cell::new(0);
+        let (results, _) = run_to_end(&mut harness, &result, |request| {
+            let has_writes = request.list_shard_requests().iter().any(|it| !it.writes.is_empty());
+            attempt_count.set(attempt_count.get() + u32::from(has_writes));
+            // The first attempt stalls, so that the second has one write.
+            Some(if has_writes && attempt_count.get() == 1 { 8_000 } else { round_trip_ms })
+        });
+        assert_eq!(results.iter().flatten().count(), WRITE_COUNT);
+        assert!(attempt_count.get() <= 25, "{attempt_count:?} with round_trip_ms {round_trip_ms}");
     }
 }
