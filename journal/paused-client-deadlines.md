@@ -1,5 +1,7 @@
 # A paused virtual machine's grant undid a revocation
 
+> [late-grant-slow-zone.md](late-grant-slow-zone.md) replaces the rule that two early signers suffice.
+
 Found by an independent model, and kept as an expected failure through 0.4.0.
 
 ## How it showed
@@ -48,4 +50,6 @@ the two further ways, and the number of requests.
 
 ## What remains
 
-A call with only a timeout, as on the command line, has no time that the nodes could compare. It is in progress until it returns. The rule fails if the client's clock and two signers' are all behind.
+A call with only a timeout, as on the command line, has no time that the nodes could compare. It is in progress until it returns.
+
+Two slow signers are the subject of [late-grant-slow-zone.md](late-grant-slow-zone.md).

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from cluster_operator import start_operator
+from known_issue import expect_result, known_issue
 from local_agent import Agent
 from local_cluster import PROGRAM, start_process, wait_until
 from test_agent_late_writes import (
@@ -88,3 +89,30 @@ def test_one_wrong_clock_beside_a_lost_zone_neither_stops_nor_prolongs_grants(
 def test_two_fast_signers_stop_no_grant(operator, tmp_path):
     restart_with_wrong_clocks(operator, ShiftedClock(tmp_path), DAY_MS)
     assert_late_grants_are_refused(operator, tmp_path / "agent")
+
+
+def send_late_grant_beside_two_slow_signers(operator, directory, stopped_node_ids):
+    """Return the decision after a slow agent got a grant whose deadline precedes a revocation."""
+    clock, access = ShiftedClock(directory), ACCESSES[0]
+    restart_with_wrong_clocks(operator, clock, -DAY_MS)
+    operator.stop_nodes(stopped_node_ids)
+    # A leader's last readings of the stopped nodes' clocks must precede the deadline.
+    deadline_ms = get_time_ms() + (TIMEOUT_MS if stopped_node_ids else -3_600_000)
+    wait_until(lambda: get_time_ms() > deadline_ms + TIMEOUT_MS)
+    operator.cluster.run_client("revoke", *access.values())
+    with start_shifted_agent(operator, clock) as agent, open_accepted_socket(agent, False) as proxy:
+        assert agent.get_decision(**access) == "denied"
+        grant = access | {"role": "owner", "deadline_ms": deadline_ms}
+        proxy.sendall(encode_request(agent, "/v1/grant", **grant))
+        read_statuses(proxy, 1)
+        return agent.get_decision(**access)
+
+
+def test_two_slow_signers_and_a_slow_agent_do_not_prolong_a_grant(operator, tmp_path):
+    assert send_late_grant_beside_two_slow_signers(operator, tmp_path, []) == "denied"
+
+
+@known_issue
+def test_two_slow_signers_beside_a_lost_zone_do_not_prolong_a_grant(operator, tmp_path):
+    decision = send_late_grant_beside_two_slow_signers(operator, tmp_path, [4, 5])
+    expect_result(decision, right="denied", known="allowed")

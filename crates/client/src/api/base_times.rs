@@ -5,13 +5,15 @@
 //! clock after it has applied the head, so a timed certificate shows that a base precedes the deadline.
 //! The deadline is never converted by a measured offset: after a pause, that offset includes the pause.
 //!
-//! Two of the three signers decide, so one wrong clock neither permits nor refuses a write. If only one
-//! is before the deadline, the other two may be fast, and the median of the cell's clocks decides.
+//! The three signers decide if they agree. Otherwise two of them may be wrong, and the median of the cell's
+//! clocks decides. If the leader cannot read all clocks, two signers decide, so one wrong clock neither
+//! permits nor refuses a write.
 
 use freshledger_protocol::limits::{CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
-    DocumentChange, FormatVersion, ObjectKey, Read, RequestId, ShardId, UnixTime, Write, WriteBody,
+    DocumentChange, FormatVersion, ObjectKey, Principal, Read, RequestId, ShardId, UnixTime, Write,
+    WriteBody,
 };
 use freshledger_verifier::{PendingWrite, WriteReceipt};
 use rand::RngExt;
@@ -56,23 +58,30 @@ impl WritePipeline<'_> {
         size: u64,
         deadline: UnixTime,
     ) -> Result<(), Error> {
-        if self.find_cached_times(shard, size).is_some_and(|[_, median, _]| median < deadline) {
+        if self.find_cached_times(shard, size).is_some_and(|[_, _, latest]| latest < deadline) {
             return Ok(());
         }
         let reads = vec![Read::Time { object: ObjectKey::for_first_account(shard) }];
         let request = ShardRequest { reads, ..ShardRequest::new(shard, 0) };
         let head = self.context.certify_request(request).await?.head;
-        let [earliest, median, _] =
+        let [earliest, median, latest] =
             head.find_signer_times().expect("the verifier requires times for this read");
-        // An expiry counts only within a lifetime, and the cell's time may be slightly before `earliest`.
-        let lifetime_ms = WRITE_LIFETIME_MS_MAX - CLOCK_ERROR_MAX.as_millis() as u64;
-        let expiry_ms = deadline.0.min(earliest.0.saturating_add(lifetime_ms));
-        if median < deadline
-            || (earliest < deadline && self.probe_expiry(shard, head.size, expiry_ms).await?)
-        {
-            return Ok(());
+        let time = if latest < deadline {
+            latest
+        } else if median < deadline {
+            self.probe_timestamp(shard, head.size).await?.min(latest)
+        } else {
+            // An expiry counts only within a lifetime, and the cell's time may be slightly before `earliest`.
+            let lifetime_ms = WRITE_LIFETIME_MS_MAX - CLOCK_ERROR_MAX.as_millis() as u64;
+            let expiry_ms = deadline.0.min(earliest.0.saturating_add(lifetime_ms));
+            let is_timely =
+                earliest < deadline && self.probe_expiry(shard, head.size, expiry_ms).await?;
+            if is_timely { earliest } else { median }
+        };
+        match time.0.checked_sub(deadline.0) {
+            Some(elapsed_ms) => Err(Unavailable::LateByNodeClocks { elapsed_ms }.into()),
+            None => Ok(()),
         }
-        Err(Unavailable::LateByNodeClocks { elapsed_ms: median.0 - deadline.0 }.into())
     }
 
     /// Returns the signers' times of the newest head of `shard`, if that has at least `size` leaves. After one
@@ -91,23 +100,48 @@ impl WritePipeline<'_> {
         base_size: u64,
         expiry_ms: u64,
     ) -> Result<bool, Error> {
-        let probe = Write {
-            request_id: RequestId(self.create_generator().random()).with_expiry(expiry_ms),
-            base_size,
-            if_version: Some(Some(IMPOSSIBLE_VERSION)),
-            actor: None,
-            body: build_probe_body(shard, self.context.state.shard_count, DocumentChange::Untrash),
-        };
-        let request = ShardRequest { writes: vec![probe], ..ShardRequest::new(shard, 0) };
-        let results = self.context.certify_writes([request], self.build_send_check(None)).await;
-        let receipt = match unwrap_single(results) {
-            // The probe has no effect, and the caller's write was not sent.
-            Err(Error::OutcomeUnknown(cause)) => return Err(*cause),
-            result => unwrap_single(result?.writes),
-        };
+        let request_id = RequestId(self.create_generator().random()).with_expiry(expiry_ms);
+        let receipt =
+            self.send_probe(shard, base_size, request_id, DocumentChange::Untrash).await?;
         let is_timely =
             |it: WriteReceipt| it.format_version >= FormatVersion::V3 && it.is_unexpired();
         Ok(receipt.is_some_and(is_timely))
+    }
+
+    /// Returns the timestamp of a rejected leaf, which is the median of the cell's clocks as far as the leader
+    /// can read them, or the maximum time without a receipt. Unlike an expiry, it needs no bound on that median.
+    async fn probe_timestamp(self, shard: ShardId, base_size: u64) -> Result<UnixTime, Error> {
+        let request_id = RequestId(self.create_generator().random());
+        let change = DocumentChange::Revoke(Principal::Anyone);
+        Ok(UnixTime(match self.send_probe(shard, base_size, request_id, change).await? {
+            // An older leaf has only its leader's time, so the signers decide.
+            Some(receipt) if receipt.format_version < FormatVersion::V3 => 0,
+            Some(receipt) => receipt.timestamp_ms,
+            None => u64::MAX,
+        }))
+    }
+
+    async fn send_probe(
+        self,
+        shard: ShardId,
+        base_size: u64,
+        request_id: RequestId,
+        change: DocumentChange,
+    ) -> Result<Option<WriteReceipt>, Error> {
+        let probe = Write {
+            request_id,
+            base_size,
+            if_version: Some(Some(IMPOSSIBLE_VERSION)),
+            actor: None,
+            body: build_probe_body(shard, self.context.state.shard_count, change),
+        };
+        let request = ShardRequest { writes: vec![probe], ..ShardRequest::new(shard, 0) };
+        let results = self.context.certify_writes([request], self.build_send_check(None)).await;
+        match unwrap_single(results) {
+            // The probe has no effect, and the caller's write was not sent.
+            Err(Error::OutcomeUnknown(cause)) => Err(*cause),
+            result => Ok(unwrap_single(result?.writes)),
+        }
     }
 }
 

@@ -155,7 +155,7 @@ fn grant_with_a_deadline_reads_the_time_only_until_the_rounds_are_timed() {
 #[test]
 fn two_signers_or_else_the_cell_decide_whether_a_deadline_has_passed() {
     const ERROR_MS: i64 = 60_000;
-    let offsets = [[1, 0, 0], [-1, 0, 0], [1, 1, 0], [1, 0, -1]];
+    let offsets = [[1, 0, 0], [-1, 0, 0], [1, 1, 0], [1, 0, -1], [-1, -1, 0]];
     for (offsets, is_paused) in offsets.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut harness = Harness::new(0);
         synchronize_wall_clock(&harness);
