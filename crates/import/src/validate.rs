@@ -249,17 +249,22 @@ fn sort_rows(
 
 fn resolve_conflict(
     earlier: Record,
-    later: Record,
+    mut later: Record,
     policy: ConflictPolicy,
     now: UnixTime,
 ) -> Result<Record, ImportError> {
+    // A row without a restriction keeps that of an earlier row, as it keeps that of the ledger.
+    if let Some(is_restricted) = earlier.find_restriction()
+        && (is_restricted || earlier.find_parent() == later.find_parent())
+    {
+        later.set_default_restriction(is_restricted);
+    }
     let difference = match (policy, &earlier.value, &later.value) {
         _ if policy == ConflictPolicy::Last || earlier.value == later.value => return Ok(later),
         (_, Some(Value::Parent(parent, _)), Some(Value::Parent(later_parent, _)))
-            if parent == later_parent
-                && (earlier.lacks_restriction() || later.lacks_restriction()) =>
+            if parent == later_parent && earlier.lacks_restriction() =>
         {
-            return Ok(if later.lacks_restriction() { earlier } else { later });
+            return Ok(later);
         }
         (
             ConflictPolicy::Highest,

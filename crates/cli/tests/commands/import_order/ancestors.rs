@@ -105,6 +105,19 @@ fn only_an_explicit_value_lifts_a_restriction() {
 }
 
 #[test]
+fn later_row_without_a_value_keeps_the_restriction_of_an_earlier_row() {
+    let cluster = TestCluster::start_one_shard();
+    let rows = "same,shared,true\nsame,shared,\nmoved,team,true\nmoved,shared,\n\
+        lifted,shared,true\nlifted,shared,false\n";
+    cluster.write_file("tree", format!("document,parent,no_inherit\n{rows}"));
+    cluster.run_script("grant shared anyone viewer; import tree --on-conflict last");
+    let decisions =
+        ["same", "moved", "lifted"].map(|it| cluster.check_access(&format!("{it} anyone")));
+    assert_eq!(decisions, ["denied", "denied", "viewer"]);
+    assert_eq!(cluster.run_successfully("acl moved")["parent"], "shared");
+}
+
+#[test]
 fn swap_of_two_ancestors_of_one_document_is_withheld() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_script("set-parent plan inner; set-parent inner outer; heads --save cursor");
