@@ -97,7 +97,7 @@ def get_tag(write: Json) -> str | None:
 
 def is_object_leaf(leaf: Json) -> bool:
     is_write = leaf["kind"] in ("document", "group", *ACCOUNT_STATUSES)
-    return is_write and not get_object(leaf).startswith("group:freshledger:")
+    return is_write and not get_object(leaf).startswith(("group:freshledger:", "clock-probe-"))
 
 
 def list_heads(call: Json) -> Iterator[Json]:
