@@ -179,7 +179,12 @@ class DocumentStore:
         else:
             # The restriction applies to any later folder. Without `if_version`, no grant can make
             # this fail, but it undoes a concurrent move.
-            self._write_acl("/v1/clear-parent", user, document, no_inherit=True)
+            try:
+                self._write_acl("/v1/clear-parent", user, document, no_inherit=True)
+            except InvalidInputError as error:
+                # Before `cluster upgrade`, only a document in a folder can be restricted.
+                if "format_version" not in str(error):
+                    raise
         # Revoking each entry of a listing would miss a grant that timed out and is still in flight.
         self._write_acl("/v1/revoke-all", user, document, **{"except": [user]})
 

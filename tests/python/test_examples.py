@@ -426,3 +426,23 @@ def test_app_server_offboards_beside_the_deletion_of_a_listed_document(
     monkeypatch.setattr(ledger, "list_items", list_and_delete)
     app_server.DocumentStore(str(tmp_path / "app.db"), ledger).offboard_user("user:root", user)
     assert agent.post("/v1/list-documents", principal=user, stored=True) == {"documents": []}
+
+
+def test_app_server_revokes_the_viewers_of_a_private_document_before_the_upgrade(
+    agent: Agent, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.syspath_prepend(REPOSITORY / "examples/python")
+    app_server = importlib.import_module("app_server")
+    ledger = app_server.Ledger(str(agent.socket_path))
+    store = app_server.DocumentStore(str(tmp_path / "app.db"), ledger)
+    document, write = store.create_document("user:alice", b"plan"), ledger.write
+    agent.post("/v1/grant", document=document, principal="user:bob", role="viewer")
+
+    def write_at_version_5(path: str, **fields: object) -> object:
+        if path == "/v1/clear-parent":
+            raise app_server.InvalidInputError("invalid format_version: nothing was written")
+        return write(path, **fields)
+
+    monkeypatch.setattr(ledger, "write", write_at_version_5)
+    store.make_private("user:alice", document)
+    assert agent.get_decision(document=document, principal="user:bob") == "denied"

@@ -131,6 +131,8 @@ pub(crate) struct Folders {
     pub(crate) effects: Vec<Vec<Effect>>,
     /// The most ancestors of a valid chain in this cluster's format.
     pub(crate) ancestors_max: usize,
+    /// See [`ImportContext::restriction_needs_parent`].
+    pub(crate) restriction_needs_parent: bool,
 }
 
 impl Folders {
@@ -169,6 +171,11 @@ impl Folders {
             })?;
         }
         Ok(nodes)
+    }
+
+    /// Returns whether this cluster's format can store `link`.
+    pub(crate) fn is_storable(&self, link: Link) -> bool {
+        !(self.restriction_needs_parent && link.is_restricted && link.parent.is_none())
     }
 
     pub(crate) fn is_in_placeholder(&self, node: NodeIndex) -> bool {
@@ -252,7 +259,9 @@ impl<'a> FolderReader<'a> {
             try_join_all(shards.map(|(rows, deferred)| self.read_documents(rows, deferred)))
                 .await?;
         let (ids, documents) = self.interners.into_inner();
-        let mut folders = Folders { ids, ancestors_max, ..Folders::default() };
+        let restriction_needs_parent = self.context.restriction_needs_parent;
+        let mut folders =
+            Folders { ids, ancestors_max, restriction_needs_parent, ..Folders::default() };
         read_ancestors(self.client, &mut folders).await?;
         for run in header_rows.iter().filter(|_| self.context.is_dry_run) {
             run.map_records(|row| {
@@ -319,7 +328,11 @@ impl<'a> FolderReader<'a> {
                     is_kept: document.is_kept,
                     ..Node::from_header(&header, ids)
                 };
-                while let Some(row) = next_deferred.take_if(|row| row.key <= document.last_key) {
+                while let Some(mut row) = next_deferred.take_if(|row| row.key <= document.last_key)
+                {
+                    if self.context.restriction_needs_parent {
+                        row.remove_top_level_restriction();
+                    }
                     let is_skipped = self.context.skipped_changes.lock().contains(&row.key);
                     let is_restricted = row.find_restriction().unwrap_or_else(|| {
                         is_skipped && node.is_restricted

@@ -10,6 +10,7 @@ mod error;
 mod exposure;
 mod fence_guard;
 mod folders;
+mod format;
 mod hierarchy;
 mod history;
 mod input;
@@ -93,6 +94,7 @@ pub async fn prepare_import(
             skipped_changes: Arc::default(),
             unapplied_keys: Arc::default(),
             kept_restrictions: Arc::default(),
+            restriction_needs_parent: false,
             actor: None,
             is_dry_run: false,
         },

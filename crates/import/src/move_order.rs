@@ -229,10 +229,14 @@ impl<'a> Simulation<'a> {
             .chain([self.current.parents[node]])
             .chain(self.last.parents[node].filter(|_| may_enter).map(Some));
         // A document at the top level inherits nothing.
-        let is_restricted = self.current.restricted_flags[node];
+        let folders = &self.plan.folders;
+        let is_restricted = self.current.restricted_flags[node]
+            && (folders.nodes[node].is_restricted || !folders.restriction_needs_parent);
         let links =
             parents.map(|parent| Link { parent, is_restricted: is_restricted || parent.is_some() });
-        links.filter(|link| *link != self.current.get_link(node)).collect()
+        links
+            .filter(|link| *link != self.current.get_link(node) && folders.is_storable(*link))
+            .collect()
     }
 
     /// Gives each pending move the first safe one of its `list_links`, from the bottom up. No chain

@@ -28,6 +28,7 @@ impl MovePlan {
             .collect();
         let mut plan = Self { folders, changes, parents };
         let rules = [
+            Self::find_unstorable_moves,
             Self::find_cyclic_moves,
             Self::find_deleting_moves,
             Self::find_overlong_moves,
@@ -87,6 +88,15 @@ impl MovePlan {
     fn list_kept_roots(&self) -> impl Iterator<Item = (NodeIndex, NodeIndex)> {
         let kept = self.list_nodes().filter(|it| self.folders.nodes[*it].is_kept);
         kept.filter_map(|node| Some((node, list_ancestors(&self.parents, node).last()?)))
+    }
+
+    /// Returns the moves to the top level that would have to end a restriction.
+    fn find_unstorable_moves(&self) -> HashSet<NodeIndex> {
+        let is_unstorable = |node: &NodeIndex| match self.changes[*node] {
+            Some(Change::Move(link)) => !self.folders.is_storable(link),
+            _ => false,
+        };
+        self.list_nodes().filter(is_unstorable).collect()
     }
 
     /// Returns the move of each cycle that comes last in the file.

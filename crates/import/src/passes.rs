@@ -20,6 +20,7 @@ use crate::exposure::Exposure;
 use crate::folders::{
     Change, Effect, FolderReader, Folders, Link, NodeIndex, list_ancestors, list_chain,
 };
+use crate::format::is_below_version_6;
 use crate::hierarchy::READ_BATCH_DOCUMENT_COUNT;
 use crate::leaf_ranges::{LeafRange, fetch_ancestors_max};
 use crate::ledger_facts::plan_rounds;
@@ -81,6 +82,9 @@ impl<'a, C: ShardClient> Passes<'a, C> {
     }
 
     pub(crate) async fn write_file(mut self, file: ValidatedFile) -> Result<Summary, ImportError> {
+        let reader = self.client.get_reader();
+        self.context.restriction_needs_parent =
+            is_below_version_6(&reader, &self.leaf_ranges, &file, self.context.is_dry_run).await?;
         let DeferredRows { changes, entries, entry_pass, activations: [untrashes, resumptions] } =
             self.write_narrowings(&file).await?;
         let safe_widenings = self.write_changes(&file, changes).await?;

@@ -225,6 +225,17 @@ impl Record {
         }
     }
 
+    /// Makes the row of a restricted document without a parent state no restriction.
+    pub(crate) fn remove_top_level_restriction(&mut self) {
+        if self.has_top_level_restriction() {
+            self.value = Some(Value::Parent(None, None));
+        }
+    }
+
+    pub(crate) fn has_top_level_restriction(&self) -> bool {
+        matches!(self.value, Some(Value::Parent(None, Some(true))))
+    }
+
     pub(crate) fn is_subgroup(&self) -> bool {
         matches!(self.value, Some(Value::Entry(None, _))) && !self.decode_principal().is_account()
     }

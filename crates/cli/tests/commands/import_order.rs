@@ -2,6 +2,7 @@
 
 mod ancestors;
 mod narrowings;
+mod old_format;
 
 use freshledger_client::{Client, Error, Unavailable};
 use freshledger_protocol::{Assignment, ObjectStatus, ShardId, Write};

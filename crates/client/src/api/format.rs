@@ -47,6 +47,14 @@ impl Client {
         self.begin_call().fetch_format_version(shard).await
     }
 
+    /// Like [`Self::fetch_format_version`], but an empty log first gets a leaf without an effect. Needs a writer.
+    pub async fn fetch_active_format_version(
+        &self,
+        shard: ShardId,
+    ) -> Result<FormatVersion, Error> {
+        WritePipeline::new(self).fetch_active_version(shard).await
+    }
+
     /// Activates [`FormatVersion::NEWEST`] on every shard. Needs an admin.
     ///
     /// From then on, nodes of earlier releases and clients of release 0.3.0 are refused. It cannot be

@@ -85,6 +85,8 @@ pub(crate) struct ImportContext {
     pub(crate) unapplied_keys: Arc<Mutex<BTreeSet<RecordKey>>>,
     /// The keys of the parent rows that state no restriction, and whose documents have one.
     pub(crate) kept_restrictions: Arc<Mutex<BTreeSet<RecordKey>>>,
+    /// Whether the format is below version 6, so that a document without a parent cannot be restricted.
+    pub(crate) restriction_needs_parent: bool,
     pub(crate) actor: Option<Box<Principal>>,
     pub(crate) is_dry_run: bool,
 }
@@ -222,6 +224,9 @@ impl<C: ShardClient> ShardImport<C> {
             *next_row = rows.read_record()?;
             let is_object_deleted =
                 self.deletion_key.as_ref().is_some_and(|it| it.has_same_object(&row.key));
+            if self.context.restriction_needs_parent {
+                row.remove_top_level_restriction();
+            }
             if row.lacks_restriction() && self.pass != Pass::Headers {
                 row.set_default_restriction(
                     self.context.kept_restrictions.lock().contains(&row.key),
