@@ -68,6 +68,10 @@ pub struct PageRequest {
 
 /// The result of [`evaluate_listing`].
 #[derive(Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is returned once for each step, and never stored"
+)]
 pub enum PageStep {
     /// The page depends on these reads. Some only save a later step.
     Missing(Vec<Read>),
