@@ -25,3 +25,6 @@ The example server's restore test runs against an agent with the default.
 ## Cost
 
 A program that sends no deadline gets `bad_input` for its grants until it does, or until the operator sets the option. Narrowings need none.
+
+An independent model found that `FRESHLEDGER_DIRECT_CALLERS` with `1`, `0` or an empty value stopped the agent, because only `true` and `false` were parsed. Those now work. Other text is still refused,
+so that a typing error cannot turn the option on. `test_agent_late_writes.py` has the three values.

@@ -277,3 +277,16 @@ def test_widening_write_that_may_have_passed_a_proxy_needs_a_deadline(
             assert agent.send_request("POST", path, body, headers, use_tcp).status == 200, path
         for path, fields in narrowings.items():
             assert agent.send_request("POST", path, fields, headers, use_tcp).status == 200, path
+
+
+@pytest.mark.parametrize(("value", "expected_status"), [("1", 200), ("0", 400), ("", 400)])
+def test_variable_for_direct_callers_takes_the_usual_spellings(
+    config_path, document, value, expected_status
+):
+    command = ("env", f"FRESHLEDGER_DIRECT_CALLERS={value}", PROGRAM, "agent", "--json")
+    with start_process(*command, "--config", config_path, "--timeout", "60s") as process:
+        agent = Agent(process)
+        grant = {"document": document, "principal": "user:ann", "role": "editor"}
+        with agent.open_connection().sock as caller:
+            caller.sendall(encode_request(agent, "/v1/grant", **grant))
+            assert read_statuses(caller, 1) == [expected_status]

@@ -25,7 +25,7 @@ pub(crate) struct AgentArguments {
     // Off by default, because the agent cannot detect a proxy. It saves direct callers a field, and lets
     // them write from a host whose clock is behind. See journal/required-deadlines.md.
     /// No proxy or queue is in front of the socket, so accept widening writes without deadline_ms there
-    #[arg(long, env = "FRESHLEDGER_DIRECT_CALLERS")]
+    #[arg(long, env = "FRESHLEDGER_DIRECT_CALLERS", value_parser = parse_switch)]
     direct_callers: bool,
     // Off by default, because any local user can bind the port while the agent is down. Turn it on
     // for a caller that cannot use a Unix socket. See journal/agent.md.
@@ -112,4 +112,13 @@ fn register_stop_signals() -> io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// An empty variable counts as unset. Unknown text is refused, because it must not turn a switch on.
+fn parse_switch(text: &str) -> Result<bool, String> {
+    match text.to_ascii_lowercase().as_str() {
+        "true" | "1" | "yes" | "on" => Ok(true),
+        "false" | "0" | "no" | "off" | "" => Ok(false),
+        _ => Err("expected true, false, 1 or 0".to_owned()),
+    }
 }
