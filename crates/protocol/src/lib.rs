@@ -25,6 +25,7 @@ mod hierarchy;
 mod identifier;
 mod identity;
 mod ids;
+pub mod import_ids;
 mod leaf;
 pub mod limits;
 mod link;

@@ -45,6 +45,7 @@ mod stray_ids;
 mod subgroups;
 mod summaries;
 mod target;
+mod temporary_restrictions;
 mod write_attempt;
 mod write_base;
 mod write_batches;

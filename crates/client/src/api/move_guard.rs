@@ -50,6 +50,7 @@ impl GuardedMoves {
         pending: &mut PendingWrite,
         headers: &AncestorHeaders,
         departure: Option<Departure>,
+        temporarily_restricted: &BTreeSet<Identifier>,
     ) {
         let (child, new_parent) = find_guarded_move(pending.body()).expect("the write is a move");
         let read = headers[child].as_ref().expect("a permitted move has read its document");
@@ -65,7 +66,8 @@ impl GuardedMoves {
         } else {
             self.departures.extend(departure.map(|it| (pending.index(), it)));
         }
-        pending.keep_restriction(read.header());
+        let header = read.header().filter(|_| !temporarily_restricted.contains(child));
+        pending.keep_restriction(header);
     }
 }
 
@@ -110,12 +112,16 @@ impl<'k> MoveGuard<'k> {
             let (context, error_count) = (build_context(), cell_errors.len());
             let deletion_filter = DeletionFilter::new(context.state);
             let headers = self.read_chains(context, &moves, cell_errors).await;
+            let plain_moves = chunk.iter().filter(|it| it.keeps_restriction());
+            let documents = plain_moves.filter_map(|it| it.body().find_document()).collect();
+            let temporarily_restricted =
+                build_context().find_temporary_restrictions(documents, &headers).await;
             let (mut is_confirmed, mut moves) = (true, GuardedMoves::default());
             chunk.retain_mut(|pending| {
                 let Some((document, parent)) = self.find_move(pending) else { return true };
                 match self.decide_move(&headers, document, parent, deletion_filter) {
                     MoveDecision::Permitted(departure) => {
-                        moves.add_move(pending, &headers, departure);
+                        moves.add_move(pending, &headers, departure, &temporarily_restricted);
                     }
                     MoveDecision::Unconfirmed => is_confirmed = false,
                     MoveDecision::Refused(error) => {

@@ -79,6 +79,35 @@ async fn repetition_ends_only_the_temporary_restrictions() {
     }
 }
 
+#[tokio::test]
+async fn plain_move_ends_only_the_temporary_restrictions() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant shared anyone viewer");
+    let mut temporary_count = 0;
+    for count in 2.. {
+        write_trade(&cluster, count);
+        let is_complete = import_until_killed(&cluster, count / 2).await;
+        let acl = cluster.run_successfully(&format!("acl plan{count}"));
+        temporary_count += usize::from(acl["no_inherit"] == true);
+        // This restriction changes nothing if the document has a temporary one.
+        let is_restricted = count % 2 == 0;
+        if is_restricted {
+            let parent = acl["parent"].as_str().unwrap();
+            cluster.run_script(&format!("set-parent plan{count} {parent} --no-inherit"));
+        }
+        let decisions = ["plan", "secret"].map(|name| {
+            cluster.run_script(&format!("set-parent {name}{count} shared"));
+            cluster.check_access(&format!("{name}{count} anyone"))
+        });
+        let expected = [if is_restricted { "denied" } else { "viewer" }, "denied"];
+        assert_eq!(decisions, expected, "after {} batches", count / 2);
+        if is_complete {
+            break;
+        }
+    }
+    assert!(temporary_count >= 2, "the file needs temporary moves");
+}
+
 #[test]
 fn only_an_explicit_value_lifts_a_restriction() {
     let cluster = TestCluster::start_one_shard();
