@@ -1,6 +1,6 @@
 # Batches with a required role expired in every attempt
 
-> [role-chunk-growth.md](role-chunk-growth.md) replaces the growth of chunks and the fixed waits for an outage.
+> [role-chunk-growth.md](role-chunk-growth.md) replaces the growth of chunks and the fixed waits for an outage. [concurrent-role-checks.md](concurrent-role-checks.md) adds a limit for all calls.
 
 Found by independent models, in three ways.
 

@@ -7,6 +7,7 @@ mod abandoned_departures;
 mod api;
 mod backoff;
 mod call;
+mod check_window;
 mod client;
 mod clock_alert;
 mod clock_reading;

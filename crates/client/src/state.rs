@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::abandoned_departures::AbandonedDepartures;
+use crate::check_window::CheckWindow;
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::fork_report_state::{ForkReports, ReportedHeads};
@@ -81,6 +82,7 @@ pub(crate) struct ClientState {
 #[derive(Default)]
 pub(crate) struct CellState {
     pub(crate) signatures: SignatureCache,
+    pub(crate) check_window: CheckWindow,
     /// Why the cell has no connection, while it has none.
     pub(crate) connect_failure: Mutex<Option<ConnectionFailure>>,
 }

@@ -47,14 +47,25 @@ impl WritePipeline<'_> {
             let is_only_work = queue.is_empty()
                 && !self.has_successors
                 && chunk.iter().all(|it| it.get_required_role().is_some());
+            let check_count = chunk.iter().filter(|it| it.get_required_role().is_some()).count();
+            let permit = pacing.acquire_permit(self.context, shard, check_count).await;
             let checker = if is_only_work { self } else { self.with_context(self.halve_timeout()) };
             let start = checker.read_check_start(shard, chunk).await;
             let detects_outage = chunk.len() + queue.len() > 1 && !pacing.has_seen_outage;
             let checks = chunk.iter().filter(|_| start.is_ok()).filter_map(plan_check);
+            let outage = async {
+                self.wait_for_outage(shard, timeout).await;
+                if let Some(permit) = permit {
+                    permit.record_outage(self.context.runtime.get_time());
+                }
+                if !detects_outage {
+                    std::future::pending().await
+                }
+            };
             let results = tokio::select! {
                 biased;
                 results = CheckCall::new(checker.context, checks).run_steps() => results,
-                () = self.wait_for_outage(shard, timeout), if detects_outage => {
+                () = outage => {
                     pacing.has_seen_outage = true;
                     errors.extend(self.remove_uncheckable_writes(chunk, queue).await);
                     continue;

@@ -1,21 +1,19 @@
 //! Paces one shard's writes with a required role, so that their checks end before they expire.
 //!
-//! All shards' checks share the client's CPU and the nodes' capacity. Each shard adapts by its own results,
-//! so a stopped cell delays no other, and concurrent calls adapt like the shards of one.
+//! The [window](crate::check_window) of a cell limits the checks of all shards and calls together. A shard
+//! also adapts the length of its chunks, because one chunk alone can be too long.
 
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::{Outcome, Rejection};
+use freshledger_protocol::{Outcome, Rejection, ShardId};
 use freshledger_verifier::PendingWrite;
 use rand::RngExt;
 
 use super::write_pipeline::{ProofResult, WritePipeline, find_receipt};
+use crate::call::CallContext;
+use crate::check_window::{ATTEMPT_LATENCY_TARGET, Admission, CheckPermit};
 
-/// The checks in the first chunks of all shards together.
-const INITIAL_CHECK_COUNT: usize = 128;
 const CHUNK_CHECK_COUNT_MAX: usize = 32;
-/// Chunks grow at once while an attempt would stay below this. Its checks expire after 400 ms.
-const ATTEMPT_LATENCY_TARGET: Duration = Duration::from_millis(250);
 /// Keeps the backoff from vanishing if the ledger rejects each attempt at once.
 const BACKOFF_UNIT_MIN: Duration = Duration::from_millis(50);
 const BACKOFF_MAX: Duration = Duration::from_secs(8);
@@ -28,6 +26,10 @@ pub(super) struct RolePacing {
     pub(super) has_seen_outage: bool,
     /// The call's remaining time at the first check.
     pub(super) initial_timeout: Option<Duration>,
+    /// The index of the cell whose window has admitted the last attempt.
+    admission: Option<(usize, Admission)>,
+    /// How long the last attempt has waited for that window.
+    admission_delay: Duration,
     /// The consecutive attempts in which a check has expired.
     expired_count: u32,
     /// The attempts without an expiry since the last with one.
@@ -37,10 +39,28 @@ pub(super) struct RolePacing {
 }
 
 impl RolePacing {
-    pub(super) fn new(shard_count: u8) -> Self {
-        let check_count = INITIAL_CHECK_COUNT / usize::from(shard_count);
-        let check_count_max = check_count.clamp(1, CHUNK_CHECK_COUNT_MAX);
-        Self { check_count_max, ..Self::default() }
+    pub(super) fn new() -> Self {
+        Self { check_count_max: CHUNK_CHECK_COUNT_MAX, ..Self::default() }
+    }
+
+    /// Waits until the window of the cell of `shard` admits `check_count` checks. It returns `None` once three
+    /// quarters of the remaining time have passed, so that the window alone fails no write.
+    pub(super) async fn acquire_permit<'a>(
+        &mut self,
+        context: CallContext<'a>,
+        shard: ShardId,
+        check_count: usize,
+    ) -> Option<CheckPermit<'a>> {
+        let (started_at, cell_index) =
+            (context.runtime.get_time(), context.state.get_cell_index(shard));
+        let permit = tokio::select! {
+            biased;
+            permit = context.state.cells[cell_index].check_window.acquire_permit(context.runtime, check_count) => Some(permit),
+            () = context.runtime.sleep_until(context.deadline - (context.deadline - started_at) / 4) => None,
+        };
+        self.admission = permit.as_ref().map(|it| (cell_index, it.admission));
+        self.admission_delay = context.runtime.get_time() - started_at;
+        permit
     }
 
     /// Takes the `proofs` for an attempt of `chunk`, which took `latency` with its checks. Returns when the
@@ -56,11 +76,16 @@ impl RolePacing {
         if check_count == 0 {
             return None;
         }
-        let latency = latency.max(BACKOFF_UNIT_MIN);
+        let latency = latency.saturating_sub(self.admission_delay).max(BACKOFF_UNIT_MIN);
         let fitting_count =
             (check_count as f64 * ATTEMPT_LATENCY_TARGET.div_duration_f64(latency)) as usize;
         let mut receipts = proofs.iter().filter_map(find_receipt);
-        if !receipts.any(|it| it.outcome == Outcome::Rejected(Rejection::Expired)) {
+        let is_expired = receipts.any(|it| it.outcome == Outcome::Rejected(Rejection::Expired));
+        if let Some((cell_index, admission)) = self.admission.take() {
+            let window = &pipeline.context.state.cells[cell_index].check_window;
+            window.record_attempt(admission, latency, is_expired);
+        }
+        if !is_expired {
             let count_max = (2 * self.check_count_max).min(CHUNK_CHECK_COUNT_MAX);
             (self.expired_count, self.unexpired_count) = (0, self.unexpired_count + 1);
             let is_growth_due = self.unexpired_count > self.growth_threshold;

@@ -77,7 +77,7 @@ impl WritePipeline<'_> {
     ) -> Vec<IndexedResult> {
         let CallContext { state, runtime, .. } = self.context;
         let count_max = (state.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
-        let mut pacing = RolePacing::new(state.shard_count);
+        let mut pacing = RolePacing::new();
         order_chunks(&mut queue, count_max, &pacing);
         let (mut results, mut expired_at) = (Vec::with_capacity(queue.len()), None);
         // Consecutive chunks with a recent base of which every write must be reissued.

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use freshledger_client::engine::Runtime;
 use freshledger_client::{Client, Error, Receipt, WriteRequest};
 use freshledger_protocol::{DocumentChange, ObjectKey, Principal, Read, Role, ShardId, WriteBody};
 
@@ -165,4 +166,44 @@ fn chunks_grow_if_the_latency_does_not_depend_on_their_length() {
         assert_eq!(results.iter().flatten().count(), WRITE_COUNT);
         assert!(attempt_count.get() <= 25, "{attempt_count:?} with round_trip_ms {round_trip_ms}");
     }
+}
+
+#[test]
+fn concurrent_calls_share_one_limit_of_checks() {
+    const CALL_COUNT: usize = 600;
+    let mut harness = Harness::new(0);
+    let documents = build_owned_documents(&mut harness, 0..CALL_COUNT);
+    let result = harness.start_call(async move |client: Client| {
+        let client = client.with_timeout(Duration::from_secs(60));
+        let client = client.with_actor(find_actor()).with_required_role(Role::Owner);
+        let revocation = DocumentChange::Revoke(build_user(0));
+        let calls = documents.iter().map(|it| client.write(build_write(*it, revocation.clone())));
+        futures_util::future::join_all(calls).await
+    });
+    let is_check = |read: &Read| matches!(read, Read::Access { .. });
+    let (results, leaf_count) =
+        run_to_end(&mut harness, &result, |request| Some(10 * count_reads(request, is_check)));
+    assert_eq!(results.iter().flatten().count(), CALL_COUNT);
+    assert!(leaf_count <= 2 * CALL_COUNT, "{leaf_count} leaves");
+}
+
+#[test]
+fn checks_that_wait_for_a_stopped_cell_do_not_fill_the_limit_of_other_calls() {
+    let mut harness = Harness::new(0);
+    let folder = build_id((0..).find(|index| find_shard(*index) == 2).unwrap());
+    let indexes = (0..).filter(|index| find_shard(*index) == 0).take(2);
+    let documents = build_owned_documents(&mut harness, indexes);
+    let child = build_id(documents[0]);
+    let result = harness.start_call(async move |client| client.set_parent(&child, &folder).await);
+    run_to_end(&mut harness, &result, |_| Some(0)).0.unwrap();
+    let _stalled = Vec::from_iter(
+        (0..1_000).map(|_| start_revocations(&mut harness, &documents[..1], 60_000)),
+    );
+    let started_at = harness.runtime.get_time();
+    let result = start_revocations(&mut harness, &documents[1..], 60_000);
+    let (results, _) =
+        run_to_end(&mut harness, &result, |request| (request.node.0 <= 5).then_some(0));
+    assert!(results[0].is_ok(), "{results:?}");
+    // The time is virtual.
+    assert!(harness.runtime.get_time() - started_at < Duration::from_secs(2));
 }
