@@ -229,3 +229,20 @@ fn every_state_keeps_the_common_ancestors_and_gives_no_other_access() {
     let temporary_count = counts.iter().filter(|it| **it > 0).count();
     assert!(temporary_count > counts.len() / 20, "only {temporary_count} have a temporary move");
 }
+
+#[test]
+fn no_move_before_format_version_6_restricts_a_document_without_a_parent() {
+    let mut temporary_count = 0;
+    for seed in 0..SEED_COUNT {
+        let mut folders = Case::generate(&mut StdRng::seed_from_u64(seed)).build_plan().folders;
+        folders.restriction_needs_parent = true;
+        folders.nodes.iter_mut().for_each(|it| it.is_restricted &= it.parent.is_some());
+        let rounds = order_changes(&MovePlan::new(folders), &LedgerFacts::default(), usize::MAX);
+        for round in rounds.into_iter().flatten() {
+            let Round::TemporaryMoves(links) = round else { continue };
+            temporary_count += links.len();
+            assert!(links.values().all(|it| it.parent.is_some() || !it.is_restricted), "{seed}");
+        }
+    }
+    assert!(temporary_count > 0);
+}

@@ -52,7 +52,7 @@ fn only_the_rows_that_would_end_a_restriction_at_the_top_level_are_rejected() {
 }
 
 #[test]
-fn no_temporary_move_takes_a_restricted_document_to_the_top_level() {
+fn restricted_documents_follow_moves_that_wait_for_each_other() {
     let cluster = start_cluster();
     cluster.run_script(
         "set-parent plan a; set-parent secret b --no-inherit; set-parent a left; set-parent b right; \
