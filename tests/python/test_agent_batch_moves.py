@@ -37,7 +37,7 @@ def test_example_claims_no_effect_only_if_there_was_none(agent, document):
     for path, fields, expected in [
         ("/v1/writes", {"writes": writes}, "LedgerError"),
         ("/v1/revoke-all", {"document": document}, "LedgerError"),
-        ("/v1/write", writes[0], "RejectedError"),
+        ("/v1/write", writes[0], "DocumentDeletedError"),
         ("/v1/trash", {"document": ""}, "InvalidInputError"),
     ]:
         with pytest.raises(example["LedgerError"]) as error:
