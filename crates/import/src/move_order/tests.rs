@@ -237,7 +237,8 @@ fn no_move_before_format_version_6_restricts_a_document_without_a_parent() {
         let mut folders = Case::generate(&mut StdRng::seed_from_u64(seed)).build_plan().folders;
         folders.restriction_needs_parent = true;
         folders.nodes.iter_mut().for_each(|it| it.is_restricted &= it.parent.is_some());
-        let rounds = order_changes(&MovePlan::new(folders), &LedgerFacts::default(), usize::MAX);
+        let facts = LedgerFacts { shared_folders: None, heights: Some(vec![0; NODE_COUNT]) };
+        let rounds = order_changes(&MovePlan::new(folders), &facts, usize::MAX);
         for round in rounds.into_iter().flatten() {
             let Round::TemporaryMoves(links) = round else { continue };
             temporary_count += links.len();
