@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshledger_protocol::import_ids::{TEMPORARY_ID_PREFIX, has_id_prefix};
 use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
-use freshledger_protocol::{Assignment, Header, Identifier, LeafContent, LeafRead, Outcome};
+use freshledger_protocol::{Assignment, Header, Identifier, LeafContent, LeafRead, Outcome, Write};
 use freshledger_verifier::ProvenRead;
 use futures_util::future::join_all;
 
@@ -46,10 +46,12 @@ impl CallContext<'_> {
         let Some(start) = header.extension.and_then(|it| it.link_index) else { return Ok(false) };
         let link = self.read_leaves(read.shard(), LeafRead::Range { start, count: 1 }).await?;
         let content = link.leaves.first().and_then(|leaf| leaf.decode().ok()).map(|it| it.content);
-        if !matches!(content, Some(LeafContent::Write { write, .. }) if has_id_prefix(&write, TEMPORARY_ID_PREFIX))
-        {
+        let Some(LeafContent::Write { write, .. }) = content else { return Ok(false) };
+        // An untrash also sets `link_index`, and says nothing about the restriction.
+        if find_restriction(&write).is_some() && !has_id_prefix(&write, TEMPORARY_ID_PREFIX) {
             return Ok(false);
         }
+        let mut has_temporary_move = false;
         let mut next_index = Some(header.last_leaf_index);
         while let Some(start) = next_index {
             let history = LeafRead::History { start, count: LEAF_READ_COUNT_MAX };
@@ -63,18 +65,24 @@ impl CallContext<'_> {
                 let LeafContent::Write { write, outcome, .. } = leaf.content else {
                     return Ok(false);
                 };
-                let restriction = write.body.list_assignments().rev().find_map(|it| match it {
-                    Assignment::Parent(_, is_restricted) => Some(is_restricted),
-                    _ => None,
-                });
                 if let (Some(is_restricted), Outcome::Changed | Outcome::Unchanged) =
-                    (restriction, outcome)
-                    && !has_id_prefix(&write, TEMPORARY_ID_PREFIX)
+                    (find_restriction(&write), outcome)
                 {
-                    return Ok(!is_restricted);
+                    if !has_id_prefix(&write, TEMPORARY_ID_PREFIX) {
+                        return Ok(has_temporary_move && !is_restricted);
+                    }
+                    has_temporary_move = true;
                 }
             }
         }
-        Ok(true)
+        Ok(has_temporary_move)
     }
+}
+
+/// Returns the restriction that `write` sets, if it is a move.
+fn find_restriction(write: &Write) -> Option<bool> {
+    write.body.list_assignments().rev().find_map(|it| match it {
+        Assignment::Parent(_, is_restricted) => Some(is_restricted),
+        _ => None,
+    })
 }

@@ -29,6 +29,7 @@ mod reverse_index;
 mod revoke_all;
 mod runtime;
 mod slow_nodes;
+mod temporary_restrictions;
 mod write_conditions;
 mod write_isolation;
 mod write_retries;
