@@ -1,5 +1,6 @@
 """Locations that a node must not use as its archive."""
 
+import os
 import shutil
 
 from cluster_operator import FIRST_CELL, start_operator
@@ -133,3 +134,20 @@ def test_archive_that_moves_back_after_a_restore_loses_its_marker(tmp_path):
             path.write_text(path.read_text().replace(str(new_archive), str(old_archive)))
         operator.run_command("cluster", "up")
         wait_until(lambda: not marker.read_bytes())
+
+
+def test_initialized_archive_is_writable_for_the_group_of_its_volume(tmp_path):
+    with start_operator(shard_count=1) as operator:
+        operator.power_off_hosts([1])
+        shutil.rmtree(operator.get_node_path(1, "data"))
+        for volume_mode, expected_mode in [(0o775, 0o770), (0o755, 0o750)]:
+            directory = tmp_path / f"{volume_mode:o}"
+            directory.mkdir()
+            directory.chmod(volume_mode)
+            set_archive(operator, directory)
+            previous_umask = os.umask(0o022)
+            try:
+                initialize_archive(operator)
+            finally:
+                os.umask(previous_umask)
+            assert [it.stat().st_mode & 0o777 for it in directory.iterdir()] == [expected_mode]

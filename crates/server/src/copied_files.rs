@@ -17,6 +17,7 @@ use walkdir::WalkDir;
 
 use crate::NodeConfig;
 use crate::marker_file::GENERATION_FILE;
+use crate::shards::{contains_archive, request_full_archive_sync};
 
 /// The file system commits concurrent syncs together.
 const THREAD_COUNT: usize = 32;
@@ -50,30 +51,45 @@ pub(crate) fn sync_configuration(config: &NodeConfig) -> Result<(), FileError> {
     sync_trees(paths.chain(&config.source_file).chain(&config.signing_key_file))
 }
 
-/// Syncs `data_directory` if it, or a part on another volume, is not the one that a node last synced.
+/// Syncs the data directory if it, or a part on another volume, is not the one that a node last synced.
 /// Files that were copied over that one's are not noticed, so `may_be_overwritten` also causes a sync.
 pub(crate) fn sync_data_directory(
-    data_directory: &Path,
+    config: &NodeConfig,
     may_be_overwritten: bool,
 ) -> Result<(), FileError> {
-    let (path, record) = (data_directory.join(RECORD_FILE), encode(&list_volumes(data_directory)));
+    let (data_directory, parts) = (&config.data_directory, list_parts(config)?);
+    let record = encode(&list_volumes(data_directory, &parts));
+    let path = data_directory.join(RECORD_FILE);
     if may_be_overwritten || fs::read(&path).ok().as_ref() != Some(&record) {
-        sync_trees([data_directory])?;
+        request_full_archive_sync(data_directory);
+        sync_trees(parts)?;
         // The loss of the record only repeats the sync, and a node must start on a full disk.
         _ = fs::write(path, record);
     }
     Ok(())
 }
 
-/// Lists `data_directory`, and each directory in it that is a link or on another device.
-fn list_volumes(data_directory: &Path) -> Vec<DirectoryId> {
-    let device = data_directory.metadata().ok().map(|it| it.dev());
-    let entries = WalkDir::new(data_directory).follow_links(true).max_depth(VOLUME_DEPTH_MAX);
-    let mut ids = Vec::from_iter(entries.into_iter().flatten().filter_map(|entry| {
+/// Lists the entries of the data directory, except for those that hold an archive. A start must not
+/// even `stat` those, because their volume may hang. A background thread syncs the archive.
+fn list_parts(config: &NodeConfig) -> Result<Vec<PathBuf>, FileError> {
+    let directory = &config.data_directory;
+    let entries = fs::read_dir(directory).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
+    let entries = entries.map_err(|error| FileError::new(directory, error))?;
+    let paths = entries.iter().map(|entry| entry.path());
+    Ok(paths.filter(|path| !contains_archive(config, path)).collect())
+}
+
+/// Lists `data_directory`, and each directory in `parts` that is a link or on another device.
+fn list_volumes(data_directory: &Path, parts: &[PathBuf]) -> Vec<DirectoryId> {
+    let root_id = data_directory.metadata().ok().map(|it| DirectoryId::from(&it));
+    let entries = (parts.iter())
+        .flat_map(|part| WalkDir::new(part).follow_links(true).max_depth(VOLUME_DEPTH_MAX - 1));
+    let mut ids = Vec::from_iter(entries.flatten().filter_map(|entry| {
         let metadata = entry.file_type().is_dir().then(|| entry.metadata().ok())??;
-        (entry.depth() == 0 || entry.path_is_symlink() || Some(metadata.dev()) != device)
+        (entry.path_is_symlink() || Some(metadata.dev()) != root_id.map(|id| id.device))
             .then(|| DirectoryId::from(&metadata))
     }));
+    ids.extend(root_id);
     ids.sort_by_key(|id| (id.device, id.inode));
     ids
 }

@@ -141,7 +141,7 @@ pub(crate) fn recover_wal(
     };
     // The process that wrote a current mark has changed the WAL itself. A first start relies on no clock.
     let is_unused = wal.position().sequence <= FORMAT_RECORD_SEQUENCE;
-    sync_data_directory(&config.data_directory, mark.is_none() && (may_be_unsynced || is_unused))?;
+    sync_data_directory(config, mark.is_none() && (may_be_unsynced || is_unused))?;
     Ok(RecoveredWal { wal, replay, mark_file, mark })
 }
 

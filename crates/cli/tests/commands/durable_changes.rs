@@ -219,6 +219,34 @@ fn node_syncs_a_moved_data_directory_and_every_copy_into_its_archive() {
     wait_until(|| is_synced(&path) && is_synced(path.parent().unwrap()));
 }
 
+/// A start that notices the archive's new volume has accessed it, and would hang with it.
+#[test]
+fn start_ignores_the_volume_of_the_default_archive_and_syncs_it_in_the_background() {
+    let (cluster, node) = (TestCluster::start_one_shard(), NodeId(1));
+    cluster.run_successfully("grant plan user:ann editor");
+    let library = compile_library(&cluster, "traced_files");
+    let data_directory = cluster.node_directory(node).canonicalize().unwrap().join("data");
+    wait_until(|| data_directory.join("archive-identity").exists());
+    cluster.kill_node(node).unwrap();
+    let (archive, volume) =
+        (data_directory.join("archive"), data_directory.with_file_name("volume"));
+    let name = hex::encode(cluster.root_key().to_cluster_id().0) + "/segment";
+    fs::write(archive.join(&name), "leaves").unwrap();
+    copy_directory(&archive, &volume);
+    fs::remove_dir_all(&archive).unwrap();
+    std::os::unix::fs::symlink(&volume, archive).unwrap();
+    let record = fs::read(data_directory.join("synced")).unwrap();
+
+    let preload_library = |command: &mut Command| {
+        command.env("LD_PRELOAD", &library).env("TRACE_FILE", cluster.path().join("trace"));
+    };
+    cluster.start_nodes(&[node], cluster.launcher(), preload_library).unwrap();
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    assert_eq!(fs::read(data_directory.join("synced")).unwrap(), record);
+    let expected_line = format!("fsync {}\n", volume.join(name).display());
+    wait_until(|| cluster.read_file("trace").contains(&expected_line));
+}
+
 /// Returns a stopped cluster with learner 6, whose restore has saved only the directory's manifest.
 fn fail_restore_after_commit() -> TestCluster {
     let cluster = TestCluster::start_one_shard();

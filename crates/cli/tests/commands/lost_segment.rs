@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use freshledger_cluster::ClusterError;
@@ -11,7 +12,7 @@ use serde_json::json;
 use crate::add_cell::{fill_archived_segment, start_with_archive, start_with_archived_segment};
 use crate::backup::BACKUP;
 use crate::hosts::{lose_voters, wait_for_ready_spare};
-use crate::support::{TIMEOUT, TestCluster, list_field, wait_until};
+use crate::support::{TIMEOUT, TestCluster, compile_library, list_field, wait_until};
 
 #[test]
 fn damaged_only_copy_in_a_shared_archive_does_not_block_a_move() {
@@ -42,6 +43,32 @@ fn replacement_ends_and_keeps_the_retired_data_if_no_member_has_a_segment() {
     );
     let directory = cluster.path().join("nodes/1");
     assert!(!directory.join("signing.key").exists() && directory.join("data").exists());
+}
+
+#[test]
+fn object_that_is_copied_over_a_damaged_one_is_synced_before_it_counts_as_held() {
+    let archive = tempfile::tempdir().unwrap();
+    let cluster = start_with_archived_segment(&format!("archive.directory = {:?}", archive.path()));
+    let cluster_id = hex::encode(cluster.root_key().to_cluster_id().0);
+    let path = archive.path().join(cluster_id).join("01/000000000000.leaves");
+    let (path, trace_path) = (path.canonicalize().unwrap(), cluster.path().join("trace"));
+    let (library, bytes) = (compile_library(&cluster, "traced_files"), fs::read(&path).unwrap());
+    cluster.stop_all_nodes().unwrap();
+    fs::remove_file(&path).unwrap();
+    let preload_library = |command: &mut Command| {
+        command.env("LD_PRELOAD", &library).env("TRACE_FILE", &trace_path);
+    };
+    let nodes = cluster.list_node_ids().unwrap();
+    cluster.start_nodes(&nodes, cluster.launcher(), preload_library).unwrap();
+    wait_until_voters_have(&cluster, "active", 1);
+    fs::write(&path, []).unwrap();
+    // After two passes, the background sync skips the directory.
+    std::thread::sleep(Duration::from_secs(12));
+
+    fs::write(&trace_path, []).unwrap();
+    fs::write(&path, bytes).unwrap();
+    wait_until_voters_have(&cluster, "active", 0);
+    assert!(cluster.read_file("trace").contains(&format!("fsync {}\n", path.display())));
 }
 
 const REMOVE_SPARE: &str = "cluster remove-spare --dir . --node 1";

@@ -4,9 +4,9 @@
 //! an archive only once it has the subdirectory `CLUSTER_ID`, which the operator creates on the
 //! intended volume with `freshledger init-archive`.
 
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, chown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 
 use freshledger_protocol::ClusterId;
@@ -19,8 +19,10 @@ use crate::NodeConfig;
 use crate::copied_files::sync_path;
 
 const DEFAULT_DIRECTORY: &str = "archive";
-/// The log is confidential, so only the owner and, if the umask allows it, the group have access.
+/// The log is confidential, so only the owner and, if the umask or the parent allows it, the group
+/// have access.
 const DIRECTORY_MODE: u32 = 0o770;
+const GROUP_MODE: u32 = 0o070;
 
 /// Makes the archive directory of `config` an archive of its cluster, and returns the directory. It
 /// must exist on the intended volume. The node may be running.
@@ -59,6 +61,12 @@ pub(super) fn resolve_archive(
     settings.archive.clone().unwrap_or_else(default)
 }
 
+/// Returns whether `path` is the default archive, or leads to the configured one. It accesses no file.
+pub(crate) fn contains_archive(config: &NodeConfig, path: &Path) -> bool {
+    path == config.data_directory.join(DEFAULT_DIRECTORY)
+        || matches!(&config.storage.archive, Some(ArchiveSettings::Directory(it)) if it.starts_with(path))
+}
+
 /// Returns whether `directory`, or one of which a restore has made it a generation, is initialized.
 pub(super) fn is_initialized(directory: &Path, cluster_id: &ClusterId) -> io::Result<bool> {
     for generation in list_generations(directory) {
@@ -92,7 +100,14 @@ fn create_cluster_directory(directory: &Path, cluster_id: &ClusterId) -> io::Res
     // The node's user could not write to a directory of root.
     let (parent, created) = (directory.metadata()?, path.metadata()?);
     if created.uid() == 0 && (parent.uid(), parent.gid()) != (0, created.gid()) {
-        chown(path, Some(parent.uid()), Some(parent.gid()))?;
+        chown(&path, Some(parent.uid()), Some(parent.gid()))?;
+    }
+    // The node's user may write to `directory` only through its group, whatever the umask is.
+    if parent.mode() & GROUP_MODE == GROUP_MODE
+        && created.mode() & GROUP_MODE != GROUP_MODE
+        && path.metadata()?.gid() == parent.gid()
+    {
+        fs::set_permissions(path, Permissions::from_mode(created.mode() | GROUP_MODE))?;
     }
     Ok(())
 }

@@ -57,6 +57,11 @@ pub(super) fn run_archive_sync(context: &StorageContext) -> Result<(), Cancelled
     }
 }
 
+/// Makes the first pass of this process sync the whole archive.
+pub(crate) fn request_full_archive_sync(data_directory: &Path) {
+    _ = fs::remove_file(data_directory.join(RECORD_FILE));
+}
+
 impl ArchiveSync {
     /// Without an intact record in `data_directory`, the first pass syncs all of `root`.
     pub(super) fn open(root: &Path, data_directory: &Path) -> Self {
@@ -141,6 +146,20 @@ mod tests {
             }
             fs::remove_file(path).unwrap();
         }
+    }
+
+    /// A known failure: see `journal/overwritten-archive-objects.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn pass_syncs_a_file_that_is_overwritten_in_place() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, path) = (directory.path().join("archive"), directory.path().join("archive/1"));
+        fs::create_dir(&root).unwrap();
+        fs::write(&path, "").unwrap();
+        let mut sync = ArchiveSync::open(&root, directory.path());
+        while !sync.sync_changes().unwrap().is_empty() {}
+        fs::write(&path, "leaves").unwrap();
+        assert!(sync.sync_changes().unwrap().contains(&path), "known issue: it is not synced");
     }
 
     #[test]

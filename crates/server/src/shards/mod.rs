@@ -57,7 +57,9 @@ use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use self::apply_pool::ApplyPool;
+pub(crate) use self::archive_directory::contains_archive;
 pub use self::archive_directory::initialize_archive;
+pub(crate) use self::archive_sync::request_full_archive_sync;
 pub(crate) use self::cancelled::Cancelled;
 use self::context::StorageContext;
 pub(crate) use self::context::StorageCounters;
@@ -325,8 +327,8 @@ impl Shards {
                 context.archive.record_location();
                 Ok(())
             })?;
-            self.spawn_thread("archive-sync", archive_sync::run_archive_sync)?;
         }
+        self.spawn_thread("archive-sync", archive_sync::run_archive_sync)?;
         self.spawn_thread("page-warmup", move |context| {
             page_warmup::run_page_warmup(context, warmup_thread_count)
         })?;

@@ -69,6 +69,8 @@ impl Log {
                     && segment < self.size() / SEGMENT_LEAF_COUNT =>
             {
                 self.shared.archive.check_identity()?;
+                // An operator may have copied it over a damaged object, which changes no directory.
+                self.shared.archive.sync_object(&FileKind::Leaves.get_name(segment))?;
                 self.record_verified_copy(segment)?;
             }
             Err(StorageError::Corrupt { .. }) if self.is_archived_copy_verified(segment) => {
