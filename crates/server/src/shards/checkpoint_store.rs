@@ -12,7 +12,9 @@ use freshledger_replica::{RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
 use freshledger_storage::file::sync_parent_directory;
-use freshledger_storage::log::{Log, SEGMENT_LEAF_COUNT, move_to_previous_segments};
+use freshledger_storage::log::{
+    Log, SEGMENT_LEAF_COUNT, keep_sealed_segments, move_to_previous_segments,
+};
 use freshledger_storage::state::{PageCache, StateStore};
 
 use super::ShardError;
@@ -39,6 +41,8 @@ pub(super) struct ShardLocation<'a> {
     pub(super) directory: &'a Path,
     pub(super) archive: Archive,
     pub(super) cache: &'a Arc<PageCache>,
+    /// The free disk space beyond the reserve.
+    pub(super) spare_bytes: u64,
 }
 
 pub(super) struct CheckpointStore {
@@ -82,6 +86,10 @@ impl CheckpointStore {
             return Err(make_error());
         }
         let log_directory = location.directory.join(LOG_DIRECTORY);
+        // They may be the last copies, and a voter that is retired discards the WAL that has their entries.
+        if let Err(error) = keep_sealed_segments(&log_directory, head.size, location.spare_bytes) {
+            tracing::warn!(shard = head.shard.0, %error, "cannot keep the segments beyond the checkpoint");
+        }
         if log_size > head.size.next_multiple_of(SEGMENT_LEAF_COUNT) {
             move_to_previous_segments(&log_directory, head.size.div_ceil(SEGMENT_LEAF_COUNT))?;
         }

@@ -42,7 +42,9 @@ use self::format::{FileKind, TileEncoder};
 use self::memory::Memory;
 pub use self::memory::SealedSegment;
 pub use self::missing::MissingSegments;
-pub use self::previous_segments::{move_to_previous_segments, take_previous_segments};
+pub use self::previous_segments::{
+    keep_sealed_segments, move_to_previous_segments, take_previous_segments,
+};
 pub use self::reader::LogReader;
 pub use self::retention::Retention;
 use self::verified_segments::VerifiedSegments;

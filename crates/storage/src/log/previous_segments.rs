@@ -1,9 +1,10 @@
-//! The leaves files of a log whose shard was reset.
+//! The leaves files of a log whose shard was reset, or has restarted at an earlier checkpoint.
 //!
 //! They may be the only copies, but may also belong to a history that the cell has lost. So they are
 //! moved out of the log, and each returns only if it has the root of its segment in the new log.
 
 use std::fs;
+use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
 
 use super::format::{FileKind, TileEncoder};
@@ -16,12 +17,51 @@ use crate::file::{
     sync_parent_directory, sync_path,
 };
 
+const TEMPORARY_FILE: &str = "copy.tmp";
+
 /// Durably moves the leaves from `first_segment` on out of the closed log in `log_directory`.
 pub fn move_to_previous_segments(
     log_directory: &Path,
     first_segment: u64,
 ) -> Result<(), StorageError> {
-    move_leaves_files(log_directory, &get_previous_directory(log_directory), first_segment)
+    move_leaves_files(log_directory, &get_previous_directory(log_directory), first_segment..)
+}
+
+/// Durably makes previous segments of those that the closed log in `log_directory` has sealed beyond
+/// `size`, which [`Log::open`] discards. Does nothing if they exceed `bytes_max`.
+pub fn keep_sealed_segments(
+    log_directory: &Path,
+    size: u64,
+    bytes_max: u64,
+) -> Result<(), StorageError> {
+    // Sealing a segment creates the file of the next one.
+    let active_segment = list_leaves_files(log_directory)?.into_iter().max().unwrap_or(0);
+    let first_segment = size / SEGMENT_LEAF_COUNT;
+    let mut byte_count = 0;
+    for segment in first_segment..active_segment {
+        let path = FileKind::Leaves.get_path(log_directory, segment);
+        byte_count += read_file_length(&path)?.unwrap_or(0);
+    }
+    if byte_count == 0 || byte_count > bytes_max {
+        return Ok(());
+    }
+    let directory = get_previous_directory(log_directory);
+    // The log still needs the start of this segment.
+    let [source, target] =
+        [log_directory, &directory].map(|it| FileKind::Leaves.get_path(it, first_segment));
+    if read_file_length(&source)? >= read_file_length(&target)?.or(Some(0)) {
+        fs::create_dir_all(&directory).with_path(&directory)?;
+        sync_parent_directory(&directory)?;
+        let temporary_path = directory.join(TEMPORARY_FILE);
+        if let Err(error) = fs::copy(&source, &temporary_path) {
+            remove_file_if_present(&temporary_path)?;
+            return Err(error).with_path(&source);
+        }
+        sync_path(&temporary_path)?;
+        fs::rename(&temporary_path, &target).with_path(&target)?;
+        sync_path(&directory)?;
+    }
+    move_leaves_files(log_directory, &directory, first_segment + 1..active_segment)
 }
 
 /// Durably makes all leaves of the closed log in `source_directory` previous segments of the log in
@@ -31,17 +71,17 @@ pub fn take_previous_segments(
     log_directory: &Path,
 ) -> Result<(), StorageError> {
     let directory = get_previous_directory(log_directory);
-    move_leaves_files(&get_previous_directory(source_directory), &directory, 0)?;
-    move_leaves_files(source_directory, &directory, 0)
+    move_leaves_files(&get_previous_directory(source_directory), &directory, ..)?;
+    move_leaves_files(source_directory, &directory, ..)
 }
 
 fn move_leaves_files(
     source_directory: &Path,
     directory: &Path,
-    first_segment: u64,
+    range: impl RangeBounds<u64>,
 ) -> Result<(), StorageError> {
     let mut segments = list_leaves_files(source_directory)?;
-    segments.retain(|&segment| segment >= first_segment);
+    segments.retain(|segment| range.contains(segment));
     if segments.is_empty() {
         return Ok(());
     }

@@ -40,6 +40,29 @@ fn rebuild_resumes_after_disconnections_then_backfills_and_refills_the_archive()
 }
 
 #[test]
+fn segments_sealed_after_the_checkpoint_survive_a_restart_without_their_entries() {
+    // The snapshot includes the segments near the head, and neither of the first two.
+    const HEAD_INDEX: u64 = 5 * LARGE_INDEX;
+    let [source_disk, disk] = [Disk::new(), Disk::new()];
+    disk.start_node(3).apply_until(2 * LARGE_INDEX);
+    drop(source_disk.start_node(HEAD_INDEX));
+    for segment in 0..2 {
+        std::fs::remove_file(source_disk.get_path(&format!("log/{segment:012}.leaves"))).unwrap();
+    }
+    let source = source_disk.start_node(0);
+
+    // A retired voter starts twice: with its old identity, and as a spare.
+    drop(disk.start_node(0));
+    let mut node = disk.start_node(0);
+    assert_eq!(node.version.position.index, RaftIndex(3));
+    node.add_peer(&source, Link::Intact);
+    assert!(node.fetch_snapshot(RaftIndex(HEAD_INDEX)));
+    wait_until(|| node.is_log_complete());
+    source.add_follower(Some(&node), true);
+    wait_until(|| source.is_log_complete());
+}
+
+#[test]
 fn diverged_replica_serves_no_snapshot() {
     let disks = [Disk::new(), Disk::new()];
     let (source, mut node) = (disks[0].start_node(30), disks[1].start_node(0));
