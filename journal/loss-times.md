@@ -1,5 +1,7 @@
 # A restore or a recovery reported a time after writes that it lacked
 
+[A later entry](rollback-evidence.md) widens the evidence of a rollback beyond a fence.
+
 Found five times by independent models, on the programs of 0.4.0. The operator repeats the revocations since the reported time, so each case left a revoked user allowed.
 
 | Trigger | Result |

@@ -15,3 +15,14 @@ Found by an independent model, on the programs of 0.4.0.
 
 Another independent model fenced two cells. The recovery of the first failed, because the second counted as serving, and refused those reads. A fenced cell now counts as silent,
 also for the backfill. `test_two_fenced_cells_are_recovered_in_turn` shows it.
+
+## Moved shards kept a revived credential
+
+Found by an independent model, also on 0.4.0. A rollback lost a revocation, `add-cell` moved half of the shards, and the first cell was recovered. The credential still wrote to the moved shards,
+because only the new generation's entries had the revocations. A recovery now repeats them on every serving shard that lacks them, before its commit. The confirmation does so on all shards, which covers a cell that was silent.
+That costs one read for each revoked credential and shard. `test_recovery_repeats_a_rolled_back_revocation_on_moved_shards` shows both.
+
+## Unreadable logs stalled a recovery
+
+The same model found that the first fix waited 30 s for each unreadable log of another cell in turn, while the recovered cell was down. A request for the shortest log now gets 5 s. After that, all logs
+of the cell are read at once until one is complete, so their timeouts overlap. That reads more if only one log is slow. No test in the suite covers it, because the only symptom is a duration.

@@ -1,37 +1,30 @@
-# Evidence that a disk is old
+# A recovery ignored or forgot its evidence of a rollback
 
-[evidence-of-a-host](evidence-of-a-host.md) replaces the rule that only a node's own mark counts.
+Found twice by an independent model, also on the programs of 0.4.0. Each case reported a time after a lost revocation, so the runbook left that user allowed.
 
-## Problem
-Revoke with two nodes down, restore the other three data directories, and start all five. On 3582383 a new client was
-`allowed as editor`. Each runtime mark named a WAL position that its disk lacked, and was deleted like the mark of an
-earlier boot. Case c then saw five undamaged disks.
+- **A recovery** reported its last leaf although two disks had another history, or although only the hosts that it did not continue from were fenced.
+- **A restore** reported the last leaf of a rolled-back backup, after the same directory had recovered that cell from its fence.
 
-## What the mark proves
-| Option | Result |
+## Cause
+
+Only the fence of a source host withheld the time, and a recovery kept no record of it.
+
+## Fix
+
+One rule: any fenced host, even with an empty disk, and any disk whose log is not proven to be a prefix or an extension of the chosen one, withholds the time of every shard that has shared that cell.
+The recovery records those shards in `losses.toml`, with the first epoch of its generation. A restore reports every head of an earlier epoch as rolled back, also after the confirmation.
+
+| Option | Why not |
 | --- | --- |
-| Refuse to start | Rejected: one or two restored disks are within the fault model, and must recover without an operator. |
-| Any unmatched mark is damage | Rejected by reasoning. A node that starts on an unmounted volume writes a mark for an empty WAL, and the right volume would then count as old. |
-| Only a mark with a passed shard | The restored node's first sync writes a mark without one, so a second restore would erase the evidence. |
-| The mark also keeps the last position with a passed shard | Chosen. It costs 41 bytes in the same write. |
+| Count only a fork of committed leaves | A disk's last acknowledged write may look uncommitted. |
+| Write `node-ID.fenced` for the old members | On loopback that fences a node, on evidence that may be only a missing proof. |
 
-The mark is no longer deleted. The first sync stores the damage in the WAL, and only then is the mark overwritten.
+## Cost
 
-Five provably old disks would have waited for ever, because a voucher needed one undamaged disk. It now needs one disk
-that is undamaged or holds a log, so empty disks still found no ledger.
+A deposed leader's uncommitted leaves, or a lagging disk without its second survey, also withhold the time. So do backups from before the rollback, which nothing dates. No format changes.
 
-## Other evidence
-| Evidence | Decision |
-| --- | --- |
-| A heartbeat's commit index is beyond the log | It was set to 0 in silence. It proves a lost acknowledgement, as after a restore of the mark too. In a script, that node then elected a leader without a committed revocation. It now repeats gate 1 as damaged. With an assertion in its place, 20,000 seeds never reached the rule. |
-| A peer knows a higher incarnation | It repeated gate 1, but as undamaged. Now shards that have not passed gate 1 in this process count as damaged. |
-| A checkpoint is ahead of the WAL | No proof: applying does not wait for the node's own sync, and a snapshot has the same effect. |
-| The archive holds later segments | No proof: a lagging node sees the same. |
+Only a recovery with `--yes` records its evidence, and only in its own directory.
 
-The incarnation rule errs both ways. It misses half of the disks that lost exactly one incarnation, because the repeated
-counter may get the higher suffix. And an aborted recovery on an earlier disk can make a current, rebooted disk count
-as damaged; with two other damaged disks, the cell then needs a voucher. None of the 20,000 seeds stalled on that.
+## Tests
 
-## Checks
-The model gained a mode in which every loss is detected and any number of disks may be bad. With three faults it has
-25,706,630 states and no violation. `IgnoreRollbackEvidence` loses a revocation in one script for each of the three rules.
+`test_recovery_from_one_side_of_a_fork_gives_no_time_to_it_or_to_a_later_restore` and `test_fence_of_another_host_withholds_the_time_of_a_recovery`, in `tests/python/test_loss_times.py`.

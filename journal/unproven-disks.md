@@ -33,7 +33,12 @@ Without `--from-nodes`, every disk must be empty or proven contained: the chosen
 A disk that lags by 64 leaves or more usually needs a second survey of the newest one, or the choice. A damaged disk needs the choice even if it held nothing newer, and its writes are still lost; the operator now learns that.
 A newer disk that is put back on a fenced host has no time of the last write. The `survey` file has a new field, so one of 0.4.0 is refused.
 
-A node that has restarted on a reset WAL, or whose disk was emptied, leaves no such evidence. The preview's general warning covers it.
+A disk that was emptied leaves no such evidence. The preview's general warning covers it.
+
+## A corrupt WAL after a restart
+
+The first fix assumed that a restart on a reset WAL leaves no evidence either, and marked only shards with a checkpoint. Another independent model showed both omissions.
+A voter's new WAL lists the shards that have not completed log recovery. So `wal.damaged` now counts for those, and for every shard before that WAL has an owner.
 
 ## Tests
 

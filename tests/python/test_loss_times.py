@@ -161,6 +161,44 @@ def test_restore_without_a_preview_reads_the_fence_of_a_stopped_node() -> None:
         assert (report["rolled_back_shards"], report["last_write_time"]) == ([0], None)
 
 
+def fork_cell(operator: Operator) -> None:
+    """Leave nodes 1 to 3 stopped on a rolled-back history with later writes."""
+    roll_back_revocations(operator, ["plan"])
+    client = operator.create_client()
+    for index in range(3):
+        client.run_client("grant", "notes", f"user:{index}", "viewer")
+    operator.make_backup()
+    stop_current_nodes(operator, FIRST_CELL, "notes", client)
+    operator.install_disks("current", [4, 5])
+
+
+def test_recovery_from_one_side_of_a_fork_gives_no_time_to_it_or_to_a_later_restore() -> None:
+    with start_operator(shard_count=1) as operator:
+        fork_cell(operator)
+        report = operator.recover_cell(0, "--from-nodes", "1,2,3")
+        assert report["shards"][0]["last_write_time"] is None
+        operator.run_command(*CONFIRM)
+        preview = preview_restore(operator)
+        assert (preview["rolled_back_shards"], preview["last_write_time"]) == ([0], None)
+        operator.make_backup()
+        assert preview_restore(operator)["last_write_time"] is not None
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_fence_of_another_host_withholds_the_time_of_a_recovery(is_emptied: bool) -> None:
+    with start_operator(shard_count=1) as operator:
+        roll_back_revocations(operator, ["plan"])
+        client = operator.create_client()
+        client.run_client("grant", "notes", "user:ann", "viewer")
+        stop_current_nodes(operator, [5], "notes", client)
+        operator.cluster.run_client("document-status", "plan", exit_codes=(4,))
+        wait_until_fenced(operator, [0], [1, 2, 3, 4])
+        if is_emptied:
+            operator.lose_disks([1, 2, 3, 4])
+        report = operator.recover_cell(0, "--from-nodes", "5")
+        assert report["shards"][0]["last_write_time"] is None
+
+
 @known_issue
 def test_restore_knows_a_rollback_that_no_client_has_proven() -> None:
     with start_operator(shard_count=1) as operator:

@@ -104,6 +104,22 @@ def test_damaged_disk_is_named_by_every_survey_and_needs_a_choice(name):
         operator.recover_cell(0, "--from-nodes", "9,10")
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_corrupt_wal_is_named_without_a_checkpoint_and_after_a_restart(is_restarted):
+    with start_operator(shard_count=1) as operator:
+        operator.cluster.run_client("grant", "plan", "user:ann", "viewer")
+        stop_current_nodes(operator, [4, 5], "plan")
+        operator.cluster.run_client("revoke", "plan", "user:ann")
+        operator.kill_nodes([1, 2, 3])
+        operator.lose_disks([1, 2])
+        for path in operator.get_node_path(3, "data/wal").iterdir():
+            corrupt_file(path)
+        if is_restarted:
+            operator.start_nodes(FIRST_CELL)
+            operator.stop_nodes(FIRST_CELL)
+        assert "the copy on node 3 is damaged" in get_refusal(operator)
+
+
 def test_spare_with_a_damaged_checkpoint_needs_a_choice():
     with start_operator(shard_count=1) as operator:
         spare_id = operator.run_command("cluster", "add-spare", "--cell", 0)["id"]

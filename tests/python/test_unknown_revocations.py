@@ -2,10 +2,13 @@
 
 import shutil
 
-from cluster_operator import Operator, start_operator
+import pytest
+
+from cluster_operator import FIRST_CELL, Operator, start_operator
 from local_cluster import Cluster
 from test_loss_times import preview_restore
-from test_recoveries import stop_current_nodes
+from test_lost_moves import CONFIRM
+from test_recoveries import SECOND_CELL, stop_current_nodes
 
 
 def revoke_unknown_credential(operator: Operator) -> Cluster:
@@ -32,6 +35,28 @@ def test_recovery_repeats_a_revocation_that_only_another_cell_knows() -> None:
         stop_current_nodes(operator, [1, 2], document)
         client = revoke_unknown_credential(operator)
         operator.recover_from_lost_disks([1, 2], [3, 4, 5])
+        assert_refused(operator, client, document)
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_recovery_repeats_a_rolled_back_revocation_on_moved_shards(is_silent: bool) -> None:
+    with start_operator() as operator:
+        document, client = operator.find_document(1), operator.create_client()
+        operator.cluster.run_client("grant", document, "user:ann", "owner")
+        operator.save_disks("old")
+        operator.run_command("credential", "revoke", client.directory.name)
+        operator.stop_nodes(FIRST_CELL)
+        for path in operator.directory.glob("clients/*/heads"):
+            path.unlink()
+        operator.install_disks("old")
+        operator.run_command("cluster", "up")
+        operator.run_command("cluster", "add-cell")
+        if is_silent:
+            operator.stop_nodes(SECOND_CELL)
+        operator.recover_cell(0)
+        if is_silent:
+            operator.run_command("cluster", "up")
+            operator.run_command(*CONFIRM)
         assert_refused(operator, client, document)
 
 

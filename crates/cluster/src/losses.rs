@@ -21,6 +21,17 @@ pub(crate) struct Losses {
     unconfirmed: Vec<UnconfirmedLoss>,
     /// The oldest come first.
     confirmed: Vec<ConfirmedHead>,
+    /// A confirmation does not end these, because the earlier backups remain.
+    #[serde(default)]
+    rollbacks: Vec<Rollback>,
+}
+
+/// A recovery has found evidence of a rollback of `shard`.
+#[derive(Debug, Serialize, Deserialize)]
+struct Rollback {
+    shard: u8,
+    /// The first epoch with only the members of that recovery.
+    end_epoch: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +63,19 @@ impl Losses {
             self.unconfirmed.retain(|it| it.shard != shard);
             self.unconfirmed.push(UnconfirmedLoss { shard, time_ms });
         }
+    }
+
+    /// Records that `shards` may be rolled back before their epochs in `manifest`, which recovers them.
+    pub(crate) fn add_rollbacks(&mut self, manifest: &Manifest, shards: ShardMask) {
+        for cell in &manifest.cells {
+            let build_rollback = |ShardId(shard)| Rollback { shard, end_epoch: cell.epoch.0 };
+            self.rollbacks.extend((cell.shards & shards).iter().map(build_rollback));
+        }
+    }
+
+    /// Returns whether `head` precedes the recovery from a rollback of its shard.
+    pub(crate) fn may_be_rolled_back(&self, head: &Head) -> bool {
+        self.rollbacks.iter().any(|it| it.shard == head.shard.0 && head.epoch.0 < it.end_epoch)
     }
 
     /// Ends every unconfirmed loss. `heads` must have been fetched after the last repeated write.

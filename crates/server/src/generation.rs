@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    ClusterId, Epoch, FormatVersion, Manifest, NodeId, ShardId, ShardMask, SignedManifest,
+    ClusterId, Epoch, FormatVersion, Manifest, NodeId, ShardId, SignedManifest,
 };
 use freshledger_replica::RaftPosition;
 use freshledger_replica::consensus::{StartupError, WalReplay};
@@ -82,10 +82,10 @@ pub fn survey_disk(
     let _lock = lock_data_directory(config)?;
     let wal = load_cluster_wal(config)?;
     let (shards, mut damaged_shards) = open_shards(config, manifest, &wal)?.survey_shards(sizes)?;
-    // A corrupt WAL has been set aside, with the entries after each checkpoint.
-    if wal.find_owner().is_none() && get_damaged_wal_directory(config).exists() {
-        damaged_shards =
-            damaged_shards | ShardMask::from_iter(shards.iter().map(|it| it.head.shard));
+    // A corrupt WAL has been set aside, with the entries after each checkpoint. Only log recovery
+    // replaces them.
+    if get_damaged_wal_directory(config).exists() {
+        damaged_shards = damaged_shards | wal.find_damaged_shards().unwrap_or(manifest.shards());
     }
     let manifests = Vec::from_iter([&signed].into_iter().chain(wal.find_manifest()).cloned());
     Ok(DiskSurvey {

@@ -110,11 +110,22 @@ impl ClusterDirectory {
             .collect())
     }
 
-    /// Returns the shards of each cell that has a member of this directory or of `backup` whose
-    /// `node-ID.fenced` is in its directory here. Unlike a preview, this needs no running node.
+    /// Returns the shards whose fence or rollback this directory knows from a recovery since `backup`, or
+    /// from the marker of a member of its manifest or that of `backup`. This needs no running node.
     pub fn load_node_fences(&self, backup: &VerifiedBackup) -> Result<ShardMask, ClusterError> {
-        let (manifest, mut shards) = (self.load_manifest()?, ShardMask::EMPTY);
-        for cell in manifest.cells.iter().chain(&backup.heads.manifest().cells) {
+        let (manifest, losses) = (self.load_manifest()?, self.load_losses()?);
+        let heads = backup.heads.heads().iter().filter(|head| losses.may_be_rolled_back(head));
+        let cells = manifest.cells.iter().chain(&backup.heads.manifest().cells);
+        Ok(self.load_fence_markers(cells)? | ShardMask::from_iter(heads.map(|head| head.shard)))
+    }
+
+    /// Returns the shards of each of `cells` that has a member whose `node-ID.fenced` is in its directory here.
+    pub(crate) fn load_fence_markers<'a>(
+        &self,
+        cells: impl Iterator<Item = &'a Cell>,
+    ) -> Result<ShardMask, ClusterError> {
+        let mut shards = ShardMask::EMPTY;
+        for cell in cells {
             for Member { id, public_key, .. } in &cell.members {
                 let path = self.node_directory(id.to_host()).join(format!("node-{id}.fenced"));
                 if is_present(&path)? && fs::read(&path).with_path(&path)? == encode(public_key) {

@@ -103,6 +103,7 @@ impl ClusterDirectory {
     /// other copy of those keys is destroyed.**
     pub fn commit_recovery(&self, plan: RecoveryPlan) -> Result<Recovery, ClusterError> {
         let root = self.load_root_private_key()?;
+        self.revoke_on_other_cells(&plan)?;
         self.invalidate_other_indexes(&plan)?;
         let signed = SignedManifest::new(plan.manifest.clone(), &root.to_signing_key());
         let manifest = TrustedManifest::open(&self.root_key, signed).expect("the plan is valid");
@@ -126,7 +127,10 @@ impl ClusterDirectory {
         };
         let losses = plan.shards.iter().map(|it| (it.head.shard, it.last_write_ms));
         let losses = losses.chain(plan.rolled_back_shards.keys().map(|shard| (*shard, None)));
-        self.update_losses(|it| it.set_unconfirmed_losses(losses))?;
+        self.update_losses(|it| {
+            it.set_unconfirmed_losses(losses);
+            it.add_rollbacks(&plan.manifest, plan.rolled_back_own_shards);
+        })?;
         plan.revocations.iter().try_for_each(|it| self.record_revocation(*it))?;
         recovery.save(&self.get_recovery_path())?;
         self.store_manifest(&manifest)?;

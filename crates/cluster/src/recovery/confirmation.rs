@@ -6,6 +6,7 @@ use std::time::Duration;
 use freshledger_protocol::{InputError, Manifest};
 
 use crate::directory::NODES_DIRECTORY;
+use crate::revocations::repeat_revocations;
 use crate::survey::Survey;
 use crate::wait::block_on;
 use crate::{ClusterDirectory, ClusterError};
@@ -29,7 +30,12 @@ impl ClusterDirectory {
         // Another directory or an earlier release may have started a generation without a record.
         if survey.manifest.cells.iter().any(|cell| !cell.replacements.is_empty()) {
             let client = self.create_admin_client(&self.load_manifest()?, timeout)?;
-            let heads = block_on(async || client.fetch_heads().await)?;
+            let credentials = self.list_revocations()?;
+            let heads = block_on(async || {
+                // A cell that was silent during the recovery may share its rollback.
+                repeat_revocations(&client, survey.manifest.shards(), credentials).await?;
+                client.fetch_heads().await
+            })?;
             self.update_losses(|it| it.confirm_losses(heads.heads().iter().map(|head| **head)))?;
         }
         Ok(is_unconfirmed)

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use freshledger_protocol::{NodeId, ShardId};
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
 use freshledger_replica::generation::ShardSurvey;
 use freshledger_server::survey_disk;
 
@@ -36,6 +36,25 @@ impl Disks {
             |it: &ShardSurvey| !chosen.extends(&it.head) && !chosen.lacks_leaves(it, it.head.size);
         let surveys = self.list_surveys(chosen.head.shard);
         surveys.filter(|it| is_unproven(it.1)).map(|it| it.0).collect()
+    }
+
+    /// Returns the shards of every fenced host, even if its disk is empty.
+    pub(super) fn find_fenced_shards(&self) -> ShardMask {
+        let mut shards = ShardMask::EMPTY;
+        for (host, survey) in self.surveys.iter().filter(|it| it.1.has_fenced_host) {
+            let cell_index = get_node(&self.hosts, *host).ok().and_then(|it| it.cell);
+            let cell = cell_index.and_then(|index| self.manifest.cells.get(index));
+            shards = shards | cell.map_or(ShardMask::EMPTY, |it| it.shards);
+            shards = shards | ShardMask::from_iter(survey.shards.keys().copied());
+        }
+        shards
+    }
+
+    /// Returns whether a disk's log is not proven to be a prefix or an extension of `chosen`. Leaves that
+    /// look uncommitted count too, because a disk's last acknowledged write may be among them.
+    pub(super) fn may_have_fork(&self, chosen: &ShardSurvey) -> bool {
+        let mut surveys = self.list_surveys(chosen.head.shard);
+        surveys.any(|(_, it)| !chosen.extends(&it.head) && !it.extends(&chosen.head))
     }
 
     /// Lists the hosts with a damaged copy of `shard`, except those of other cells than `cell_index`.

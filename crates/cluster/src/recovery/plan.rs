@@ -43,7 +43,7 @@ pub struct RecoveredShard {
 pub struct RecoveryPlan {
     /// In ascending order.
     pub shards: Vec<RecoveredShard>,
-    /// The shards of other cells that may share the rollback of a fenced disk, because `add-cell` has moved
+    /// The shards of other cells that may share a rollback of these disks, because `add-cell` has moved
     /// shards between those cells. Each has its present head, if its cell serves.
     pub rolled_back_shards: BTreeMap<ShardId, Option<Head>>,
     /// The credentials that the directory or another cell has as revoked.
@@ -54,6 +54,8 @@ pub struct RecoveryPlan {
     /// The head files in the directory that prove the loss of a write.
     pub newer_head_files: Vec<PathBuf>,
     pub(super) cells: BTreeSet<usize>,
+    /// The recovered shards for which a fence or a possible fork indicates a rollback.
+    pub(super) rolled_back_own_shards: ShardMask,
     /// The shards of the other cells that serve.
     pub(super) serving_shards: ShardMask,
     pub(super) disks: Disks,
@@ -98,20 +100,23 @@ impl ClusterDirectory {
         }
         shards.sort_by_key(|it| it.head.shard);
         let losses = self.load_losses()?;
+        let recovered_shards = ShardMask::from_iter(shards.iter().map(|it| it.head.shard));
+        let forked_shards = shards.iter().filter(|it| disks.may_have_fork(&it.survey));
+        let suspect_shards = ShardMask::from_iter(forked_shards.map(|it| it.head.shard))
+            | disks.find_fenced_shards()
+            | self.load_fence_markers(previous.cells.iter())?;
+        let rolled_back_shards = find_rolled_back_shards(&previous, suspect_shards);
         for shard in &mut shards {
-            shard.last_write_ms =
-                losses.bound_loss_time(&previous, &shard.head, shard.last_write_ms);
+            let last_leaf_ms =
+                shard.last_write_ms.filter(|_| !rolled_back_shards.contains(shard.head.shard));
+            shard.last_write_ms = losses.bound_loss_time(&previous, &shard.head, last_leaf_ms);
         }
         previous.has_unconfirmed_recovery = previous.is_chained;
         let (manifest, successors) = self.replace_members(&previous, seats.clone())?;
         let other_cells = (0..manifest.cells.len()).filter(|it| !options.cells.contains(it));
         let others = self.read_other_cells(&running, other_cells)?;
-        let recovered_shards = ShardMask::from_iter(shards.iter().map(|it| it.head.shard));
-        let fenced_shards = recovered_shards.iter().filter(|shard| {
-            disks.list_surveys(*shard).any(|(host, _)| disks.surveys[&host].has_fenced_host)
-        });
-        let moved_shards =
-            find_rolled_back_shards(&manifest, fenced_shards.collect()) - recovered_shards;
+        let moved_shards = find_rolled_back_shards(&manifest, suspect_shards & recovered_shards)
+            - recovered_shards;
         let heads = Vec::from_iter(shards.iter().map(|it| it.head));
         let old_hosts = seats.iter().flat_map(|(id, it)| [*id, it.id].map(NodeId::to_host));
         let destroyed_hosts =
@@ -121,6 +126,7 @@ impl ClusterDirectory {
                 .iter()
                 .map(|shard| (shard, others.heads.get(&shard).copied()))
                 .collect(),
+            rolled_back_own_shards: rolled_back_shards & recovered_shards,
             serving_shards: others.heads.keys().copied().collect(),
             revocations: others.revocations,
             silent_cells: others.silent_cells,
@@ -226,8 +232,7 @@ impl Disks {
             return Err(InputError::new("manifest", reason));
         }
         let has_fenced_source = source_nodes.iter().any(|it| self.surveys[it].has_fenced_host);
-        let has_time = survey.timestamp_ms > 0 && !has_fenced_source;
-        let last_write_ms = has_time.then_some(survey.timestamp_ms);
+        let last_write_ms = (survey.timestamp_ms > 0).then_some(survey.timestamp_ms);
         Ok(RecoveredShard {
             head,
             last_write_ms,

@@ -150,6 +150,12 @@ impl WalReplay {
         !self.fenced_shards.is_empty()
     }
 
+    /// Returns the shards that have lost data and have not completed log recovery since, or `None` if no
+    /// node has written this WAL.
+    pub fn find_damaged_shards(&self) -> Option<ShardMask> {
+        self.node_state.as_ref().map(|state| state.damaged_shards)
+    }
+
     /// Returns whether this is a voter's whole WAL of release 0.3.0 that shows no fence and no reset.
     pub fn precedes_any_reset(&self) -> bool {
         let is_old = self.has_base && self.format_version <= FormatVersion::V3;
