@@ -84,6 +84,11 @@ pub(super) fn run_recover(arguments: &RecoverArguments) -> anyhow::Result<Report
                 );
                 return finish_indexing(&cluster, &recovery, &silent_cells, timeout, json!({}));
             }
+            if cluster.load_manifest()?.cells.len() > cells.len() {
+                print_diagnostic(
+                    "Reading the disks, and a log of each other cell for its revocations.",
+                );
+            }
             let (destroyed_nodes, source_nodes) =
                 (arguments.destroyed.clone(), arguments.from_nodes.clone());
             let plan =
