@@ -39,3 +39,12 @@ Two tests in `test_agent_batch_moves.py` required a grant on a folder after the 
 - A batch of only grants and revocations, or of only narrowings, takes the same requests. Any other reads the chains of the documents that may conflict, and a related widening follows a round trip later.
 - If such a chain needs a stopped cell, those widenings wait for half of the timeout.
 - More is withheld, and must be repeated: a grant after the failed move of its document, and a folder's widening after a failed move, trash, block or deletion in a stopped cell.
+
+## Found afterwards
+
+An independent model found two more cases.
+
+- **A regression:** each unblock of one document needed the one before, so 5,000 timed out in every repetition. The failure of an unblock or an untrash leaves less access, so no later write needs it now.
+  `unblocks_of_one_document_share_their_requests` counts the requests. Moves that alternate with grants on their folder still go one at a time.
+- A narrowing that was refused for a stray id withheld only deletions. It now counts as a write to an unknown descendant, which `move_of_a_folder_is_withheld_after_a_narrowing_of_a_mistyped_id` shows.
+  A resumed account still gets a grant whose revocation has failed, like a group's new member.

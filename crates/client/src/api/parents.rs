@@ -107,7 +107,7 @@ pub(super) struct MoveOrder<'h> {
     unlocated_moves: Vec<usize>,
     /// Their document, if all have the same.
     unlocated_document: Option<usize>,
-    /// The writes whose chain has a failed read, by their [`Effect`].
+    /// The writes whose chain has a failed read or whose id is stray, by their [`Effect`].
     unread_writes: [Vec<usize>; 3],
     /// All writes, by their [`Effect`].
     all_writes: [Vec<usize>; 3],
@@ -196,9 +196,7 @@ impl<'h> MoveOrder<'h> {
         self.documents[document].order.add_writer(plan, index, Dependency::Success);
         self.plan_widening(plan, index, Effect::Move, &old_chain, &new_chain.documents);
         self.record_effect(index, Effect::Move, &old_chain);
-        // A mistyped id has none of the ancestors of the document that it resembles.
-        let is_stray = !self.rules.has_exact_ids && id.remove_stray_characters().is_some();
-        if old_chain.is_partial || is_stray {
+        if old_chain.is_partial || self.is_stray(document) {
             let is_only = self.unlocated_moves.is_empty() || self.is_unlocated(document);
             self.unlocated_document = is_only.then_some(document);
             self.unlocated_moves.push(index);
@@ -266,7 +264,16 @@ impl<'h> MoveOrder<'h> {
         if !body.is_only_narrowing() {
             self.plan_widening(plan, index, effect, &chain, &chain.documents[1..]);
         }
-        self.record_effect(index, effect, &chain);
+        // The failure of an unblock or an untrash leaves less access, so no later write needs it.
+        let lifts_denial = |it: &Assignment| {
+            matches!(it, Assignment::Block(_, false) | Assignment::Status(ObjectStatus::Active))
+        };
+        let others = || body.list_assignments().filter(|it| !lifts_denial(it));
+        if others().any(|it| !matches!(it, Assignment::Entry(..))) {
+            self.record_effect(index, effect, &chain);
+        } else if others().next().is_some() {
+            self.record_effect(index, Effect::Grants, &chain);
+        }
     }
 
     /// `chain` is that of the write at `index` before it, and `ancestors` are its document's after it.
@@ -320,7 +327,7 @@ impl<'h> MoveOrder<'h> {
     /// `chain` begins with the document of the write at `index`, and is from before that write.
     fn record_effect(&mut self, index: usize, effect: Effect, chain: &Chain) {
         self.all_writes[effect as usize].push(index);
-        if matches!(chain.end, Link::Unknown(_)) {
+        if matches!(chain.end, Link::Unknown(_)) || self.is_stray(chain.documents[0]) {
             self.unread_writes[effect as usize].push(index);
         }
         self.documents[chain.documents[0]].own_writes[effect as usize].push(index);
@@ -350,6 +357,11 @@ impl<'h> MoveOrder<'h> {
         if !is_refused {
             self.documents[document].link = Link::Deleted;
         }
+    }
+
+    /// A mistyped id has none of the ancestors of the document that it resembles.
+    fn is_stray(&self, document: usize) -> bool {
+        !self.rules.has_exact_ids && self.documents[document].id.remove_stray_characters().is_some()
     }
 
     fn is_unlocated(&self, document: usize) -> bool {

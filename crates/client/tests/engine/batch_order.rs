@@ -107,6 +107,31 @@ fn deletion_is_withheld_after_a_move_of_a_mistyped_id() {
 }
 
 #[test]
+fn move_of_a_folder_is_withheld_after_a_narrowing_of_a_mistyped_id() {
+    let restriction = DocumentChange::for_move(Some(build_id(1)), true);
+    for change in [restriction, DocumentChange::Trash, DocumentChange::Block(build_user(0))] {
+        let mut harness = Harness::new(0);
+        run_writes(&mut harness, vec![build_move(0, Some(1))]).remove(0).unwrap();
+        let mistyped = Identifier::parse("id", "id-0 ").unwrap();
+        let bodies = vec![build_change(&mistyped, change), build_move(1, Some(2))];
+        let results = run_writes(&mut harness, bodies);
+        assert_eq!(find_refused_field(&results[0]), Some("document"));
+        assert!(get_message(&results[1]).contains("write at index 0"), "{results:?}");
+    }
+}
+
+#[test]
+fn unblocks_of_one_document_share_their_requests() {
+    let mut harness = Harness::new(0);
+    let build_unblock = |it| build_change(&build_id(0), DocumentChange::Unblock(build_user(it)));
+    let bodies = (0..100).flat_map(|user| [build_unblock(user), build_grant(0, user)]);
+    let results = start_writes(&mut harness, bodies.collect());
+    let request_count = harness.answer_requests().len();
+    assert!(request_count < 20, "{request_count}");
+    assert!(results.take().unwrap().iter().all(Result::is_ok));
+}
+
+#[test]
 fn move_is_not_refused_for_a_cycle_with_a_move_that_has_failed() {
     let requests = vec![
         WriteRequest::from(build_move(0, Some(1))).if_version(Some(9)),
