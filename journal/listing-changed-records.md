@@ -39,6 +39,7 @@ An independent model tried to break this.
 
 - **A regression.** With 20,000 public documents and ten moves a second among them, 40 of 40 listings failed, where 0.4.0 had completed. I had merged the nested roots into the first 2,048 documents, so every moved root was in doubt.
   The token now also has the first 1,024 old roots that descents have listed, and a moved root is in doubt only beyond those. My first version recorded a root before its page had room for it, which the model test found at its first seed.
+- **A second regression**, in that fix: a root that a descent had skipped as blocked was not recorded, so its moved and newly shared parent was listed twice. Only an old root is now expanded on that evidence.
 - **A handover within one page** emptied a listing, as in 0.4.0: the reverse records were read before the user joined one group, and the edge after she had left the other. A page now repeats its reads once if one
   shows an absent membership, an inactive document or a block in an object that has changed since the page began. A check that finds no grant for a candidate is repeated too.
   A handover whose late read shows nothing, such as a pruned reverse record of a subgroup, can still be missed, as a check can deny then.

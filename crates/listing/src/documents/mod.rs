@@ -209,7 +209,10 @@ impl<'a, Proof> Walk<'a, '_, Proof> {
             Some(root) if is_nested(root) || self.is_listed(highest.1) => {
                 ControlFlow::Continue(None)
             }
-            Some(_) if self.has_all_nested_roots() => ControlFlow::Continue(Some(highest)),
+            // A descent may have listed a new root above it, and have skipped it as denied.
+            Some(_) if highest.1.is_old_root && self.has_all_nested_roots() => {
+                ControlFlow::Continue(Some(highest))
+            }
             Some(_) => self.page.fail_listing(),
         }
     }

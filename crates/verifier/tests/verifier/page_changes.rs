@@ -139,6 +139,30 @@ fn long_listing_has_moved_documents_with_their_own_grants_unless_too_many_are_ne
     assert_eq!(list_beside_moved_roots(500, TOKEN_NESTED_ROOT_COUNT_MAX), Err(RESTART.to_owned()));
 }
 
+/// A known issue: the token records too few of the folder's documents.
+#[test]
+#[should_panic(expected = "restart")]
+fn long_listing_of_many_nested_roots_ends_beside_moves_of_other_documents() {
+    assert!(list_beside_moved_roots(500, TOKEN_NESTED_ROOT_COUNT_MAX).unwrap() > 1_500);
+}
+
+#[test]
+fn new_root_above_a_formerly_blocked_one_is_not_listed_again() {
+    for name in (0..8).map(|it| format!("x{it}")) {
+        let children = repeat_script(9, |it| format!("add-child c{it} p; set-parent c{it} p"));
+        let mut run = Run::new(&format!(
+            "grant f user:u viewer; add-child p f; set-parent p f; {children}; add-child {name} p; \
+             set-parent {name} p; grant {name} user:u viewer; block {name} user:u"
+        ));
+        run.free_document_count = Some(0);
+        let mut script = format!("grant p user:u viewer; clear-parent p; unblock {name} user:u");
+        let result = run.list_items((&build_query("user:u"), 6), |run| {
+            run.ledger.apply_script(&std::mem::take(&mut script));
+        });
+        assert!(result.as_ref().err().is_none_or(|it| it == RESTART), "{name}: {result:?}");
+    }
+}
+
 /// A known issue: no record shows that a document has left a folder for one that was listed already.
 #[test]
 #[should_panic(expected = "omits moved documents")]
