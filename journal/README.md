@@ -53,6 +53,7 @@ An entry whose decision was replaced says so below its title.
 - [benchmark-method](benchmark-method.md): avoiding bias in the load generator.
 - [loopback-tail](loopback-tail.md): a load process shared its CPU with the disk's interrupts.
 - [guided-optimization](guided-optimization.md): a profile-guided build saves 3 to 13%, and stays an experiment.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 0.4.0 cost a single check or write.
 
 ## Certification and replication
 
@@ -109,6 +110,9 @@ Bugs:
 - [required-role-pacing](required-role-pacing.md): batches with a required role expired in every attempt.
 - [revoke-all-last-grant](revoke-all-last-grant.md): a group member's grants outlasted `revoke-all --require-role`.
 - [stray-block](stray-block.md): a block with stray characters missed a folder.
+- [role-chunk-growth](role-chunk-growth.md): the pacing of required roles failed between distant zones, and with short deadlines.
+- [concurrent-role-checks](concurrent-role-checks.md): concurrent requests with a required role expired in almost every attempt.
+- [late-grant-slow-zone](late-grant-slow-zone.md): two slow signers let a late grant undo a revocation.
 
 ## Checks, hierarchies and listings
 
@@ -148,6 +152,9 @@ Bugs:
 - [listing-changed-records](listing-changed-records.md): listings omitted items whose records changed between two pages.
 - [one-status-rule](one-status-rule.md): one rule for the status of a chain.
 - [version-of-an-answer](version-of-an-answer.md): answers reported a version at which they did not hold.
+- [batch-exposure-after-failure](batch-exposure-after-failure.md): a batch deleted or exposed a document after one of its writes had failed.
+- [deep-batch-of-moves](deep-batch-of-moves.md): a large batch of moves into a deep folder never applied one.
+- [records-of-timed-out-moves](records-of-timed-out-moves.md): a timed-out move blocked the deletion of its target.
 
 ## Gateways
 
@@ -377,6 +384,10 @@ Bugs:
 - [archive-initialization](archive-initialization.md): a node archives only to an initialized directory.
 - [moved-and-copied-directories](moved-and-copied-directories.md): a power loss could lose a moved data directory or a copied archive.
 - [discarded-segments-in-an-archive](discarded-segments-in-an-archive.md): after a recovery, the audit reports a shared archive as altered.
+- [segments-beyond-the-checkpoint](segments-beyond-the-checkpoint.md): returning voters truncated the last copies of a segment.
+- [hung-default-archive](hung-default-archive.md): a hung volume at `data/archive` blocked a start.
+- [group-writable-archive](group-writable-archive.md): `init-archive` created a directory that the node could not write.
+- [overwritten-archive-objects](overwritten-archive-objects.md): an object that was copied over another was not synced.
 
 ## Formats and upgrades
 
@@ -447,6 +458,8 @@ Bugs:
 - [import-ordinary-files](import-ordinary-files.md): an import refused ordinary files.
 - [import-partial-cursor](import-partial-cursor.md): an import undid revocations that its cursor did not cover.
 - [import-unapplied-narrowings](import-unapplied-narrowings.md): an import widened access after a narrowing had not applied.
+- [import-before-upgrade](import-before-upgrade.md): an import failed for good before `cluster upgrade`.
+- [temporary-restriction-kept](temporary-restriction-kept.md): a plain move made an import's temporary restriction permanent.
 
 ## Audit and reconciliation
 
