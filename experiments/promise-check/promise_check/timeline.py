@@ -97,7 +97,9 @@ def get_tag(write: Json) -> str | None:
 
 def is_object_leaf(leaf: Json) -> bool:
     is_write = leaf["kind"] in ("document", "group", *ACCOUNT_STATUSES)
-    return is_write and not get_object(leaf).startswith(("group:freshledger:", "clock-probe-"))
+    if not is_write or get_object(leaf).startswith("group:freshledger:"):
+        return False
+    return not (get_object(leaf).startswith("clock-probe-") and leaf["outcome"] == "rejected")
 
 
 def list_heads(call: Json) -> Iterator[Json]:
