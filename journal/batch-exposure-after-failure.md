@@ -42,9 +42,10 @@ Two tests in `test_agent_batch_moves.py` required a grant on a folder after the 
 
 ## Found afterwards
 
-An independent model found two more cases.
+An independent model found the first and the last of these.
 
 - **A regression:** each unblock of one document needed the one before, so 5,000 timed out in every repetition. The failure of an unblock or an untrash leaves less access, so no later write needs it now.
   `unblocks_of_one_document_share_their_requests` counts the requests. Moves that alternate with grants on their folder still go one at a time.
+- The test of an import in an overlong chain showed that a refused write of an *unchanged* parent withheld its ancestors' rows. Such a write is no longer recorded.
 - A narrowing that was refused for a stray id withheld only deletions. It now counts as a write to an unknown descendant, which `move_of_a_folder_is_withheld_after_a_narrowing_of_a_mistyped_id` shows.
   A resumed account still gets a grant whose revocation has failed, like a group's new member.

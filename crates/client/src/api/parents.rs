@@ -195,7 +195,9 @@ impl<'h> MoveOrder<'h> {
         }
         self.documents[document].order.add_writer(plan, index, Dependency::Success);
         self.plan_widening(plan, index, Effect::Move, &old_chain, &new_chain.documents);
-        self.record_effect(index, Effect::Move, &old_chain);
+        if !self.only_repeats_link(document, parent, request.body()) {
+            self.record_effect(index, Effect::Move, &old_chain);
+        }
         if old_chain.is_partial || self.is_stray(document) {
             let is_only = self.unlocated_moves.is_empty() || self.is_unlocated(document);
             self.unlocated_document = is_only.then_some(document);
@@ -357,6 +359,14 @@ impl<'h> MoveOrder<'h> {
         if !is_refused {
             self.documents[document].link = Link::Deleted;
         }
+    }
+
+    /// Returns whether `body` only gives `document` the `parent` that it has, so that its failure leaves
+    /// no more access than its success.
+    fn only_repeats_link(&self, document: usize, parent: Option<usize>, body: &WriteBody) -> bool {
+        matches!(self.documents[document].link, Link::Parent(it) if Some(it) == parent)
+            && body.list_assignments().all(|it| matches!(it, Assignment::Parent(_, false)))
+            && !self.is_stray(document)
     }
 
     /// A mistyped id has none of the ancestors of the document that it resembles.
