@@ -19,3 +19,8 @@ Checks that wait for a stopped cell are no load. Once one has detected that, the
 
 `required_roles.rs` in the client's engine tests counts the leaves of 600 calls, and makes a call beside 1,000 that wait for a stopped cell. The finder's requests all applied in 6.5 and 7.6 s with 486 and 599 expired leaves,
 and as 256 requests in 4.7 s, in a development build on a saturated host. A single write can wait behind other calls' checks. Separate clients still adapt only by their own expiries.
+
+## Open
+
+An independent model found that expiries which a slow cell causes shrink the limit of a healthy one. With 300 such callers, an independent revocation waited for up to 7.5 s, against 0.18 s in 0.4.0.
+None failed, so the limit stays. Releasing a permit while its check waits for another cell is untried.

@@ -25,9 +25,14 @@ As after a reset, a file returns only if it has its segment's root, and is delet
 
 A start copies and syncs at most one segment for each shard that has sealed one since its checkpoint. The files take their space twice until the next checkpoint. No format changed.
 
-A start keeps nothing if that would use the disk's reserve, or if the copy fails, because the replay needs the space. Leaves that a power loss has dropped before their sync are only in the WAL.
+A start keeps nothing of a shard beyond its equal share of the space above twice the disk's reserve, or if the copy fails, because the replay needs the space. Leaves that a power loss has dropped before their sync are only in the WAL.
 A returned host offers a segment only after its snapshot. Two voters of five gave the segment up in that interval, and fetched it afterwards.
 
 ## Test
 
 `segments_sealed_after_the_checkpoint_survive_a_restart_without_their_entries` in `crates/server/src/shards/tests/transfer.rs`.
+
+## A regression
+
+An independent model restarted 16 shards with 400 MiB free. Each shard took all the space above the reserve for its own, so their copies filled the disk, and the replay waited for good. The shards now divide that space.
+`all_shards_together_leave_twice_the_reserve` tests only the arithmetic.

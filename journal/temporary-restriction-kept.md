@@ -16,3 +16,7 @@ A mark in the header would need a new format, and would not help before `cluster
 
 The restriction stays if those reads fail or take over 1 s, because an old leaf may be in an unavailable archive. That only denies, and `--inherit` ends it. It is a known issue, with an expected failure
 in the engine tests' `temporary_restrictions.rs`.
+
+## Open
+
+An independent model could not make a move end a real restriction. It found that the read of a long history outlasts a required role's 400 ms in every attempt. Keeping the result for the call is untried.

@@ -202,3 +202,26 @@ fn read_volume(directory: &Path) -> Option<StatVfs> {
 fn get_free_bytes(volume: Option<StatVfs>) -> u64 {
     volume.map_or(u64::MAX, |volume| volume.f_bavail.saturating_mul(volume.f_frsize))
 }
+
+/// Returns the bytes that one of `shard_count` shards may keep at a start. They open concurrently, and
+/// the replay and the next checkpoint need space beside the reserve.
+pub(super) fn compute_shard_spare_bytes(
+    free_bytes: u64,
+    reserve_bytes: u64,
+    shard_count: usize,
+) -> u64 {
+    free_bytes.saturating_sub(2 * reserve_bytes) / shard_count.max(1) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::compute_shard_spare_bytes;
+
+    #[test]
+    fn all_shards_together_leave_twice_the_reserve() {
+        for (free_mib, expected_mib) in [(400, 0), (512, 0), (1_152, 40)] {
+            let spare_bytes = compute_shard_spare_bytes(free_mib << 20, 256 << 20, 16);
+            assert_eq!(spare_bytes, expected_mib << 20, "{free_mib} MiB free");
+        }
+    }
+}

@@ -178,9 +178,12 @@ impl Shard {
             directory,
             archive: archive.join_shard(id.0),
             cache,
-            spare_bytes: super::read_fullest_volume(node.data_directory)
-                .map_or(u64::MAX, |space| space.f_bavail * space.f_frsize)
-                .saturating_sub(u64::from(node.settings.disk_reserve_mib) << 20),
+            spare_bytes: super::disk_space::compute_shard_spare_bytes(
+                super::read_fullest_volume(node.data_directory)
+                    .map_or(u64::MAX, |space| space.f_bavail * space.f_frsize),
+                u64::from(node.settings.disk_reserve_mib) << 20,
+                node.shards.iter().count(),
+            ),
         };
         let config = StateMachineConfig {
             root_key: node.root_key,
